@@ -80,3 +80,11 @@ The build had `Studies` and the new rule in `Bygones`. It lacked the later chang
 
 Each of the three differs from its twin in a list of conflicts. All three fail too with the two changes taken out. None was traced, and none has a marked test.
 In 5220240 a prop of a reused id has the base `(bases differ)`, where the twin has a value. In 5240253 there is a `deleted or collected` conflict more, after several restores.
+
+All were traced later, the last two on 2c0366c5, since they no longer deal the same histories.
+
+| Seed | Cause |
+| --- | --- |
+| 5200500 | [A put's former header](../bugs/merge/restored-merges-differ.md) counted only once the base had been pruned. Fixed. |
+| 5240253, 5240373 | [A restored mirror](../bugs/merge/restored-partner-doubts-a-deletion.md) was not trusted. Fixed. |
+| 5220240 | There were two bases, and one had no record of the entity. In the twin that base had private garbage under the same id, whose prop by chance had the other base's value. Both list the same five conflicts, and only the base shown for that prop differs. No store that frees garbage can show the twin's value. The test is unchanged, so such a seed still fails. |

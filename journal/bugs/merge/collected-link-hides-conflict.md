@@ -11,6 +11,8 @@ The twin histories never delete an entity that garbage links to, and so missed i
 
 **Cost.** One look-up for each link that the source has written and the target has too.
 
-**Left.** If the user has made the far end again, the remains still count, and the fork's link arrives with no conflict. That drops no change of the fork's. It was read, and not tested.
+**Where the far end was made again,** the remains still counted, and the fork's link arrived at the new entity with no conflict. A deletion removes every record of its entity. So `SeveredLinks` takes the far end for another one if its header is newer
+than the sweep, none of its records is older, and it has no mark of a return. That errs towards a conflict if the entity was only retyped and has lost all its old links and props. Having the deletion remove the links' remains would be exact,
+but would cost every deletion a read, and a hub's any number of writes. A link that the fork has not changed still comes back with its source.
 
-**Test.** `MergeCollectionTest.changeToACollectedLink…`.
+**Test.** `MergeCollectionTest.changeToACollectedLink…`, and the two after it.

@@ -1,6 +1,6 @@
 # Two kinds of merge differ after a restore
 
-Found by the model that wrote `RoundTripTest`. The first kind is fixed, and the second in its common forms.
+Found by the model that wrote `RoundTripTest`. The false conflicts over garbage were closed when [remains got the name of their sweep](../../design/named-sweeps.md). The steps before that are told here, and their code is gone.
 
 **Old remains.** An id was collected, and its remains were pruned between two backups of a chain. Later both sides created that id again. The restored cluster still had the remains, took them for the base, and
 missed a conflict. The cause was in the merge: see [ids that are used again](reused-ids-in-merges.md).
@@ -32,12 +32,12 @@ A limited merge leaves no marker, so garbage that one brought from a third branc
 - Having `main` keep the remains that it has sent would keep all of its garbage for as long as any partner has an older study.
 - Remains could name their sweep's branch and stamp, but that is a new format for folders and sync files.
 
-The second is built now, as `Studies`. On one cluster the same history never went wrong, because an older branch that has merged keeps the remains. A source does not hear of a partner's merges, so it takes each partner for one such branch: as old as
+The second was built first, as `Studies`. On one cluster the same history never went wrong, because an older branch that has merged keeps the remains. A source does not hear of a partner's merges, so it takes each partner for one such branch: as old as
 its oldest pin, and merging whenever it is synced. Backups do not count, and nor do the snapshots that a partner merely still has, since one tag there would then keep all later garbage.
 
 **Cost.** A synced `main` keeps the remains of its garbage, content too, for as long as the partner has an older study or the mirror of an older scenario that still exists. The partner's mirror kept them already.
 
-**Still open** is the way back: a study inherits the remains from its mirror, and a scenario at home that is older than the sweep merges it, after `main` has pruned them. `garbageThatAnOldScenarioMerged…` is marked as expected to fail.
+**That left** the way back: a study inherits the remains from its mirror, and a scenario at home that is older than the sweep merges it, after `main` has pruned them. `garbageThatAnOldScenarioMerged…` stages it.
 To close it, `main` would have to keep all that `KeptRemains` tells its mirror to keep. Any old fork or tag would then hold all garbage of a synced `main` for good. I judged that worse than a conflict that loses nothing.
 Recording which merge handed remains on would not do, since they can pass through a third branch.
 
@@ -47,7 +47,12 @@ While the base had the remains and the target its tombstone, the tombstone passe
 A tombstone does not say which entity it removed, but the other side's header says whether that matters. If a user *created* that entity, no deletion on this side can have been of it, and `Bygones` leaves the remains out. A `put` is an update of
 the old entity, and a revived entity is the old one, so those still conflict, as they would without collection. It costs one more look-up for each such id.
 
-**Still open** is the case in which each side has merged a branch that the other lacks. Release 0.3.0 left no mark on what it revived, so both may then have had the old entity back, and to ignore the remains would drop its deletion silently.
-`createdEntityMakesNoConflictEither…` is marked as expected to fail.
+**That left** the case in which each side has merged a branch that the other lacks. Release 0.3.0 left no mark on what it revived, so both may then have had the old entity back, and to ignore the remains would drop its deletion silently.
+`createdEntityMakesNoConflictEither…` stages it. A sweep with a name is later than that release, so the guard is gone.
 
-**Tests.** `RoundTripTest` and `RestoredMergesTest`.
+**A put on a partner's remains.** In seed 5200500 a study had put an id on remains that its mirror still had, and `main` had created it anew. The put's *former header* counted while the base lacked the remains, and not while it had them.
+So the original merged the old type and props, and the restored cluster did not. The former header now has the sweep's name, and goes with its remains.
+
+**Garbage from a limited merge** passed for common, as feared above: a test showed that its conflict with a new entity was missed. It names a sweep that the other side lacks, and so counts now.
+
+**Tests.** `RoundTripTest`, `RestoredMergesTest` and `NamedSweepsTest`.

@@ -192,10 +192,11 @@ class Manifest(_message.Message):
         stamp: int
         def __init__(self, source: _Optional[_Union[SourceBranch, _Mapping]] = ..., stamp: _Optional[int] = ..., merged_at: _Optional[int] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "expires_at", "mirror_of", "name", "origin", "owner", "pins", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "pins", "stamp", "writers"]
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
+        KEEPS_REMAINS_FIELD_NUMBER: _ClassVar[int]
         MIRROR_OF_FIELD_NUMBER: _ClassVar[int]
         NAME_FIELD_NUMBER: _ClassVar[int]
         ORIGIN_FIELD_NUMBER: _ClassVar[int]
@@ -206,6 +207,7 @@ class Manifest(_message.Message):
         bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
         branch: SourceBranch
         expires_at: int
+        keeps_remains: bool
         mirror_of: SourceBranch
         name: str
         origin: str
@@ -213,7 +215,7 @@ class Manifest(_message.Message):
         pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., keeps_remains: bool = ...) -> None: ...
     class LostStampsEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]

@@ -102,7 +102,8 @@ final class Absences {
           .filter(
               own -> own.id() != layer.id() && descents.name(own.id(), layer.stamp()).equals(name))
           .map(own -> Snapshots.branch(catalog, own.id()))
-          .anyMatch(own -> !own.getMirror() && !new Retained(catalog).holds(own, layer.stamp()));
+          .filter(own -> !own.getMirror() && !own.getKeepsRemains())
+          .anyMatch(own -> !new Retained(catalog).holds(own, layer.stamp()));
     }
   }
 

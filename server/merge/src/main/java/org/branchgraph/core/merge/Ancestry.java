@@ -2,7 +2,6 @@ package org.branchgraph.core.merge;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,22 +100,6 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
 
   Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
     return held(view, Side.of(gateway, view, deadline), branches);
-  }
-
-  /** Whether the view, which the holder reads, holds every snapshot that the side has merged. */
-  boolean holdsAllMergedBy(Side side, View view, Side holder) {
-    Descents descents = descents();
-    List<GlobalSnapshot> merged =
-        side.read(List.of(Markers.ALL)).getFirst().stream()
-            .filter(record -> record.hasValue() && Markers.isMarker(record.getKey()))
-            .map(marker -> Markers.read(marker, descents))
-            .toList();
-    Map<GlobalBranch, Long> held = held(view, holder, Lists.transform(merged, GlobalBranch::of));
-    return merged.stream()
-        .allMatch(
-            each ->
-                each.getStamp() <= held.getOrDefault(GlobalBranch.of(each), 0L)
-                    && !lost.get().contains(each));
   }
 
   /** The last stamp that all the views descend from, merges aside; 0 if there is none. */

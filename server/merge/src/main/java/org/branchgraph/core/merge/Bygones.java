@@ -1,36 +1,48 @@
 package org.branchgraph.core.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Version;
 
 /**
- * Finds the remains from before the sides parted that a merge must do without. Those may be pruned
- * at any time, and at another in each copy, which must not change the result. All sides are read as
- * they are stored.
+ * Finds the remains that a merge must do without. Each copy of a branch prunes them at its own
+ * time, which must not change the result.
  *
- * @param partedAt the sides descend from the bases up to this stamp. A later sweep may have passed
- *     a side by
- * @param mergedInCommon whether the other side holds all that this one has merged
+ * <p>Say {@code main} collects a dam and prunes its remains, while a partner's study still has
+ * them. They name their sweep, and {@code main} holds that sweep. So it has neither deleted the dam
+ * nor missed it, and the study's remains count for nothing.
+ *
+ * <p>Remains of data formats 3 and 4 have no name. Where the result depends on their origin, the
+ * entity is {@link #unproven}. One merge's fibers share an instance.
  */
-record Bygones(
-    List<Side> bases, Side source, Side target, long partedAt, Predicate<Side> mergedInCommon) {
+final class Bygones {
   /** What a side has last done with an id since it was collected. */
   private enum Use {
     CREATED,
@@ -40,15 +52,46 @@ record Bygones(
     OTHER
   }
 
-  /** Takes remains of bodies. */
+  private final List<Party> bases;
+  private final Party source;
+  private final Party target;
+  private final long partedAt;
+  private final boolean hasMirroredBase;
+  private final MergeRequest.Side prefer;
+  private final SortedMap<String, MergeRequest.Side> unproven = new TreeMap<>();
+
+  /**
+   * @param partedAt the sides descend from the bases up to this stamp. A later sweep may have
+   *     passed a side by
+   * @param hasMirroredBase whether a base may have remains that another cluster has pruned
+   */
+  Bygones(
+      List<Party> bases,
+      Party source,
+      Party target,
+      long partedAt,
+      boolean hasMirroredBase,
+      MergeRequest.Side prefer) {
+    this.bases = bases;
+    this.source = source;
+    this.target = target;
+    this.partedAt = partedAt;
+    this.hasMirroredBase = hasMirroredBase;
+    this.prefer = prefer;
+  }
+
+  /** The ids met so far that may name one entity or two, each with the side that has it live. */
+  SortedMap<String, MergeRequest.Side> unproven() {
+    return unproven;
+  }
+
+  /** Takes remains of bodies. An entity's other remains count only if its header's do. */
   Set<ByteString> among(List<Version> remains) {
     List<Version> old =
         remains.stream()
             .filter(each -> each.getStamp() <= partedAt || Rebirth.isFormerHeader(each.getKey()))
             .toList();
-    Set<String> remade =
-        madeAgainOnBothSides(
-            old.stream().map(each -> Keys.entity(each.getKey())).collect(Collectors.toSet()));
+    Set<String> remade = madeAgainOnBothSides(ids(old));
     Set<ByteString> bygone =
         prunedAnywhere(
             old.stream().filter(each -> each.getStamp() <= partedAt).map(Version::getKey).toList());
@@ -56,74 +99,133 @@ record Bygones(
         .map(Version::getKey)
         .filter(key -> remade.contains(Keys.entity(key)))
         .forEach(bygone::add);
-    List<Version> handedOn = remains.stream().filter(Bygones::isHandedOn).toList();
-    Set<String> replaced = replacedSincePruning(handedOn);
-    handedOn.stream()
-        .map(Version::getKey)
-        .filter(key -> replaced.contains(Keys.entity(key)))
-        .forEach(bygone::add);
+    List<Version> others =
+        remains.stream().filter(each -> !bygone.contains(each.getKey())).toList();
+    bygone.addAll(ofPrunedSweeps(others));
+    bygone.addAll(withoutName(others));
     return bygone;
-  }
-
-  /**
-   * Remains that a merge has handed on have its stamp, and not the sweep's. They are from the
-   * common past all the same if every such merge is, and then the bases lack them only for pruning.
-   * Finds those whose id the other side has used again.
-   */
-  private Set<String> replacedSincePruning(List<Version> handedOn) {
-    Set<String> ids = new HashSet<>(Lists.transform(handedOn, each -> Keys.entity(each.getKey())));
-    Function<String, Version> inSource = stored(source, ids, Keys::header);
-    Function<String, Version> inTarget = stored(target, ids, Keys::header);
-    ids.removeIf(id -> inSource.apply(id).hasValue() == inTarget.apply(id).hasValue());
-    for (Side base : bases) {
-      ids.retainAll(Set.copyOf(base.missing(ids)));
-    }
-    ids.removeIf(
-        id ->
-            !(isHandedOn(inSource.apply(id)) && mergedInCommon.test(source))
-                && !(isHandedOn(inTarget.apply(id)) && mergedInCommon.test(target)));
-    return ids;
-  }
-
-  private static boolean isHandedOn(Version version) {
-    return Remains.areIn(version) && Remains.writtenAt(version) == 0;
   }
 
   /** Otherwise the snapshots that still have them would seem to differ from the others. */
   private Set<ByteString> prunedAnywhere(List<ByteString> keys) {
     Set<ByteString> pruned = new HashSet<>();
-    for (Side side : Iterables.concat(bases, List.of(source, target))) {
-      pruned.addAll(Sets.difference(Set.copyOf(keys), side.newest(keys).keySet()));
+    for (Party party : Iterables.concat(bases, List.of(source, target))) {
+      pruned.addAll(Sets.difference(Set.copyOf(keys), party.stored().newest(keys).keySet()));
     }
     return pruned;
+  }
+
+  /** The same, of those that a merge has carried, and so may have any stamp. */
+  private List<ByteString> ofPrunedSweeps(List<Version> remains) {
+    Map<Version, GlobalSnapshot> sweeps = new LinkedHashMap<>();
+    for (Version each : remains) {
+      if (Remains.sweep(each) instanceof GlobalSnapshot sweep
+          && source.holds(sweep)
+          && target.holds(sweep)) {
+        sweeps.put(each, sweep);
+      }
+    }
+    Map<Party, Function<String, Version>> headers = headers(ids(sweeps.keySet()));
+    List<ByteString> pruned = new ArrayList<>();
+    sweeps.forEach(
+        (each, sweep) -> {
+          String id = Keys.entity(each.getKey());
+          if (isPruned(sweep, party -> requireNonNull(headers.get(party)).apply(id))) {
+            pruned.add(each.getKey());
+          }
+        });
+    return pruned;
+  }
+
+  /** Takes a sweep that both sides hold, and gives the header that each snapshot has stored. */
+  private boolean isPruned(GlobalSnapshot sweep, Function<Party, Version> header) {
+    if (bases.stream().map(header).anyMatch(Version::hasValue)) {
+      return false;
+    }
+    Predicate<Party> lacks = party -> header.apply(party).getKey().isEmpty();
+    // A side that has only merged the sweep may have had the entity, and deleted it. But while any
+    // branch has that entity live its remains stay, and only a mirror has them for longer.
+    Predicate<Version> isOldEntity = each -> each.hasValue() && each.getStamp() < sweep.getStamp();
+    BiPredicate<Party, Party> mergedAfterPruning =
+        (side, other) ->
+            hasMirroredBase
+                && lacks.test(side)
+                && side.sharesClusterWith(sweep)
+                && !isOldEntity.test(header.apply(other));
+    return bases.stream().allMatch(lacks)
+        || Stream.concat(bases.stream(), Stream.of(source, target))
+            .anyMatch(lacks.and(party -> party.descendsFrom(sweep)))
+        || mergedAfterPruning.test(source, target)
+        || mergedAfterPruning.test(target, source);
+  }
+
+  /** What a merge of an earlier release has carried may be common garbage, or a third branch's. */
+  private List<ByteString> withoutName(List<Version> remains) {
+    Set<String> ids =
+        ids(
+            remains.stream()
+                .filter(each -> Keys.part(each.getKey()) == Part.HEADER)
+                .filter(each -> Remains.writtenAt(each) == 0 && Remains.sweep(each) == null)
+                .toList());
+    bases.forEach(base -> ids.retainAll(Set.copyOf(base.stored().missing(ids))));
+    Function<String, Version> inSource = stored(source, ids, Keys::header);
+    Function<String, Version> inTarget = stored(target, ids, Keys::header);
+    List<ByteString> ignored = new ArrayList<>();
+    for (String id : ids) {
+      boolean liveInSource = inSource.apply(id).hasValue();
+      if (liveInSource != inTarget.apply(id).hasValue() && leaveToPreference(id, liveInSource)) {
+        ignored.add(Keys.header(id));
+      }
+    }
+    return ignored;
+  }
+
+  /** Returns whether the live entity counts as a new one, as it does unless its side loses. */
+  private boolean leaveToPreference(String id, boolean liveInSource) {
+    MergeRequest.Side live = liveInSource ? MergeRequest.Side.SOURCE : MergeRequest.Side.TARGET;
+    unproven.put(id, live);
+    return prefer == live || prefer == MergeRequest.Side.NEITHER;
   }
 
   /** These are two new entities, between which the old one must not decide. */
   private Set<String> madeAgainOnBothSides(Set<String> ids) {
     Map<String, Long> sweeps = new HashMap<>(Maps.asMap(ids, id -> 0L));
-    for (Side base : bases) {
+    Set<String> unnamed = new HashSet<>();
+    for (Party base : bases) {
       Function<String, Version> header = stored(base, sweeps.keySet(), Keys::header);
       sweeps.keySet().removeIf(id -> !Remains.areIn(header.apply(id)));
       sweeps.replaceAll((id, stamp) -> Math.max(stamp, header.apply(id).getStamp()));
+      sweeps.keySet().stream()
+          .filter(id -> Remains.sweep(header.apply(id)) == null)
+          .forEach(unnamed::add);
     }
     sweeps.values().removeIf(stamp -> stamp > partedAt);
     Map<String, Use> inSource = uses(source, sweeps);
     Map<String, Use> inTarget = uses(target, sweeps);
-    sweeps.keySet().removeIf(id -> !areUnrelated(EnumSet.of(inSource.get(id), inTarget.get(id))));
+    sweeps
+        .keySet()
+        .removeIf(
+            id ->
+                !areUnrelated(
+                    id,
+                    requireNonNull(inSource.get(id)),
+                    requireNonNull(inTarget.get(id)),
+                    unnamed));
     return sweeps.keySet();
   }
 
   /**
    * A put is an update of the old entity, so a deletion conflicts with it. Release 0.3.0 did not
-   * mark what it revived, so one side at least must have had no merge that could do that.
+   * mark what it revived, so after a sweep without a name, that may pass for a created entity.
    */
-  private boolean areUnrelated(Set<Use> uses) {
+  private boolean areUnrelated(String id, Use inSource, Use inTarget, Set<String> unnamed) {
+    Set<Use> uses = EnumSet.of(inSource, inTarget);
     return EnumSet.of(Use.CREATED, Use.PUT).containsAll(uses)
         || (uses.equals(EnumSet.of(Use.CREATED, Use.DELETED))
-            && (mergedInCommon.test(source) || mergedInCommon.test(target)));
+            && (!unnamed.contains(id) || leaveToPreference(id, inSource == Use.CREATED)));
   }
 
-  private static Map<String, Use> uses(Side side, Map<String, Long> sweeps) {
+  private static Map<String, Use> uses(Party side, Map<String, Long> sweeps) {
     Function<String, Version> headers = stored(side, sweeps.keySet(), Keys::header);
     Set<String> made = new HashSet<>();
     sweeps.forEach(
@@ -159,9 +261,19 @@ record Bygones(
     return record.hasValue() || (Remains.areIn(record) && record.getStamp() >= header.getStamp());
   }
 
+  private Map<Party, Function<String, Version>> headers(Set<String> ids) {
+    return Maps.toMap(
+        Iterables.concat(bases, List.of(source, target)),
+        party -> stored(party, ids, Keys::header));
+  }
+
+  private static Set<String> ids(Collection<Version> records) {
+    return records.stream().map(each -> Keys.entity(each.getKey())).collect(Collectors.toSet());
+  }
+
   private static Function<String, Version> stored(
-      Side side, Set<String> ids, Function<String, ByteString> key) {
-    Map<ByteString, Version> found = side.newest(ids.stream().sorted().map(key).toList());
+      Party side, Set<String> ids, Function<String, ByteString> key) {
+    Map<ByteString, Version> found = side.stored().newest(ids.stream().sorted().map(key).toList());
     return id -> found.getOrDefault(key.apply(id), Version.getDefaultInstance());
   }
 }

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Link;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Change;
@@ -56,6 +57,24 @@ final class Conflicts {
   /** The same of the target, while the source has changed the entity or its links. */
   void unexplainedInTarget(String id, String inSource, boolean basesDiffer) {
     add("entity", id, "", List.of(basesDiffer ? UNCLEAR : "exists", inSource, UNEXPLAINED));
+  }
+
+  /** One side has an entity, and remains without a name may or may not be of the same one. */
+  void unproven(String id, MergeRequest.Side live) {
+    boolean inSource = live == MergeRequest.Side.SOURCE;
+    add(
+        "entity",
+        id,
+        "",
+        List.of(UNKNOWN, inSource ? "exists" : UNEXPLAINED, inSource ? UNEXPLAINED : "exists"));
+  }
+
+  /** A limited merge leaves out this change, though it takes the opposite one at the same end. */
+  void partial(Change change, @Nullable ByteString target) {
+    add(
+        "partial",
+        change.key(),
+        List.of(props(change.before()), props(change.after()), props(target)));
   }
 
   /** Each side reaches the entity, but only by links that the other has removed. */

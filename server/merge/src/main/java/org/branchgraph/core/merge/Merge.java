@@ -1,9 +1,9 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,7 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
@@ -263,7 +264,8 @@ final class Merge {
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
     basesCount = views.size();
-    uncollected.ignore(bygones(source, views)::among);
+    Bygones bygones = bygones(source, views);
+    uncollected.ignore(bygones::among);
     Absences inSource = absences(side(() -> source), () -> source, views);
     Absences inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
     boolean lackMarks =
@@ -271,7 +273,14 @@ final class Merge {
             .anyMatch(view -> !view.withUnkeptImports(gateway.catalog().view()).isEmpty());
     Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
     Sides sides =
-        new Sides(bases, inSource.side(), inTarget.side(), inSource, inTarget, request.getPrefer());
+        new Sides(
+            bases,
+            inSource.side(),
+            inTarget.side(),
+            checked.apply(stored(targetRead)),
+            inSource,
+            inTarget,
+            request.getPrefer());
     disputes = new Disputes(sides, conflicts);
     Edits edits = new Edits(outcome);
     Picks picks = Picks.of(request.getOnly(), sides);
@@ -289,28 +298,24 @@ final class Merge {
       ThreeWay threeWay =
           new ThreeWay(sides, picks, conflicts, edits, memory, bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
-      for (int i = 0; i < views.size(); i++) {
-        int base = i;
-        Difference difference =
-            new Difference(gateway, views.get(base), source, uncollected)
-                .onFormerLinks(
-                    link -> {
-                      memory.take(link.getSerializedSize());
-                      formerLinks.add(Records.detached(link));
-                    });
-        pageAll(
-            difference,
-            fibers,
-            changes -> {
-              sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-              threeWay.decide(picks.among(inSource.byUsers(bases.sinceAll(base, changes))));
-            });
-      }
+      forEachChange(
+          source,
+          views,
+          sides,
+          fibers,
+          link -> {
+            memory.take(link.getSerializedSize());
+            formerLinks.add(Records.detached(link));
+          },
+          changes -> {
+            Difference.Slice picked = picks.among(changes);
+            threeWay.decide(picked);
+          });
       threeWay.finish(outcome);
+      listUnproven(bygones, picks);
       Side live = Side.of(gateway, source, deadline);
       if (uncollected.metReturn() && !isStopped()) {
-        Side inStore = checked.apply(stored(targetRead));
-        Repeats repeats = new Repeats(sides, live, target, inStore, outcome.written(), edits);
+        Repeats repeats = new Repeats(sides, live, target, outcome.written(), edits);
         for (View base : views) {
           pageAll(
               new Difference(gateway, base, source),
@@ -333,26 +338,44 @@ final class Merge {
     return edits;
   }
 
+  /** Hands over what users have changed in the source since all the bases. */
+  private void forEachChange(
+      View source,
+      List<View> views,
+      Sides sides,
+      int fibers,
+      Consumer<Version> formerLinks,
+      Consumer<Difference.Slice> reader) {
+    for (int i = 0; i < views.size(); i++) {
+      int base = i;
+      pageAll(
+          new Difference(gateway, views.get(base), source, uncollected).onFormerLinks(formerLinks),
+          fibers,
+          changes -> {
+            sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
+            reader.accept(sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)));
+          });
+    }
+  }
+
   private Bygones bygones(View source, List<View> bases) {
     Ancestry ancestry = new Ancestry(gateway, deadline);
     View into = targetRead.get();
-    Side ours = stored(() -> source);
-    Side theirs = stored(targetRead);
-    Map<Side, Boolean> inCommon = new HashMap<>();
+    CatalogView catalog = gateway.catalog().view();
     return new Bygones(
-        bases.stream().map(view -> stored(() -> view)).toList(),
-        ours,
-        theirs,
+        bases.stream().map(view -> new Party(ancestry, view, stored(() -> view))).toList(),
+        new Party(ancestry, source, stored(() -> source)),
+        new Party(ancestry, into, stored(targetRead)),
         ancestry.partedAt(Stream.concat(bases.stream(), Stream.of(source, into)).toList()),
-        side -> {
-          // Reading waits, and so cannot be done inside the map.
-          if (!inCommon.containsKey(side)) {
-            View other = side.equals(ours) ? into : source;
-            inCommon.put(
-                side, ancestry.holdsAllMergedBy(side, other, Side.of(gateway, other, deadline)));
-          }
-          return inCommon.getOrDefault(side, false);
-        });
+        bases.stream()
+            .flatMap(base -> base.layers().stream().limit(1))
+            .anyMatch(top -> Snapshots.branch(catalog, top.id()).getMirror()),
+        request.getPrefer());
+  }
+
+  private void listUnproven(Bygones bygones, Picks picks) {
+    Set<String> leftOut = picks.entitiesLeftOut(List.copyOf(bygones.unproven().keySet()));
+    Maps.filterKeys(bygones.unproven(), id -> !leftOut.contains(id)).forEach(conflicts::unproven);
   }
 
   private Absences absences(Side side, Supplier<View> view, List<View> bases) {

@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Carries the source's edits that repeat what had been collected. Without collection they would
  * have changed nothing, but a target in which the id was used again does not show them yet.
  */
-record Repeats(
-    Sides sides, Side liveSource, Side liveTarget, Side storedTarget, Side written, Edits edits) {
+record Repeats(Sides sides, Side liveSource, Side liveTarget, Side written, Edits edits) {
   /** Takes the changes as readers see them. */
   void carry(Difference.Slice changes) {
     carryBodies(changes.entities().stream().filter(EntityChange::hasAfter).toList());
@@ -38,7 +37,8 @@ record Repeats(
   }
 
   private void carryLinks(List<Change> all) {
-    Map<ByteString, Version> stored = storedTarget.newest(Lists.transform(all, Change::key));
+    Map<ByteString, Version> stored =
+        sides.storedTarget().newest(Lists.transform(all, Change::key));
     List<Change> links =
         all.stream()
             .filter(

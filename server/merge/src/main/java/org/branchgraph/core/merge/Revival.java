@@ -145,18 +145,28 @@ final class Revival {
         hidden.add(Spans.of(record.getKey()));
       }
     }
-    // Any snapshot of the target may have an entity that leads to these.
-    merged.forEach(
-        hidden,
-        true,
-        some ->
-            some.forEach(
-                each -> writeAtBothEnds(Remains.of(each.toBuilder().clearStamp().build(), 0))));
+    merged.forEach(hidden, true, this::hide);
     // A user can delete an entity that remains link to, and leave those links as they are.
     merged.forEach(
         Sides.links(deleted),
         false,
         links -> links.forEach(each -> writeAtBothEnds(Records.tombstone(each.getKey()))));
+  }
+
+  /** A header keeps the name of the sweep that took it from the source. */
+  private void hide(List<Version> records) {
+    Map<ByteString, Version> headers =
+        storedSource.newest(
+            records.stream()
+                .map(Version::getKey)
+                .filter(key -> Keys.part(key) == Part.HEADER)
+                .toList());
+    for (Version record : records) {
+      Version header = headers.getOrDefault(record.getKey(), Version.getDefaultInstance());
+      // Any snapshot of the target may have an entity that leads to it.
+      writeAtBothEnds(
+          Remains.of(record.toBuilder().clearStamp().build(), 0, Remains.sweep(header)));
+    }
   }
 
   private void relink(Side merged, List<Version> links) {

@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The three snapshots of a merge as if nothing had been collected, and whose word counts where they
  * conflict.
+ *
+ * @param storedTarget the target with its tombstones
  */
 record Sides(
     Bases base,
     Side source,
     Side target,
+    Side storedTarget,
     Absences sourceAbsences,
     Absences targetAbsences,
     MergeRequest.Side prefer) {
@@ -53,7 +56,7 @@ record Sides(
   }
 
   Sides withTarget(Side later) {
-    return new Sides(base, source, later, sourceAbsences, targetAbsences, prefer);
+    return new Sides(base, source, later, storedTarget, sourceAbsences, targetAbsences, prefer);
   }
 
   /** The entities' links in both directions. */

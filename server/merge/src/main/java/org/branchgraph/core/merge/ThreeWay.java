@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -239,8 +241,20 @@ final class ThreeWay {
       }
     }
     for (String deleted : sides.target().missing(byFarEnd.keySet())) {
-      byFarEnd.get(deleted).forEach(i -> values.set(i, null));
+      byFarEnd.removeAll(deleted).forEach(i -> values.set(i, null));
     }
+    Map<ByteString, Integer> withNewProps = new LinkedHashMap<>();
+    for (int i : byFarEnd.values()) {
+      ByteString before = changes.get(i).before();
+      if (before != null && !before.equals(Bases.UNCLEAR_BYTES)) {
+        withNewProps.put(changes.get(i).key(), i);
+      }
+    }
+    Maps.filterKeys(
+            withNewProps,
+            new SeveredLinks(sides.storedTarget()).among(withNewProps.keySet())::contains)
+        .values()
+        .forEach(i -> values.set(i, null));
     return values;
   }
 

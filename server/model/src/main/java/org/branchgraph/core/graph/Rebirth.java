@@ -72,7 +72,7 @@ public final class Rebirth {
             .build();
     return List.of(
         Records.of(mark(id), ByteString.EMPTY),
-        Remains.of(former, Remains.since(header.getRemains())));
+        Remains.of(former, Remains.since(header.getRemains()), Remains.sweep(header)));
   }
 
   /** A mark that was collected does not count for an entity that was created after it. */

@@ -3,26 +3,44 @@ package org.branchgraph.core.graph;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import org.branchgraph.api.GlobalSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the collector's tombstone keeps of the record that it removes. Readers see a tombstone like
  * any other. A merge sees the record, so collection has no bearing on its result.
  *
  * <pre>
- * remains = since(8) stamp of the removed version(8) value
+ * remains = since(8) stamp of the removed version(8) [sweep] value
+ * sweep   = cluster(8) branch(4) stamp(8)
  * </pre>
  *
- * No snapshot before the stamp {@code since} has the record's entity, or one that leads to it.
+ * No snapshot before the stamp {@code since} has the record's entity, or one that leads to it. The
+ * top bit of that field says that the name of the sweep follows. Headers have one since data format
+ * 5, and it stays the same wherever a merge, sync or backup carries them.
  */
 public final class Remains {
   public static final int HEAD_BYTES = 2 * Long.BYTES;
+  private static final int SWEEP_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  private static final long NAMED = Long.MIN_VALUE;
 
   private Remains() {}
 
   /** The tombstone for a live record. It keeps the content, if the record comes with it. */
   public static Version of(Version live, long since) {
-    ByteBuffer remains = ByteBuffer.allocate(HEAD_BYTES + live.getValue().size());
-    live.getValue().copyTo(remains.putLong(since).putLong(live.getStamp()));
+    return of(live, since, null);
+  }
+
+  /** The same, with the name of a {@link #sweep}. */
+  public static Version of(Version live, long since, @Nullable GlobalSnapshot sweep) {
+    ByteBuffer remains =
+        ByteBuffer.allocate(
+            HEAD_BYTES + (sweep == null ? 0 : SWEEP_BYTES) + live.getValue().size());
+    remains.putLong(sweep == null ? since : since | NAMED).putLong(live.getStamp());
+    if (sweep != null) {
+      remains.putLong(sweep.getCluster()).putInt(sweep.getBranch()).putLong(sweep.getStamp());
+    }
+    live.getValue().copyTo(remains);
     return Records.detached(live).toBuilder()
         .clearStamp()
         .clearValue()
@@ -35,11 +53,41 @@ public final class Remains {
   }
 
   public static long since(ByteString remains) {
-    return remains.substring(0, Long.BYTES).asReadOnlyByteBuffer().getLong();
+    return remains.substring(0, Long.BYTES).asReadOnlyByteBuffer().getLong() & ~NAMED;
+  }
+
+  /**
+   * The branch that collected the entity, at the first stamp that the sweep can have had. Null if
+   * the version has no remains, or they have no name.
+   */
+  public static @Nullable GlobalSnapshot sweep(Version version) {
+    if (!areIn(version) || !areNamed(version.getRemains())) {
+      return null;
+    }
+    ByteBuffer name =
+        version.getRemains().substring(HEAD_BYTES, HEAD_BYTES + SWEEP_BYTES).asReadOnlyByteBuffer();
+    return GlobalSnapshot.newBuilder()
+        .setCluster(name.getLong())
+        .setBranch(name.getInt())
+        .setStamp(name.getLong())
+        .build();
+  }
+
+  /** Whether these bytes, which must not be empty, are long enough to be read as remains. */
+  public static boolean areWhole(ByteString remains) {
+    return remains.size() >= valueOffset(remains);
+  }
+
+  private static boolean areNamed(ByteString remains) {
+    return remains.byteAt(0) < 0;
+  }
+
+  private static int valueOffset(ByteString remains) {
+    return areNamed(remains) ? HEAD_BYTES + SWEEP_BYTES : HEAD_BYTES;
   }
 
   public static ByteString value(ByteString remains) {
-    return remains.substring(HEAD_BYTES);
+    return remains.substring(valueOffset(remains));
   }
 
   /** The stamp of the last commit to the record that was no sweep. */

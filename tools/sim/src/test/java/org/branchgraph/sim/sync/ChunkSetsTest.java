@@ -199,9 +199,9 @@ class ChunkSetsTest {
           ByteString chunk = pair.export(0, 0, "main").chunks().getFirst();
           for (int at = 0; at < chunk.size(); at++) {
             byte[] damaged = chunk.toByteArray();
-            damaged[at] ^= 4;
+            damaged[at] ^= 8;
             assertThatThrownBy(() -> pair.apply(List.of(ByteString.copyFrom(damaged))))
-                .hasMessageContaining(at < 4 ? "is no chunk" : at == 4 ? "format 7" : "checksum");
+                .hasMessageContaining(at < 4 ? "is no chunk" : at == 4 ? "format 12" : "checksum");
           }
           assertThat(pair.partner.holdings().getUnfinishedList()).isEmpty();
         });

@@ -392,18 +392,49 @@ class MergeCollectionTest {
     play(
         merges -> {
           Site site = merges.site();
-          merges.draw("main", "root>gauge", "dam>gauge");
-          site.branch("main").fork("wet");
-          site.age();
-          assertThat(site.graph("main").entities()).doesNotContainKey("dam");
-          merges.draw("wet", "root>dam");
-          site.branch("wet").write(tx -> tx.link("dam", "to", "gauge", "k", Map.of("share", 2)));
+          changeACollectedLink(merges);
           merges.cut("main", "root", "gauge");
           site.branch("main").write(tx -> tx.delete("gauge"));
 
           assertThat(merges.mergeAnyWay("wet", "main").getConflictsList())
               .anyMatch(each -> each.getKind().equals("link") && each.getId().equals("dam"));
         });
+  }
+
+  @Test
+  void soItDoesIfTheFarEndWasMadeAgain() {
+    play(
+        merges -> {
+          changeACollectedLink(merges);
+          merges.cut("main", "root", "gauge");
+          merges.site().branch("main").write(tx -> tx.delete("gauge"));
+          merges.draw("main", "root>gauge");
+
+          assertThat(merges.mergeAnyWay("wet", "main").getConflictsList())
+              .anyMatch(each -> each.getKind().equals("link") && each.getId().equals("dam"));
+        });
+  }
+
+  @Test
+  void butNotIfTheFarEndOnlyHasAnotherType() {
+    play(
+        merges -> {
+          changeACollectedLink(merges);
+          merges.site().branch("main").write(tx -> tx.put("gauge", "Weir", Map.of(), ByteString.EMPTY));
+
+          assertThat(merges.mergeAnyWay("wet", "main").getConflictsList()).isEmpty();
+          assertThat(merges.site().graph("main").links()).isEqualTo(merges.site().graph("wet").links());
+        });
+  }
+
+  private static void changeACollectedLink(Merges merges) {
+    Site site = merges.site();
+    merges.draw("main", "root>gauge", "dam>gauge");
+    site.branch("main").fork("wet");
+    site.age();
+    assertThat(site.graph("main").entities()).doesNotContainKey("dam");
+    merges.draw("wet", "root>dam");
+    site.branch("wet").write(tx -> tx.link("dam", "to", "gauge", "k", Map.of("share", 2)));
   }
 
   private static void play(Consumer<Merges> script) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges whose bases or remains a backup does not get from the catalog's pins. */
 class RestoredMergesTest {
@@ -52,9 +51,63 @@ class RestoredMergesTest {
   }
 
   @Test
-  @ExpectedToFail("a restored mirror is pruned like any branch, so an absence there proves nothing")
   void soItDoesOnceBothClustersAreRestored() {
     play(1, home -> assertDeletionPasses(home, true));
+  }
+
+  @Test
+  void deletionIsNotDoubtedInAStudyThatWasRestoredWithAReplacedMirror() {
+    play(
+        1,
+        first -> {
+          History lab = first.another("lab");
+          first.set("main", "gauge", 1);
+          first.fork("main", "wet");
+          first.set("main", "r0", 7);
+          first.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.set("study", "gauge", 0);
+          lab.delete("basin/main");
+          lab.backUp();
+          History heir = lab.restored("heir");
+          heir.age();
+          first.site.branch("wet").write(tx -> tx.set("gauge", Map.of("datum", 3)));
+          first.sync("wet", heir, "basin");
+
+          assertThat(conflicts(heir, "basin/wet", "study"))
+              .extracting(MergeConflict::getTarget)
+              .containsExactly("deleted");
+        });
+  }
+
+  @Test
+  void restoredMirrorKeepsTheRemainsThatItIsTrustedFor() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          new Merges(home.site).draw("main", "dam>turbine");
+          home.fork("main", "wet");
+          home.age();
+          new Merges(home.site).draw("wet", "root>dam");
+          for (String study : List.of("study", "later")) {
+            home.sync("main", lab, "basin");
+            lab.fork("basin/main", study);
+            home.set("main", "r0", 7);
+          }
+          lab.delete("basin/main");
+          lab.backUp();
+          History heir = lab.restored("heir");
+          heir.delete("later");
+          heir.site.forgetPartners();
+          heir.age();
+          heir.storedBranches();
+          heir.age();
+          home.sync("wet", heir, "basin");
+
+          assertThat(new Merges(heir.site).merge("basin/wet", "study").getConflictsList()).isEmpty();
+          assertThat(heir.site.graph("study").live()).contains("dam", "turbine");
+        });
   }
 
   private static void assertDeletionPasses(History first, boolean restoresLab) {
@@ -297,7 +350,6 @@ class RestoredMergesTest {
   }
 
   @Test
-  @ExpectedToFail("release 0.3.0 did not mark what a merge revived, so it may be the old entity")
   void createdEntityMakesNoConflictEitherIfBothSidesHaveMergedOtherBranches() {
     play(
         1,
@@ -323,7 +375,6 @@ class RestoredMergesTest {
   }
 
   @Test
-  @ExpectedToFail("main keeps no remains for a scenario that has yet to merge anything")
   void garbageThatAnOldScenarioMergedFromAStudyConflictsWithNoNewEntity() {
     play(
         1,
@@ -373,7 +424,7 @@ class RestoredMergesTest {
         });
   }
 
-  private static void collectDam(Site site, String branch) {
+  static void collectDam(Site site, String branch) {
     site.branch(branch).write(tx -> tx.create("dam", "Dam", Map.of()));
     while (site.graph(branch).entities().containsKey("dam")) {
       site.world.sleep(1000);

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.core.graph.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -138,6 +139,28 @@ final class Site {
               gateway.catalog().change(gateway.lane().deadline(5000), change);
               return Done.DONE;
             })
+        .await();
+  }
+
+  /** Commits records as they are, such as those of an earlier release. */
+  void commit(String name, List<Version> records) {
+    Gateway gateway = cluster.node(0).gateway();
+    int id = branch(name).id();
+    world
+        .lane()
+        .on(
+            gateway.lane(),
+            () ->
+                gateway
+                    .transactions()
+                    .run(
+                        id,
+                        false,
+                        gateway.lane().deadline(5000),
+                        tx -> {
+                          records.forEach(tx::write);
+                          return tx.commit();
+                        }))
         .await();
   }
 

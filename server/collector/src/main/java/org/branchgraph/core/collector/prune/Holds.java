@@ -47,7 +47,6 @@ final class Holds {
   Holds(CatalogView catalog) {
     this.catalog = catalog;
     List<Relative> merging = new ArrayList<>();
-    Studies studies = new Studies(catalog);
 
     for (Branch branch : catalog.branches().toList()) {
       if (!Burials.isErased(catalog, branch)) {
@@ -67,7 +66,6 @@ final class Holds {
               add(pin.getBranch(), pin.getStamp());
               if (Pins.isForPartner(key)) {
                 lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max);
-                studies.add(key, pin);
               }
               BasePin base = BasePin.in(catalog, key);
               if (base != null) {
@@ -83,9 +81,7 @@ final class Holds {
         .forEach(pin -> add(abroad, pin.getBranch(), pin.getStamp()));
     merged = new Relatives(merging.stream());
     for (Branch trunk : trunks) {
-      Stream<Relative> others =
-          Stream.concat(
-              merging.stream().filter(each -> each.layer() != trunk.getId()), studies.of(trunk));
+      Stream<Relative> others = merging.stream().filter(each -> each.layer() != trunk.getId());
       // It stands for all that the mirror's source has.
       Relative source = new Relative(0, trunk.getDescent().getRemainsKeptAfter(), Long.MAX_VALUE);
       relatives.put(
@@ -119,7 +115,7 @@ final class Holds {
    * keeps all remains that it is sent, so the fork must, or it would seem to have deleted them.
    */
   private long sharedUntil(Branch branch) {
-    if (branch.getParent() != 0 && branch.getMirror()) {
+    if (branch.getKeepsRemains() || (branch.getParent() != 0 && branch.getMirror())) {
       return Long.MAX_VALUE;
     }
     long restoredAt = isHeld(branch.getId(), branch.getRestoredAt()) ? branch.getRestoredAt() : -1;

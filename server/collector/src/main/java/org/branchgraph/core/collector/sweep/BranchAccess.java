@@ -3,6 +3,7 @@ package org.branchgraph.core.collector.sweep;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Function;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.collector.scan.Reading;
 import org.branchgraph.core.graph.Span;
@@ -11,6 +12,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.StagedCommit;
 import org.branchgraph.core.view.View;
@@ -34,6 +36,11 @@ record BranchAccess(Gateway gateway, Branch branch) {
 
   View latest() {
     return gateway.views().latest(branch, deadline(0));
+  }
+
+  /** What every cluster calls a sweep that has judged this snapshot, and so commits after it. */
+  GlobalSnapshot sweepAfter(View snapshot) {
+    return new Descents(gateway.catalog().view()).name(branch.getId(), snapshot.stamp() + 1);
   }
 
   /** Commits the records whatever else has happened, and returns the stamp. */

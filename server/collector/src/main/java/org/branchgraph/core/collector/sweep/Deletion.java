@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -67,7 +68,10 @@ final class Deletion {
     List<Candidate> doomed = judge(judged);
     try {
       if (!doomed.isEmpty()) {
-        branch.commit(snapshot, evidence(doomed), removal(past, doomed, records));
+        branch.commit(
+            snapshot,
+            evidence(doomed),
+            removal(past, branch.sweepAfter(snapshot), doomed, records));
       }
       return doomed.stream().map(candidate -> candidate.id).toList();
     } catch (Failure failure) {
@@ -112,7 +116,8 @@ final class Deletion {
     return spans;
   }
 
-  private static List<Version> removal(Past past, List<Candidate> doomed, List<Version> records) {
+  private static List<Version> removal(
+      Past past, GlobalSnapshot sweep, List<Candidate> doomed, List<Version> records) {
     Map<String, Long> since = new HashMap<>();
     for (Component component : Component.among(doomed)) {
       long stamp = past.since(component.members());
@@ -123,7 +128,7 @@ final class Deletion {
       Long stamp = since.get(Keys.entity(record.getKey()));
       if (stamp != null) {
         past.replace(record.getKey());
-        remove(record, stamp, since::containsKey, writes::add);
+        remove(record, stamp, sweep, since::containsKey, writes::add);
       }
     }
     past.removeLeftovers(since::containsKey, writes::add);
@@ -132,11 +137,15 @@ final class Deletion {
 
   /** What the commit writes for one record of a doomed entity. */
   static void remove(
-      Version record, long since, Predicate<String> doomed, Consumer<Version> writes) {
+      Version record,
+      long since,
+      GlobalSnapshot sweep,
+      Predicate<String> doomed,
+      Consumer<Version> writes) {
     ByteString key = record.getKey();
     Part part = Keys.part(key);
     if (part.isData()) {
-      writes.accept(Remains.of(record, since));
+      writes.accept(Remains.of(record, since, part == Part.HEADER ? sweep : null));
     } else if (part != Part.PARDON) {
       writes.accept(
           part == Part.CONDEMNED ? Records.of(key, Condemned.SWEPT) : Records.tombstone(key));

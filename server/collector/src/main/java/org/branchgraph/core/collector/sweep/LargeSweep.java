@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.collector.scan.Reading;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -131,6 +132,7 @@ final class LargeSweep {
                 }
               }
             });
+    GlobalSnapshot sweep = branch.sweepAfter(view);
     Past past = new Past(branch, view, hasLeftovers ? batch : List.of());
     findings.stream(
         batch,
@@ -141,7 +143,7 @@ final class LargeSweep {
           }
           targets.note(batch.get(index), key);
           past.replace(key);
-          Deletion.remove(version, since, survey::isDoomed, writes);
+          Deletion.remove(version, since, sweep, survey::isDoomed, writes);
         });
     past.removeLeftovers(survey::isDoomed, writes);
     targets.finish();

@@ -169,7 +169,8 @@ public final class ManifestWriter {
     Manifest.Entry.Builder entry =
         Manifest.Entry.newBuilder()
             .setBranch(Runs.identity(Runs.cluster(catalog), branch))
-            .setOrigin(Copies.originOf(catalog, branch));
+            .setOrigin(Copies.originOf(catalog, branch))
+            .setKeepsRemains(branch.getMirror() || branch.getKeepsRemains());
     Copies.Held mirror = Copies.at(catalog, id);
     return mirror == null ? entry : entry.setMirrorOf(mirror.copy().getSource());
   }

@@ -140,7 +140,10 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
             copy.layer(),
             mirror.setOrigin(entry.getOrigin()).setSource(entry.getMirrorOf()));
       } else if (copy.isHidden()) {
-        update.put(writable(update, copy, entry, settledAt).setDeletedAt(now));
+        update.put(
+            writable(update, copy, entry, settledAt)
+                .setDeletedAt(now)
+                .setKeepsRemains(entry.getKeepsRemains()));
         if (entry.getName().isEmpty()) {
           backup.pin(update, copy);
         }

@@ -41,9 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkFormat {
   /**
    * Rises with every change that an older release would misread. Format 1 has no descents, markers,
-   * sweeps or unchanged stops. Format 2 has a record of each sweep in place of remains.
+   * sweeps or unchanged stops. Format 2 has a record of each sweep in place of remains, and in
+   * format 3 those do not name their sweep.
    */
-  private static final byte FORMAT = 3;
+  private static final byte FORMAT = 4;
 
   private static final int COMPRESSION_LEVEL = 1;
   private static final int CARGO_COPIES = 6;
@@ -159,7 +160,7 @@ public final class ChunkFormat {
   /** Reads copy values into replies unparsed, so each must be laid out as a commit's would be. */
   private static boolean isSound(Version sent) throws InvalidProtocolBufferException {
     boolean remains = Remains.areIn(sent);
-    if (remains && (sent.hasValue() || sent.getRemains().size() < Remains.HEAD_BYTES)) {
+    if (remains && (sent.hasValue() || !Remains.areWhole(sent.getRemains()))) {
       return false;
     }
     Version record = Remains.uncollected(sent);

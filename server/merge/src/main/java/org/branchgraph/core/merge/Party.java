@@ -1,0 +1,51 @@
+package org.branchgraph.core.merge;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.sync.lineage.GlobalBranch;
+import org.branchgraph.core.view.View;
+
+/**
+ * A base, the source or the target of a merge as it is stored, and which sweeps lie in its past.
+ */
+final class Party {
+  private final Ancestry ancestry;
+  private final View view;
+  private final Side stored;
+  private final Map<GlobalBranch, Long> line;
+  private final Map<GlobalBranch, Long> held = new HashMap<>();
+
+  Party(Ancestry ancestry, View view, Side stored) {
+    this.ancestry = ancestry;
+    this.view = view;
+    this.stored = stored;
+    line = ancestry.descents().held(view);
+  }
+
+  Side stored() {
+    return stored;
+  }
+
+  /** Through forks, syncs and restores alone, which all pass on the very records of the sweep. */
+  boolean descendsFrom(GlobalSnapshot sweep) {
+    return sweep.getStamp() <= line.getOrDefault(GlobalBranch.of(sweep), 0L);
+  }
+
+  /** By descent, or through any chain of merges. A limited merge passes on no sweep. */
+  boolean holds(GlobalSnapshot sweep) {
+    GlobalBranch branch = GlobalBranch.of(sweep);
+    if (!descendsFrom(sweep) && !held.containsKey(branch)) {
+      held.put(branch, ancestry.held(view, List.of(branch)).getOrDefault(branch, 0L));
+    }
+    return descendsFrom(sweep) || sweep.getStamp() <= held.getOrDefault(branch, 0L);
+  }
+
+  /** Whether its newest commits are made on the cluster that made the sweep. */
+  boolean sharesClusterWith(GlobalSnapshot sweep) {
+    return Collections.max(line.entrySet(), Map.Entry.comparingByValue()).getKey().cluster()
+        == sweep.getCluster();
+  }
+}

@@ -1,0 +1,69 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+
+/**
+ * Finds the collected links whose far end may have been deleted and made again since. A deletion
+ * removes every record of its entity, so one that is older than the sweep proves that there was
+ * none.
+ *
+ * @param stored a side with its tombstones
+ */
+record SeveredLinks(Side stored) {
+  private static final int RECORDS_PER_READ = 100;
+
+  /** Takes the outgoing keys of links whose far ends exist. */
+  Set<ByteString> among(Set<ByteString> links) {
+    Map<ByteString, Version> collected = stored.newest(List.copyOf(links));
+    collected.values().removeIf(link -> !Remains.areIn(link));
+    Map<ByteString, Version> headers =
+        stored.newest(collected.keySet().stream().map(key -> Keys.header(farEnd(key))).toList());
+    Set<ByteString> severed = new HashSet<>();
+    collected.forEach(
+        (key, link) -> {
+          String id = farEnd(key);
+          Version header = headers.getOrDefault(Keys.header(id), Version.getDefaultInstance());
+          if (header.hasValue()
+              && header.getStamp() > link.getStamp()
+              && !isSameAsAt(id, link.getStamp())) {
+            severed.add(key);
+          }
+        });
+    return severed;
+  }
+
+  private boolean isSameAsAt(String id, long stamp) {
+    for (Span span = Spans.entity(id, Part.HEADER, Part.IN); span != null; ) {
+      Page page = stored.pages(List.of(span), RECORDS_PER_READ, false).getFirst();
+      if (Pages.versions(page).stream()
+          .anyMatch(
+              each -> each.hasValue() && (each.getStamp() <= stamp || isReturn(each.getKey())))) {
+        return true;
+      }
+      span = Spans.after(span, page);
+    }
+    return false;
+  }
+
+  /** The marks of an entity that was collected too, and has come back. */
+  private static boolean isReturn(ByteString key) {
+    return Rebirth.isMark(key) || Rebirth.isRevival(key);
+  }
+
+  private static String farEnd(ByteString link) {
+    return Keys.link(link).getTarget();
+  }
+}

@@ -1,0 +1,191 @@
+package org.branchgraph.sim.sync;
+
+import static org.branchgraph.sim.sync.RestoredMergesTest.collectDam;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.branchgraph.sim.sync.History.play;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.Selection;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Remains;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Remains name their sweep, and count for nothing against a side that has pruned them. */
+class NamedSweepsTest {
+  @Test
+  void nameSurvivesSyncsMergesAndRestores() {
+    play(
+        1,
+        first -> {
+          History lab = first.another("lab");
+          first.fork("main", "wet");
+          collectDam(first.site, "main");
+          first.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.set("study", "r0", 7);
+          first.age();
+          lab.backUp();
+          lab.restored("heir").sync("study", first, "lab");
+          first.merge("lab/study", "wet");
+          first.backUp();
+          Site home = first.restored("home2").site;
+          make(home, "main", "Weir");
+
+          assertThat(new Merges(home).merge("wet", "main").getConflictsList()).isEmpty();
+          assertThat(typeOfDam(home, "main")).isEqualTo("Weir");
+        });
+  }
+
+  @Test
+  void scenarioThatMergedMainAfterPruningHasDeletedNothing() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          collectDam(home.site, "main");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.age();
+          home.merge("main", "wet");
+          home.sync("wet", lab, "basin");
+          put(lab.site, "study", "Weir");
+
+          assertThat(conflicts(lab.site, "basin/wet", "study")).isEmpty();
+        });
+  }
+
+  @Test
+  void deletionStillCountsOnceItsTombstoneIsPruned() {
+    play(
+        1,
+        home -> {
+          Site site = home.site;
+          Merges merges = new Merges(site);
+          home.fork("main", "wet");
+          merges.draw("wet", "root>dam");
+          merges.merge("wet", "main");
+          merges.cut("main", "root", "dam");
+          site.branch("main").write(tx -> tx.delete("dam"));
+          merges.cut("wet", "root", "dam");
+          site.age();
+          merges.merge("wet", "main");
+          home.age();
+          put(site, "wet", "Weir");
+
+          assertThat(conflicts(site, "wet", "main"))
+              .extracting(MergeConflict::getId, MergeConflict::getTarget)
+              .containsExactly(tuple("dam", "deleted"));
+        });
+  }
+
+  @Test
+  void garbageThatALimitedMergeBroughtFromAThirdBranchConflictsWithANewEntity() {
+    play(
+        1,
+        home -> {
+          home.fork("main", "study");
+          home.fork("main", "other");
+          collectDam(home.site, "other");
+          History.send(
+              home.site,
+              History.request("other", "study").setOnly(Selection.newBuilder().addTypes("Dam")));
+          make(home.site, "main", "Weir");
+
+          assertThat(conflicts(home.site, "study", "main"))
+              .extracting(MergeConflict::getKind)
+              .containsExactly("type");
+        });
+  }
+
+  @Test
+  void putOnAPartnersRemainsMergesAlikeBeforeAndAfterPruning() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          collectDam(home.site, "main");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          put(lab.site, "study", "");
+          make(home.site, "main", "Dam");
+          lab.sync("study", home, "lab");
+          home.fork("lab/study", "review");
+          List<MergeConflict> before = conflicts(home.site, "main", "review");
+          home.age();
+
+          assertThat(before).extracting(MergeConflict::getKind).containsExactly("type");
+          assertThat(conflicts(home.site, "main", "review")).isEqualTo(before);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NEITHER,Weir", "TARGET,Weir", "SOURCE,Dam"})
+  void carriedRemainsWithoutANameStopTheMerge(Side prefer, String type) {
+    play(
+        2,
+        home -> {
+          home.fork("main", "wet");
+          home.site.commit("wet", List.of(Remains.of(Records.header("dam", "Dam", List.of()), 0)));
+          make(home.site, "main", "Weir");
+
+          assertThat(new Merges(home.site).merge("wet", "main", prefer).getConflictsList())
+              .extracting(MergeConflict::getId, MergeConflict::getSource)
+              .contains(tuple("dam", "deleted or collected"));
+          assertThat(typeOfDam(home.site, "main")).isEqualTo(type);
+        });
+  }
+
+  @Test
+  void soDoesADeletionOverSuchRemainsThatMayBeOfTheOtherSidesEntity() {
+    play(
+        2,
+        home -> {
+          Site site = home.site;
+          site.commit("main", List.of(Remains.of(Records.header("dam", "Dam", List.of()), 0)));
+          home.fork("main", "wet");
+          make(site, "wet", "Gauge");
+          site.branch("main").write(tx -> tx.create("dam", "Weir", Map.of()));
+          site.branch("main").write(tx -> tx.delete("dam"));
+
+          assertThat(new Merges(site).merge("wet", "main", Side.SOURCE).getConflictsList())
+              .extracting(MergeConflict::getId, MergeConflict::getTarget)
+              .containsExactly(tuple("dam", "deleted or collected"));
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  private static void make(Site site, String branch, String type) {
+    site.branch(branch)
+        .write(
+            tx -> {
+              tx.create("dam", type, Map.of());
+              tx.link("root", "has", "dam");
+            });
+  }
+
+  private static void put(Site site, String branch, String type) {
+    site.branch(branch)
+        .write(
+            tx -> {
+              tx.put("dam", type, Map.of(), ByteString.EMPTY);
+              tx.link("root", "shows", "dam");
+            });
+  }
+
+  private static String typeOfDam(Site site, String branch) {
+    return requireNonNull(site.graph(branch).entities().get("dam")).type();
+  }
+
+  private static List<MergeConflict> conflicts(Site site, String source, String target) {
+    return History.send(site, History.request(source, target).setDryRun(true)).getConflictsList();
+  }
+}
