@@ -12,6 +12,7 @@
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
 | [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
+| [limited-merge-forks-the-river](limited-merge-forks-the-river.md) | A limited merge took half of a reroute |
 | [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
 | [merge-loads-all-neighbours](merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |
 | [merge-of-large-entity-refused](merge-of-large-entity-refused.md) | On a small heap, the merge of one large entity is refused |
@@ -22,7 +23,7 @@
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
 | [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](restored-merges-differ.md) | Two kinds of merge differ after a restore |
-| [restored-partner-doubts-a-deletion](restored-partner-doubts-a-deletion.md) | A restored partner doubts a deletion that passes through a study (open) |
+| [restored-partner-doubts-a-deletion](restored-partner-doubts-a-deletion.md) | A restored partner doubted a deletion that passed through a study |
 | [retyped-entity-loses-its-remains](retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |

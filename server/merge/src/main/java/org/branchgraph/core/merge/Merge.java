@@ -284,20 +284,12 @@ final class Merge {
     disputes = new Disputes(sides, conflicts);
     Edits edits = new Edits(outcome);
     Picks picks = Picks.of(request.getOnly(), sides);
-    View forkPoint = views.getFirst();
-    if (!forkPoint.layers().isEmpty() && exchangedUntil > forkPoint.stamp()) {
-      Doubts doubts =
-          new Doubts(stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
-      page(
-          new Difference(gateway, targetRead.get(), source, uncollected),
-          Spans.all(),
-          differences -> doubts.list(picks.among(differences), conflicts));
-      hashesDone = 0;
-    }
+    listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (Memory memory = new Memory(gateway.heap())) {
       ThreeWay threeWay =
           new ThreeWay(sides, picks, conflicts, edits, memory, bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
+      Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
       forEachChange(
           source,
           views,
@@ -309,8 +301,14 @@ final class Merge {
           },
           changes -> {
             Difference.Slice picked = picks.among(changes);
+            counterparts.note(changes, picked);
             threeWay.decide(picked);
           });
+      if (isLimited()) {
+        counterparts.settle(
+            reader -> forEachChange(source, views, sides, fibers, link -> {}, reader),
+            threeWay::decide);
+      }
       threeWay.finish(outcome);
       listUnproven(bygones, picks);
       Side live = Side.of(gateway, source, deadline);
@@ -336,6 +334,18 @@ final class Merge {
       }
     }
     return edits;
+  }
+
+  private void listDoubts(View source, View forkPoint, long exchangedUntil, Picks picks) {
+    if (!forkPoint.layers().isEmpty() && exchangedUntil > forkPoint.stamp()) {
+      Doubts doubts =
+          new Doubts(stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
+      page(
+          new Difference(gateway, targetRead.get(), source, uncollected),
+          Spans.all(),
+          differences -> doubts.list(picks.among(differences), conflicts));
+      hashesDone = 0;
+    }
   }
 
   /** Hands over what users have changed in the source since all the bases. */

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.Selection;
@@ -35,20 +36,26 @@ record Picks(boolean isLimited, Selector selector, Side target) {
       return changes;
     }
     Difference.Slice picked = selector.pick(changes);
-    List<String> ends =
-        picked.links().stream()
-            .filter(link -> link.after() != null)
-            .flatMap(link -> Keys.ends(link.key()).stream())
-            .distinct()
-            .toList();
-    Set<String> behind = new HashSet<>(target.missing(ends));
-    behind.removeAll(selector.withType(behind));
+    Set<String> behind = endsLeftBehind(picked.links());
     return new Difference.Slice(
         picked.entities(),
         picked.links().stream()
             .filter(link -> Collections.disjoint(Keys.ends(link.key()), behind))
             .toList(),
         picked.resume());
+  }
+
+  /** Of the ends of the links that the source has, those that the target lacks and is not given. */
+  Set<String> endsLeftBehind(List<Change> links) {
+    List<String> ends =
+        links.stream()
+            .filter(link -> link.after() != null)
+            .flatMap(link -> Keys.ends(link.key()).stream())
+            .distinct()
+            .toList();
+    Set<String> behind = new TreeSet<>(target.missing(ends));
+    behind.removeAll(selector.withType(behind));
+    return behind;
   }
 
   /** Those of the entities whose changes are left out, as far as a merge of links is concerned. */

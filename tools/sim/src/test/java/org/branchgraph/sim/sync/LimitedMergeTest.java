@@ -98,7 +98,8 @@ class LimitedMergeTest {
           Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
 
           MergeResult result =
-              merge(merges, byProp ? only.addProps("a") : only.addTypes(sample.type()), prefer);
+              mergeOrGiveWay(
+                  merges, byProp ? only.addProps("a") : only.addTypes(sample.type()), prefer);
 
           site.assertSound();
           if (byProp && result.getConflictCount() == 0) {
@@ -111,6 +112,16 @@ class LimitedMergeTest {
             assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
           }
         });
+  }
+
+  /** The source cannot be preferred where that takes an entity which is not selected. */
+  private static MergeResult mergeOrGiveWay(Merges merges, Selection.Builder only, Side prefer) {
+    try {
+      return merge(merges, only, prefer);
+    } catch (RuntimeException refusal) {
+      assertThat(refusal).hasMessageContaining("select its type too");
+      return merge(merges, only, Side.TARGET);
+    }
   }
 
   private static MergeResult merge(Merges merges, Selection.Builder only, Side prefer) {

@@ -420,10 +420,14 @@ class MergeCollectionTest {
     play(
         merges -> {
           changeACollectedLink(merges);
-          merges.site().branch("main").write(tx -> tx.put("gauge", "Weir", Map.of(), ByteString.EMPTY));
+          merges
+              .site()
+              .branch("main")
+              .write(tx -> tx.put("gauge", "Weir", Map.of(), ByteString.EMPTY));
 
           assertThat(merges.mergeAnyWay("wet", "main").getConflictsList()).isEmpty();
-          assertThat(merges.site().graph("main").links()).isEqualTo(merges.site().graph("wet").links());
+          assertThat(merges.site().graph("main").links())
+              .isEqualTo(merges.site().graph("wet").links());
         });
   }
 

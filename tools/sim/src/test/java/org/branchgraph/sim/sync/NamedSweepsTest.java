@@ -1,10 +1,10 @@
 package org.branchgraph.sim.sync;
 
-import static org.branchgraph.sim.sync.RestoredMergesTest.collectDam;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.branchgraph.sim.sync.History.play;
+import static org.branchgraph.sim.sync.RestoredMergesTest.collectDam;
 
 import com.google.protobuf.ByteString;
 import java.util.List;

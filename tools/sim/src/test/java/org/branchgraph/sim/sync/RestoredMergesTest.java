@@ -105,7 +105,8 @@ class RestoredMergesTest {
           heir.age();
           home.sync("wet", heir, "basin");
 
-          assertThat(new Merges(heir.site).merge("basin/wet", "study").getConflictsList()).isEmpty();
+          assertThat(new Merges(heir.site).merge("basin/wet", "study").getConflictsList())
+              .isEmpty();
           assertThat(heir.site.graph("study").live()).contains("dam", "turbine");
         });
   }

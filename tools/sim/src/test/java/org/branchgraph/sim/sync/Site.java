@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.core.graph.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +28,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;

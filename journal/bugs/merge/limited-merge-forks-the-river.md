@@ -1,0 +1,16 @@
+# A limited merge took half of a reroute
+
+**Found by** a model, with the manual's own example. A scenario put a dam into a river. `merge --type Dam` took the dam's two links but not the removal of the link that they replace, so the reach above had two outflows, and nothing said so.
+The same selection cut the river where the scenario had removed a dam, and so did a selection of the links' type without the dam's.
+
+**Cause.** Each link was selected by itself.
+
+**Fix.** `Counterparts` notes the ends of the links that the merge adds or removes. If the source has made the opposite change at such an end, and that is left out, it is a `partial` conflict.
+Preferring the source takes it too, and then its own counterparts. If that needs an entity which is not selected, the merge is refused.
+
+**Other ways.** Taking the removal unasked would make the example work at once. But the store does not know that two changes belong together: a basin that gains a dam and loses a gauge looks the same, and an earlier bug was
+[just such a removal](limited-merge-removes-unselected-link.md). A plain refusal would leave that basin no way to get its dam. Looking only at a link's source misses a new reach between the dam and the river below.
+
+**Cost.** A limited merge that takes some links and leaves others reads the source's changes twice, and once more for each round of counterparts that it takes. It holds up to four hashes, at 32 bytes, for each link that it takes.
+
+**Test.** `PartialMergeTest`.
