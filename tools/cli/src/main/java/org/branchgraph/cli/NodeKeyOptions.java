@@ -16,7 +16,7 @@ final class NodeKeyOptions {
       names = "--node-key",
       paramLabel = "FILE",
       description =
-          "A host's node.key, in place of the token. For nodes that have booted, and have not heard"
+          "A host's node-key.pem, in place of the token. For nodes that have booted, and have not heard"
               + " the catalog since.")
   private @Nullable Path key;
 

@@ -31,7 +31,7 @@ class PowerCutTest {
   @Test
   void theOthersWaitUntilAnOperatorWithANodesKeyDeclaresItLost() {
     cutPowerAndStartTwo();
-    String key = "--node-key=" + dir.resolve("credentials/hosts/127.0.0.1/node.key");
+    String key = "--node-key=" + dir.resolve("credentials/hosts/127.0.0.1/node-key.pem");
 
     assertThat(
             Poll.until(PATIENCE, () -> run("status", key).out().contains("retire node-2 --lost")))

@@ -68,7 +68,7 @@ public final class TokenCopy {
         throw UNAVAILABLE.because(
             "this node accepts no token yet: after a boot or a restore it may have forgotten a"
                 + " revocation, and it has not heard the catalog since. To see what it waits for,"
-                + " run `branchgraph status --node-key FILE` with its host's node.key");
+                + " run `branchgraph status --node-key FILE` with its host's node-key.pem");
       }
       caller.sleep(CHECK_MILLIS);
     }
