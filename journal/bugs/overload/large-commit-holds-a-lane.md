@@ -4,6 +4,9 @@
 
 **Cause.** A leader checks a commit in one step, since nothing may change between its checks and its stamp, and a replica applies an entry in one step too.
 
-**What a fix needs.** The check would have to take its locks first and then give way, and an entry would have to be applied over several turns, hidden from readers. Staged commits do that for deletes. I did not build it.
+**Since then** the look-ups of its checks [give way](../../design/lane-steps.md). What is left in one step is proportional to the request: its footprint, its locks, and applying it.
+
+**What a fix needs.** An entry would have to be applied over several turns, hidden from readers. Staged commits do that for deletes, but they write everything twice and lock the layer. Writing an entry's records ahead of its
+applied index would be cheaper, but a store could then hold part of a commit, which a revival without the log must never meet. I did not build either.
 
 **Test.** `LaneTurnsTest.aLargeCommitIsAppliedOverSeveralTurns`, marked as expected to fail.

@@ -1,14 +1,19 @@
 package org.branchgraph.core.transaction;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.branchgraph.api.Anchors;
+import org.branchgraph.api.Edit;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -18,16 +23,20 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.RecordSource;
 
 /**
  * Keeps the collector from taking what a transaction reads. Before a condemned entity is shown, a
- * pardon is committed, which the sweep either sees or conflicts with. If the sweep came first, the
- * read fails: it can neither hold the entity nor leave it out of its snapshot. Where no pardon can
- * be had, the entity is shown only if a sweep would have to ask this node first.
+ * pardon is committed, which the sweep either sees or conflicts with. Where no pardon can be had,
+ * the entity is shown only if a sweep would have to ask this node first.
+ *
+ * <p>If the sweep came first, a strong transaction has a conflict. A weak one is shown its snapshot
+ * all the same, and is refused only a commit that names an entity which has been swept.
  */
 public final class Rescues {
   private static final long PATIENCE_MILLIS = 3000;
@@ -38,6 +47,9 @@ public final class Rescues {
 
   /** Shown without a pardon. */
   private final Set<String> unpardoned = new LinkedHashSet<>();
+
+  /** The last pardon that came too late for some entity; 0 if none did. */
+  private long tooLateAt;
 
   Rescues(Transactions transactions, Transaction transaction) {
     this.transactions = transactions;
@@ -65,9 +77,7 @@ public final class Rescues {
       return;
     }
     try {
-      // A weak transaction never conflicts: the collector has stopped waiting for it.
-      Failure.Kind tooLate = transaction.isStrong() ? CONFLICT : Failure.Kind.EXPIRED;
-      hold(List.copyOf(flagged), transaction.deadline().halfWithin(PATIENCE_MILLIS), tooLate);
+      hold(List.copyOf(flagged), transaction.deadline().halfWithin(PATIENCE_MILLIS));
     } catch (Failure failure) {
       if (!failure.isTransient() && failure.kind() != OUTCOME_UNKNOWN) {
         throw failure;
@@ -80,54 +90,91 @@ public final class Rescues {
     }
   }
 
-  boolean lacksPardons() {
-    return !unpardoned.isEmpty();
+  /** A swept entity has lost its links, so no pardon holds what it linked to. */
+  boolean holdsAllItRead() {
+    return unpardoned.isEmpty() && tooLateAt == 0;
   }
 
-  /** Before a commit, since a sweep may have passed the fence before they were read. */
-  void catchUp() {
-    try {
-      if (lacksPardons()) {
-        hold(List.copyOf(unpardoned), transaction.deadline(), UNAVAILABLE);
+  /** Throws unless a transaction with these edits may commit. */
+  void requireUsable(List<Plan.Step> steps) {
+    catchUp();
+    if (tooLateAt != 0) {
+      for (List<Plan.Step> some : Lists.partition(steps, RecordSource.SPANS_PER_READ)) {
+        List<String> ids = some.stream().flatMap(Rescues::namedBy).distinct().toList();
+        requireUnswept(ids, tooLateAt, transaction.deadline(), EXPIRED);
       }
+    }
+  }
+
+  private static Stream<String> namedBy(Plan.Step step) {
+    return switch (step) {
+      case Plan.UserEdit(Edit edit) ->
+          Stream.of(Anchors.of(edit), edit.getLink().getTarget(), edit.getUnlink().getTarget())
+              .filter(id -> !id.isEmpty());
+      case Plan.PackedRow row -> Stream.of(Anchors.of(row.edit()));
+      case Plan.RawWrite(Version record) -> Stream.of(Keys.entity(record.getKey()));
+    };
+  }
+
+  /** A sweep may have passed the fence before these were read. */
+  private void catchUp() {
+    if (unpardoned.isEmpty()) {
+      return;
+    }
+    List<String> ids = List.copyOf(unpardoned);
+    Deadline deadline = transaction.deadline();
+    try {
+      requireUnswept(ids, pardon(ids, deadline), deadline, UNAVAILABLE);
     } catch (Failure failure) {
       // The doubt is not about the transaction's own commit.
       throw failure.kind() == OUTCOME_UNKNOWN
           ? UNAVAILABLE.because("what this transaction read could not be held; run it again")
           : failure;
     }
+    pardoned.addAll(ids);
+    unpardoned.clear();
   }
 
-  private void hold(List<String> ids, Deadline deadline, Failure.Kind tooLate) {
-    List<String> swept = pardon(ids, deadline);
+  private void hold(List<String> ids, Deadline deadline) {
+    long stamp = pardon(ids, deadline);
+    if (transaction.isStrong()) {
+      requireUnswept(ids, stamp, deadline, CONFLICT);
+    } else if (!swept(ids, stamp, deadline).isEmpty()) {
+      tooLateAt = stamp;
+    }
+    pardoned.addAll(ids);
+  }
+
+  private void requireUnswept(List<String> ids, long stamp, Deadline deadline, Failure.Kind kind) {
+    List<String> swept = swept(ids, stamp, deadline);
     if (!swept.isEmpty()) {
-      throw tooLate.because(
+      throw kind.because(
           "'%s' has been collected since this transaction began; run it again"
               .formatted(swept.getFirst()));
     }
-    pardoned.addAll(ids);
-    ids.forEach(unpardoned::remove);
   }
 
   private static boolean isFlag(PageCursor record) {
     return record.part() == Part.CONDEMNED && record.value().equals(Condemned.FLAGGED);
   }
 
-  /** Returns those that were swept before. */
-  private List<String> pardon(List<String> ids, Deadline deadline) {
-    int layer = transaction.branch().getId();
-    long stamp =
-        transactions.run(
-            layer,
-            false,
-            deadline,
-            pardons -> {
-              ids.forEach(id -> pardons.write(Records.of(Keys.pardon(id), Condemned.FLAGGED)));
-              return pardons.commit();
-            });
+  /** Returns the stamp of the pardons. */
+  private long pardon(List<String> ids, Deadline deadline) {
+    return transactions.run(
+        transaction.branch().getId(),
+        false,
+        deadline,
+        pardons -> {
+          ids.forEach(id -> pardons.write(Records.of(Keys.pardon(id), Condemned.FLAGGED)));
+          return pardons.commit();
+        });
+  }
+
+  /** Those that were swept between the snapshot and the stamp. */
+  private List<String> swept(List<String> ids, long stamp, Deadline deadline) {
     ScanSpec later =
         ScanSpec.newBuilder()
-            .setLayer(layer)
+            .setLayer(transaction.branch().getId())
             .setStamp(stamp)
             .setSince(transaction.snapshot())
             .setHistory(true)

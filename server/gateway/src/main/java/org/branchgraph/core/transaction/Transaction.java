@@ -282,7 +282,7 @@ public final class Transaction extends Bag.Member {
       throw UNAVAILABLE.because(
           "this transaction read while its node was cut off, so it cannot write; run it again");
     } else if (rescues != null) {
-      rescues.catchUp();
+      rescues.requireUsable(steps);
     }
     dropPreview();
     Committer committer = transactions.committer(deadline());
@@ -544,7 +544,7 @@ public final class Transaction extends Bag.Member {
     if (kind != Kind.WRITER || snapshot instanceof FixedSnapshot) {
       return Long.MAX_VALUE;
     }
-    return snapshot.isBehindFence() || (rescues != null && rescues.lacksPardons())
+    return snapshot.isBehindFence() || (rescues != null && !rescues.holdsAllItRead())
         ? 0
         : oldestStamp();
   }

@@ -7,6 +7,7 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerPages;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,7 @@ public final class InheritedRead {
       spans[index] = span;
       pages[index] = page;
       cachedBytes += page.bytes();
+      Fiber.countRecords(1 + page.getCount());
     }
     return page != null;
   }

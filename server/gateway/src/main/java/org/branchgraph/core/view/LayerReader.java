@@ -16,6 +16,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
@@ -135,6 +136,7 @@ public final class LayerReader {
 
   private LayerPages spread(
       CatalogView map, int layer, List<Span> spans, Call call, Deadline deadline) {
+    Fiber.giveWayIfDue();
     LayerPages reply = askShards(map, layer, spans, call, deadline);
     if (reply.forgottenIn() > router.map().version()) {
       throw WRONG_SHARD.because("this node has not heard which branches have been erased");

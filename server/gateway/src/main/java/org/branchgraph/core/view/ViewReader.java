@@ -17,6 +17,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerPages;
@@ -103,6 +104,7 @@ public final class ViewReader {
   /** Starts reading a view's inherited layers. */
   public InheritedRead inherited(
       List<Layer> below, List<Span> spans, int limit, boolean content, Deadline deadline) {
+    Fiber.giveWayIfDue();
     InheritedRead.Source source =
         new InheritedRead.Source() {
           @Override

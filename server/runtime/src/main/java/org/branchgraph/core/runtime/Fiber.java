@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * cannot be made to repeat a run.
  */
 public final class Fiber implements Runnable {
+  /** About a millisecond's worth. They are counted, not timed, so a simulation gives way too. */
+  private static final int RECORDS_PER_STEP = 4096;
+
   private static final MethodHandle CREATE;
   private static final MethodHandle RESUME;
   private static final MethodHandle SUSPEND;
@@ -47,6 +50,10 @@ public final class Fiber implements Runnable {
 
   private static final class Running {
     @Nullable Fiber fiber;
+    long records;
+
+    /** What {@link #records} was when the lane last resumed a fiber. */
+    long recordsBeforeStep;
   }
 
   private final Lane lane;
@@ -85,6 +92,27 @@ public final class Fiber implements Runnable {
     suspend();
   }
 
+  /** Notes that the running task has handled so many records. It never waits. */
+  public static void countRecords(long records) {
+    RUNNING.get().records += records;
+  }
+
+  /** All that this thread has counted. Only differences mean anything. */
+  public static long recordsCounted() {
+    return RUNNING.get().records;
+  }
+
+  /**
+   * Steps back if the running task has handled its share of records. A loop that only awaits needs
+   * this too, since an answer from this lane's own memory is there without a wait.
+   */
+  public static void giveWayIfDue() {
+    Running running = RUNNING.get();
+    if (running.records - running.recordsBeforeStep >= RECORDS_PER_STEP) {
+      stepBack();
+    }
+  }
+
   static void suspend() {
     try {
       SUSPEND.invokeExact();
@@ -102,6 +130,9 @@ public final class Fiber implements Runnable {
   public void run() {
     Running running = RUNNING.get();
     Fiber outer = running.fiber;
+    if (outer == null) {
+      running.recordsBeforeStep = running.records;
+    }
     running.fiber = this;
     try {
       RESUME.invokeExact(continuation);

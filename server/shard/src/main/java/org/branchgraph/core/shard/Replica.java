@@ -23,6 +23,7 @@ import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
@@ -33,6 +34,7 @@ import org.branchgraph.core.shard.leader.Leader;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.TypeIndex;
+import org.branchgraph.core.shard.read.Watches;
 import org.branchgraph.core.shard.state.Changes;
 import org.branchgraph.core.shard.state.Footprint;
 import org.branchgraph.core.shard.state.Journal;
@@ -61,6 +63,7 @@ public final class Replica implements StateMachine {
   public final Headroom headroom;
   public final LongConsumer tokenCheck;
   public final TypeIndex types = new TypeIndex(this);
+  public final Watches watches = new Watches(this);
 
   private final int id;
   private final Clock clock;
@@ -343,8 +346,10 @@ public final class Replica implements StateMachine {
     Batch batch = new Batch();
     List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
+    Fiber.countRecords(batch.changes().size());
     rows.written(batch, entry);
     types.written(batch);
+    watches.written(batch);
 
     if (leading != null) {
       leading.proposer.oldestApplied();

@@ -181,7 +181,7 @@ public final class Host {
   }
 
   private static SimStore newStore(World world) {
-    SimStore store = new SimStore(world.random());
+    SimStore store = new SimStore(world.random(), world.stepMeter());
     if (world.hasSmallCaches()) {
       store.setCacheBytes(SMALL_CACHE_BYTES);
     }

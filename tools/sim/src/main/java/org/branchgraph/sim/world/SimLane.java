@@ -107,6 +107,7 @@ final class SimLane implements Lane {
   private <T> void workOn(Supplier<T> work, Promise<T> result) {
     long delayMillis = world.random().nextLong(3) + process.workerMillis();
     try {
+      world.stepMeter().exemptStep();
       T value = work.get();
       schedule(delayMillis, () -> result.complete(value));
     } catch (Failure failure) {
@@ -146,7 +147,7 @@ final class SimLane implements Lane {
     }
     int count = 1 + world.random().nextInt(TASKS_PER_TURN_MAX);
     for (int i = 0; i < count && process.isRunning() && !tasks.isEmpty(); i++) {
-      tasks.remove().run();
+      world.stepMeter().run(tasks.remove(), !equals(world.lane()));
       checks.removeIf(check -> !check.getAsBoolean());
     }
     turnDue = false;

@@ -25,6 +25,7 @@ public final class SimStore implements Store {
 
   private final List<KeyRange> reclaimed = new ArrayList<>();
   private final RandomGenerator random;
+  private final StepMeter meter;
 
   /** One tree for each column. An array is never changed once it is stored here. */
   private @Nullable Treap[] current = new Treap[Column.values().length];
@@ -42,12 +43,14 @@ public final class SimStore implements Store {
   private double missChance;
   private Room room = Room.ENDLESS;
 
-  public SimStore(RandomGenerator random) {
+  SimStore(RandomGenerator random, StepMeter meter) {
     this.random = random;
+    this.meter = meter;
   }
 
   @Override
   public byte @Nullable [] get(Column column, byte[] key) {
+    meter.countRead();
     byte[] value = Treap.get(current[column.ordinal()], key);
     return value == null ? null : value.clone();
   }
@@ -62,7 +65,8 @@ public final class SimStore implements Store {
     if (range.column() == Column.GRAPH && range.from().length >= Keys.LAYER_BYTES) {
       scans.add(Keys.layer(range.from()));
     }
-    return new TreapCursor(current[range.column().ordinal()], range, () -> steps++);
+    return new TreapCursor(
+        current[range.column().ordinal()], range, () -> steps++, meter::countRead);
   }
 
   /** How many cursors have been opened in the layer. */
@@ -108,6 +112,7 @@ public final class SimStore implements Store {
 
   @Override
   public void write(Batch batch) {
+    meter.countWrites(batch.changes().size());
     @Nullable Treap[] next = current.clone();
     for (Batch.Change change : batch.changes()) {
       switch (change) {
@@ -137,7 +142,7 @@ public final class SimStore implements Store {
   }
 
   SimStore copy() {
-    SimStore copy = new SimStore(random);
+    SimStore copy = new SimStore(random, meter);
     copy.current = current;
     return copy;
   }

@@ -14,12 +14,16 @@ final class TreapCursor implements Cursor {
   private final KeyRange range;
   private final Runnable onStep;
 
+  /** Told of seeks too. */
+  private final Runnable onMove;
+
   /** The current node, then its ancestors that are still to come. */
   private final Deque<Treap> path = new ArrayDeque<>();
 
   private boolean closed;
 
-  TreapCursor(@Nullable Treap root, KeyRange range, Runnable onStep) {
+  TreapCursor(@Nullable Treap root, KeyRange range, Runnable onStep, Runnable onMove) {
+    this.onMove = onMove;
     this.onStep = onStep;
     this.root = root;
     this.range = range;
@@ -45,6 +49,7 @@ final class TreapCursor implements Cursor {
   @Override
   public void next() {
     onStep.run();
+    onMove.run();
     Treap tree = current().right();
     path.pop();
     for (; tree != null; tree = tree.left()) {
@@ -55,6 +60,7 @@ final class TreapCursor implements Cursor {
   @Override
   public void seek(byte[] key) {
     Invariants.check(Arrays.compareUnsigned(key, range.from()) >= 0, "no seek before the range");
+    onMove.run();
     path.clear();
     Treap tree = root;
     while (tree != null) {

@@ -39,6 +39,7 @@ public final class World {
   private long nanos;
   private long sequence;
   private long trace;
+  private final StepMeter stepMeter = new StepMeter();
   private String running = "";
   private boolean cachesMayBePoor = true;
 
@@ -162,6 +163,10 @@ public final class World {
     Host host = new Host(this, address);
     network.attach(host);
     return host;
+  }
+
+  public StepMeter stepMeter() {
+    return stepMeter;
   }
 
   long nanos() {

@@ -201,8 +201,7 @@ final class Campaign {
     if (world.chance(0.3)) {
       user.withPastStamp(stamp -> audit(user.at(stamp)));
     } else {
-      Recorded tx = user.either();
-      garbage.unlessSwept(user, collects() && tx.level == Recorded.Level.WEAK, () -> audit(tx));
+      audit(user.either());
     }
   }
 

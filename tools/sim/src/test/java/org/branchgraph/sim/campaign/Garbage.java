@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Edits;
+import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Query;
@@ -32,7 +32,7 @@ import org.branchgraph.sim.world.World;
 final class Garbage implements Workload {
   private static final String KEEPER = "garbage";
   private static final Map<String, Integer> PROPS = Map.of("level", 1);
-  private static final Pattern SWEPT = Pattern.compile("'([^']+)' has been collected since");
+  private static final String SWEPT = "has been collected since";
 
   private record Cycle(String name, int size, int branch, long askedMillis) {
     List<String> ids() {
@@ -99,29 +99,15 @@ final class Garbage implements Workload {
         .anyMatch(cycle -> graph.entities().containsKey(cycle.ids().getFirst()));
   }
 
-  /** Only a weak transaction may expire because a sweep outran it, and only over garbage. */
-  void unlessSwept(User user, boolean mayExpire, Runnable work) {
-    try {
-      work.run();
-    } catch (ClientError error) {
-      Matcher swept = SWEPT.matcher(String.valueOf(error.getMessage()));
-      if (!(mayExpire && error.code() == EXPIRED && swept.find() && mayGo(user, swept.group(1)))) {
-        throw error;
-      }
-    }
-  }
-
-  /** The studies have their own judge of what the collector took. */
-  private boolean mayGo(User user, String id) {
+  /** Whether the collector may have taken the cycle by now. */
+  private boolean mayGo(User user, Cycle cycle) {
     int branch = user.branch().id();
     Stream<Cycle> young =
         Stream.concat(cycles.stream(), rewritten.stream())
-            .filter(
-                cycle -> cycle.branch() == branch && user.isWithinRetention(cycle.askedMillis()));
+            .filter(each -> each.branch() == branch && user.isWithinRetention(each.askedMillis()));
     Stream<Cycle> revived =
         revivals.stream().filter(revival -> revival.branch() == branch).map(Revival::cycle);
-    return Studies.owns(id)
-        || (owns(id) && Stream.concat(young, revived).noneMatch(cycle -> cycle.ids().contains(id)));
+    return Stream.concat(young, revived).noneMatch(each -> each.name().equals(cycle.name()));
   }
 
   private void make(User user) {
@@ -184,19 +170,42 @@ final class Garbage implements Workload {
     boolean strong = world.chance(0.5);
     SimTransaction tx = strong ? user.branch().strong() : user.branch().weak();
     String read = world.pick(cycle.ids());
-    AtomicBoolean seen = new AtomicBoolean();
-    unlessSwept(user, !strong, () -> seen.set(sees(world, tx, read)));
-    if (!seen.get()) {
+    if (!sees(world, tx, read)) {
       tx.rollback();
       return;
     }
+    // A weak snapshot may show what a sweep had taken before the read.
+    Promise<Boolean> mayBeGone =
+        strong || !mayGo(user, cycle)
+            ? Promise.of(false)
+            : world.lane().spawn(() -> !isSeenNow(user, read));
     world.sleep(world.random().nextLong(2 * user.retentionMillis()));
     if (world.chance(0.5)) {
       assertThat(tx.traverse(read)).as("the rest of a held cycle").hasSize(cycle.size() - 1);
     }
     tx.link(KEEPER, "keeps", world.pick(cycle.ids()));
-    tx.commit();
-    revivals.add(new Revival(cycle, user.branch().id()));
+    try {
+      tx.commit();
+      revivals.add(new Revival(cycle, user.branch().id()));
+    } catch (ClientError error) {
+      boolean swept = error.code() == EXPIRED && String.valueOf(error.getMessage()).contains(SWEPT);
+      if (!swept || !mayBeGone.await()) {
+        throw error;
+      }
+    }
+  }
+
+  /** Reads the past, which rescues nothing. False also if a fault keeps it from looking. */
+  private static boolean isSeenNow(User user, String id) {
+    SimBranch branch = user.branch();
+    AtomicBoolean seen = new AtomicBoolean();
+    ClientError.codeOf(
+        () -> {
+          SimTransaction now = branch.at(branch.latestStamp());
+          seen.set(now.get(id) != null);
+          now.rollback();
+        });
+    return seen.get();
   }
 
   private static boolean sees(World world, SimTransaction tx, String id) {

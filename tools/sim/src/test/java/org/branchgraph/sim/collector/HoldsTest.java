@@ -6,6 +6,7 @@ import static org.branchgraph.sim.collector.Scene.entities;
 import static org.branchgraph.sim.collector.Scene.present;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -229,6 +230,70 @@ class HoldsTest {
           tx.link("root", "to", "a");
           tx.commit();
         });
+  }
+
+  @Test
+  void weakReaderThatASweepHasOutrunSeesItsWholeSnapshotAndMayWriteElsewhere() {
+    Scene.play(
+        scene -> {
+          SimTransaction tx = outrun(scene);
+          assertThat(Lists.transform(tx.scan(), Entity::getId))
+              .containsExactlyInAnyOrder("root", "hub", "a", "b");
+          assertThat(tx.traverse("a")).containsExactly("b", "hub");
+          assertThat(tx.linksTo("hub")).hasSize(2);
+          tx.set("hub", Map.of("inflows", 2));
+          tx.commit();
+          assertThat(entities(scene.main)).containsExactly("hub");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"link", "set", "put", "put of a target"})
+  void commitThatUsesWhatASweepTookIsRefused(String use) {
+    Scene.play(
+        scene -> {
+          SimTransaction tx = outrun(scene);
+          assertThat(tx.linksFrom("a")).hasSize(1);
+          switch (use) {
+            case "link" -> tx.link("root", "to", "a");
+            case "set" -> tx.set("a", Map.of("level", 1));
+            case "put" -> tx.put("a", "", Map.of("level", 1), ByteString.EMPTY);
+            default -> tx.put("b", "", Map.of("level", 1), ByteString.EMPTY);
+          }
+          assertThat(ClientError.codeOf(tx::commit)).isEqualTo(ErrorCode.EXPIRED);
+          assertThat(entities(scene.main)).containsExactly("hub");
+        });
+  }
+
+  @Test
+  void whatASweptEntityLinkedToIsHeldThoughItsFlagIsOverdue() {
+    Scene.play(
+        scene -> {
+          draw(scene.main, "a>c");
+          SimTransaction older = scene.main.strong();
+          present(older, "root");
+          scene.age();
+          assertThat(scene.collect().getDeferred()).isEqualTo(2);
+          scene.world.sleep(WAIT_MILLIS + 1000);
+          SimTransaction tx = scene.main.weak();
+          present(tx, "root");
+          older.rollback();
+          scene.sweep(scene.cluster.leaderOf(1), scene.main, List.of("a"), () -> {});
+          assertThat(entities(scene.main)).contains("c").doesNotContain("a");
+          assertThat(tx.linksFrom("a")).hasSize(1);
+          scene.collect();
+          tx.link("root", "to", "c");
+          tx.commit();
+        });
+  }
+
+  /** A weak transaction whose snapshot has {@code a} and {@code b}, which are gone. */
+  private static SimTransaction outrun(Scene scene) {
+    draw(scene.main, "root>hub", "a>b>hub");
+    scene.age();
+    SimTransaction tx = scene.main.weak();
+    scene.sweep(scene.cluster.node(0), scene.main, List.of("a", "b"), () -> present(tx, "root"));
+    return tx;
   }
 
   private static SimNode notCoordinating(Scene scene) {

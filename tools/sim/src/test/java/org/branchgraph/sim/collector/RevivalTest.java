@@ -10,11 +10,9 @@ import static org.branchgraph.sim.collector.Scene.present;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.Pass;
@@ -105,13 +103,10 @@ class RevivalTest {
     scene.world.sleep(scene.world.random().nextLong(12));
     SimTransaction tx = scene.main.weak();
     if (scene.world.chance(0.5)) {
-      AtomicBoolean found = new AtomicBoolean();
-      ErrorCode refusal = ClientError.codeOf(() -> found.set(tx.get("b") != null));
-      assertThat(refusal).isIn(null, ErrorCode.EXPIRED);
-      if (refusal == null) {
-        assertThat(found.get()).isEqualTo(entitiesAt(scene.main, tx.snapshot()).contains("b"));
-      }
-      return found.get();
+      boolean found = tx.get("b") != null;
+      assertThat(found).isEqualTo(entitiesAt(scene.main, tx.snapshot()).contains("b"));
+      // Its pardon has been committed, so what the sweep has not taken by now must stay.
+      return found && entitiesAt(scene.main, scene.main.latestStamp()).contains("b");
     }
     tx.link("root", "to", "b");
     return ClientError.codeOf(tx::commit) == null;
@@ -216,7 +211,7 @@ class RevivalTest {
   }
 
   @Test
-  void readAfterTheSweepIsRefusedAndTheIdsMayBeUsedAgain() {
+  void readAfterTheSweepShowsTheSnapshotAndTheIdsMayBeUsedAgain() {
     assertIdsMayBeUsedAgain(
         main -> {
           main.write(later -> later.set("root", Map.of("after", "the sweep")));
@@ -230,7 +225,7 @@ class RevivalTest {
         scene -> {
           SimTransaction tx = scene.main.weak();
           sweepChain(scene, () -> present(tx, "root"));
-          assertThat(ClientError.codeOf(() -> tx.get("a"))).isEqualTo(ErrorCode.EXPIRED);
+          present(tx, "a");
           SimTransaction again = begin.apply(scene.main);
           assertThat(again.get("a")).isNull();
           assertThat(again.linksTo("hub")).extracting(Link::getSource).containsExactly("root");

@@ -3,9 +3,15 @@ package org.branchgraph.sim.traps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
@@ -13,13 +19,17 @@ import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.SimStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How much one commit makes a lane do in one turn, during which it does nothing else. */
 class LaneTurnsTest {
   private static final int PROPS = 2000;
+  private static final int LINKS = 50_000;
 
   @Test
   void conditionsOnOneLargeEntityDoNotEachSearchTheStore() {
@@ -43,6 +53,82 @@ class LaneTurnsTest {
           assertThatThrownBy(() -> requireAll(main, 998)).hasMessageContaining("p998");
           assertThatThrownBy(() -> requireAll(main, 999)).hasMessageContaining("p999");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWalkWithALimitGivesWayAmongManyLinksThatLeadNowhereNew(boolean removed) {
+    Stage.playOnce(
+        stage -> {
+          SimBranch fork = stage.main.fork("hub");
+          List<String> keys = IntStream.range(0, LINKS).mapToObj("%05d"::formatted).toList();
+          for (List<String> some : Lists.partition(keys, 5000)) {
+            fork.write(tx -> some.forEach(key -> tx.edit(link(stage, key, false))));
+            if (removed) {
+              fork.write(tx -> some.forEach(key -> tx.edit(link(stage, key, true))));
+            }
+          }
+          fork.write(tx -> tx.link(stage.left, "is_later", "root"));
+          Traverse.Builder walk =
+              Traverse.newBuilder().setStart(stage.left).setLimit(removed ? 1 : 2);
+          for (int node = 0; node < 3; node++) {
+            assertThat(stage.via(node, fork).strong().traverse(walk)).endsWith("root");
+            assertThat(stage.via(node, fork).weakAfter(fork.latestStamp()).traverse(walk))
+                .endsWith("root");
+          }
+        });
+  }
+
+  @Test
+  void checksOfManyEntitiesWithManyPropsGiveWayAndSeeWhatIsDeletedMeanwhile() {
+    Stage.playOnce(
+        stage -> {
+          SimBranch fork = stage.main.fork("storm");
+          List<String> ids = IntStream.range(0, 600).mapToObj(i -> "reach/" + i).toList();
+          Map<String, Integer> steps = Maps.toMap(ids.subList(0, 100), String::length);
+          fork.write(tx -> ids.forEach(id -> tx.create(id, "Reach", Map.of())));
+          fork.write(tx -> ids.forEach(id -> tx.set(id, steps)));
+          SimNode leader = stage.cluster.leaderOf(stage.cluster.shardOf(fork, "root").getId());
+          leader.host().setSlowness(100);
+          for (int round = 0; round < 30; round++) {
+            List<String> left = ids.subList(round, ids.size());
+            SimTransaction all = fork.weak();
+            left.forEach(id -> all.set(id, Map.of("q", 1)));
+            Promise<Long> set = stage.attempt(all::commit);
+            stage.world.sleep(2L * round);
+            long deleted = fork.write(tx -> tx.delete(left.getFirst()));
+            assertThat(set.await()).isLessThan(deleted);
+          }
+        });
+  }
+
+  @Test
+  void longRowThatAWorkerLoadsHasWhatWasWrittenMeanwhile() {
+    Stage.playWithAmpleCaches(
+        stage -> {
+          List<String> keys = IntStream.range(0, 6000).mapToObj("%05d"::formatted).toList();
+          long linked =
+              stage.main.write(tx -> keys.forEach(key -> tx.edit(link(stage, key, false))));
+          SimBranch atFollower = stage.via(2);
+          stage.world.sleep(2000);
+          stage.node(2).host().process().setWorkerMillis(500);
+          assertThat(atFollower.weakAfter(linked).linksFrom(stage.left)).hasSize(keys.size());
+          stage.main.write(tx -> tx.edit(link(stage, keys.get(17), true)));
+          long changed = stage.main.write(tx -> tx.link(stage.left, "is_later", "root"));
+          stage.world.sleep(2000);
+          long steps = stage.node(2).host().store().steps();
+
+          assertThat(atFollower.weakAfter(changed).linksFrom(stage.left))
+              .hasSize(keys.size())
+              .noneMatch(link -> link.getKey().equals(keys.get(17)));
+          assertThat(stage.node(2).host().store().steps() - steps).isLessThan(keys.size() / 2);
+        });
+  }
+
+  private static Edit link(Stage stage, String key, boolean removes) {
+    Link.Builder link =
+        Link.newBuilder().setSource(stage.left).setType("feeds").setTarget(stage.right).setKey(key);
+    return (removes ? Edit.newBuilder().setUnlink(link) : Edit.newBuilder().setLink(link)).build();
   }
 
   @Test

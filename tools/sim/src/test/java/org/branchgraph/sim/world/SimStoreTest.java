@@ -25,7 +25,7 @@ class SimStoreTest {
   }
 
   private static void compareWithMap(SplittableRandom random) {
-    SimStore store = new SimStore(random);
+    SimStore store = new SimStore(random, new StepMeter());
     TreeMap<Integer, Integer> model = new TreeMap<>();
     for (int step = 0; step < 3000; step++) {
       Cursor cursor = store.scan(ALL);
@@ -53,7 +53,7 @@ class SimStoreTest {
   void aCrashLosesAnyTailOfTheUnflushedBatches() {
     Set<Integer> survivors = new HashSet<>();
     for (int seed = 0; seed < 200; seed++) {
-      SimStore store = new SimStore(new SplittableRandom(seed));
+      SimStore store = new SimStore(new SplittableRandom(seed), new StepMeter());
       for (int i = 0; i < 5; i++) {
         Batch batch = new Batch();
         batch.put(Column.GRAPH, key(i), key(i));

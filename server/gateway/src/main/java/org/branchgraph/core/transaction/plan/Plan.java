@@ -60,7 +60,7 @@ public final class Plan {
    * take a third of the room.
    */
   public record PackedRow(ByteString bytes) implements Step {
-    Edit edit() {
+    public Edit edit() {
       return Protos.parse(Edit.parser(), bytes);
     }
   }

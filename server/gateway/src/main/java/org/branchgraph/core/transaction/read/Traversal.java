@@ -32,8 +32,15 @@ final class Traversal {
   private final long limit;
   private final long starts;
   private final Set<String> seen = new HashSet<>();
-  private final Deque<Span> level = new ArrayDeque<>();
-  private final List<String> nextLevel = new ArrayList<>();
+  private Deque<String> level = new ArrayDeque<>();
+  private Deque<String> nextLevel = new ArrayDeque<>();
+
+  /** What pages have left of the links of this level's entities. */
+  private final Deque<Span> unfinished = new ArrayDeque<>();
+
+  /** It doubles with each read, since any number of links may lead to nothing new. */
+  private int leastWanted = 1;
+
   private long depth;
 
   /** Of the links in the page under way. */
@@ -56,7 +63,7 @@ final class Traversal {
   }
 
   boolean isDone() {
-    return level.isEmpty() || reached() >= limit;
+    return isLevelDone() || reached() >= limit;
   }
 
   /** Walks on until it has a page of ids, or has used a good part of its time. */
@@ -66,7 +73,7 @@ final class Traversal {
     linkBytes = 0;
     while (!isDone()) {
       step(page);
-      if (level.isEmpty()) {
+      if (isLevelDone()) {
         descend();
       }
       if (page.getIdsCount() >= GraphReader.PAGE_RECORDS
@@ -83,11 +90,16 @@ final class Traversal {
   }
 
   private void step(IdPage.Builder found) {
-    // No more entities are read than could still be needed.
-    int wanted = (int) Math.min(limit - reached(), GraphReader.PAGE_RECORDS);
+    // At first, no more is read than could still be needed.
+    int wanted = Math.clamp(limit - reached(), leastWanted, GraphReader.PAGE_RECORDS);
+    leastWanted = Math.min(2 * leastWanted, GraphReader.PAGE_RECORDS);
     List<Span> spans = new ArrayList<>();
-    while (!level.isEmpty() && spans.size() < Math.min(wanted, RecordSource.SPANS_PER_READ)) {
-      spans.add(level.remove());
+    String type = query.hasType() ? query.getType() : null;
+    while (!isLevelDone() && spans.size() < Math.min(wanted, RecordSource.SPANS_PER_READ)) {
+      spans.add(
+          level.isEmpty()
+              ? unfinished.remove()
+              : Spans.links(level.remove(), query.getIncoming(), type));
     }
     List<Page> pages = reader.linkPages(spans, query.getIncoming(), wanted);
     long bytes = 0;
@@ -109,7 +121,7 @@ final class Traversal {
       }
       Span rest = Spans.after(spans.get(i), pages.get(i));
       if (rest != null) {
-        level.add(rest);
+        unfinished.add(rest);
       }
     }
     memory.keep(bytes);
@@ -121,10 +133,13 @@ final class Traversal {
 
   private void descend() {
     if (!query.hasMaxDepth() || ++depth <= Integer.toUnsignedLong(query.getMaxDepth())) {
-      String type = query.hasType() ? query.getType() : null;
-      nextLevel.forEach(id -> level.add(Spans.links(id, query.getIncoming(), type)));
+      level = nextLevel;
     }
-    nextLevel.clear();
+    nextLevel = new ArrayDeque<>();
+  }
+
+  private boolean isLevelDone() {
+    return level.isEmpty() && unfinished.isEmpty();
   }
 
   private long reached() {

@@ -3,9 +3,7 @@ package org.branchgraph.core.transaction.snapshot;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -39,9 +37,6 @@ public final class StrongSnapshot implements Snapshot {
   /** Beyond this many spans, a fixed stamp is better than checking them again and again. */
   private static final int FEW_SPANS = 64;
 
-  /** Beyond this many, the whole branch counts as read. */
-  private static final int SPANS_MAX = 200_000;
-
   private static final int RETRIES_BEFORE_BARRIER = 3;
 
   /** About what a small transaction makes, with its leases and its commit. */
@@ -62,8 +57,7 @@ public final class StrongSnapshot implements Snapshot {
   private final Leases leases;
   private final long after;
   private final boolean collector;
-  private final Set<Span> read = new LinkedHashSet<>();
-  private boolean readAll;
+  private final ReadSet read = new ReadSet();
   private int rechecks;
   private long stamp;
   private long oldest = Long.MAX_VALUE;
@@ -107,7 +101,7 @@ public final class StrongSnapshot implements Snapshot {
     boolean first = stamp == 0;
     long lowest = Math.max(after, floor.stamp());
     oldest = first ? lowest : oldest;
-    boolean many = read.size() + spans.size() > FEW_SPANS;
+    boolean many = read.reads() + spans.size() > FEW_SPANS;
     if (!fresh && layers.isWide() && (steady || isBarrierWorthIt(spans.size(), many))) {
       moveTo(Math.max(lowest, views.latest(layers.branch(), deadline).stamp()), deadline);
       fresh = true;
@@ -133,7 +127,7 @@ public final class StrongSnapshot implements Snapshot {
     int retries = claim.getRetries();
     if (many) {
       return retries > 0
-          || layers.hasShardsAtMost(Math.max(FEW_SPANS, read.size() + spans) + rechecks);
+          || layers.hasShardsAtMost(Math.max(FEW_SPANS, read.reads() + spans) + rechecks);
     }
     return retries >= RETRIES_BEFORE_BARRIER && layers.hasShardsAtMost(CALLS_PER_TRY * retries);
   }
@@ -202,7 +196,7 @@ public final class StrongSnapshot implements Snapshot {
   }
 
   private void requireUnchanged(RefreshRequest.Builder until, Deadline deadline) {
-    if (read.isEmpty()) {
+    if (read.reads() == 0) {
       return;
     }
     int layer = layers.branch().getId();
@@ -232,31 +226,24 @@ public final class StrongSnapshot implements Snapshot {
   }
 
   private void remember(List<Span> spans, List<Page> pages) {
-    for (int i = 0; i < spans.size() && !readAll; i++) {
+    for (int i = 0; i < spans.size(); i++) {
       Span covered = Spans.covered(spans.get(i), pages.get(i));
       if (!covered.getFrom().equals(covered.getTo())
           && (collector || !Spans.isCollectors(covered))) {
         read.add(covered);
       }
     }
-    if (read.size() > SPANS_MAX) {
-      readAll = true;
-      read.clear();
-      read.add(Spans.all());
-    }
   }
 
   /** See {@link RecordSource#narrow}. */
   public void narrow(Span whole, List<Span> parts) {
-    if (read.remove(whole)) {
-      read.addAll(parts);
-    }
+    read.narrow(whole, parts);
   }
 
   public Reads reads() {
     return Reads.newBuilder()
         .setSince(stamp)
-        .addAllSpans(Span.toMessages(read))
+        .addAllSpans(Span.toMessages(read.toList()))
         .setCollector(collector)
         .build();
   }

@@ -3,8 +3,10 @@ package org.branchgraph.core.shard.cache;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -15,10 +17,13 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Skips;
 import org.branchgraph.core.shard.StoredValues;
+import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
@@ -37,16 +42,25 @@ final class LayerRows {
 
   private static final Side[] SIDES = Side.values();
 
+  /** A row that takes more steps through the store is loaded by a worker. */
+  private static final int LANE_STEPS_MAX = 4096;
+
+  /** The rows of one position that a worker is loading, and the versions stored there meanwhile. */
+  private record Loading(long position, Set<Side> sides, List<Batch.Put> missed) {}
+
   final int owner;
+  private final Lane lane;
 
   private final Store store;
   private final RowCache cache;
   private final int layer;
   private final LayerFilter filter;
+  private @Nullable Loading loading;
   private boolean hasLongRows;
   private boolean hasHeaderKeys;
 
   LayerRows(Lane lane, Store store, RowCache cache, int layer, Shard shard) {
+    this.lane = lane;
     this.store = store;
     this.cache = cache;
     this.layer = layer;
@@ -69,7 +83,10 @@ final class LayerRows {
       }
       Object row = loaded.containsKey(side) ? null : known(position, side, true);
       if (row == null && !loaded.containsKey(side)) {
-        loaded = load(position, missing(position, side, parts), source);
+        loaded = loadIfShort(position, missing(position, side, parts), source);
+        if (loaded.isEmpty()) {
+          return null;
+        }
       }
       if (row == null) {
         row = keepLoaded(position, side, Invariants.present(loaded.get(side), "a loaded row"));
@@ -81,6 +98,42 @@ final class LayerRows {
       all = some.among() == 0 ? all : all.followedBy(some);
     }
     return all;
+  }
+
+  /** Empty if the rows are long. A worker then loads them, for later reads. */
+  private Map<Side, byte[]> loadIfShort(
+      long position, Set<Side> sides, Function<KeyRange, Cursor> source) {
+    if (loading != null && loading.position() == position && sides.equals(loading.sides())) {
+      return Map.of();
+    }
+    Map<Side, byte[]> rows = load(position, sides, source, LANE_STEPS_MAX);
+    if (rows.isEmpty() && loading == null) {
+      loading = new Loading(position, sides, new ArrayList<>());
+      lane.offload(() -> loadLong(position, sides)).onDone(this::finishLoading);
+    }
+    return rows;
+  }
+
+  /** Runs on a worker. */
+  private Map<Side, Object> loadLong(long position, Set<Side> sides) {
+    Map<Side, Object> rows = new EnumMap<>(Side.class);
+    load(position, sides, store::scan, Integer.MAX_VALUE)
+        .forEach((side, row) -> rows.put(side, inItsForm(row)));
+    return rows;
+  }
+
+  /** The worker may have seen some of the missed versions, and adding one twice does no harm. */
+  private void finishLoading(Promise<Map<Side, Object>> rows) {
+    Loading done = Invariants.present(loading, "a load");
+    loading = null;
+    for (Side side : rows.failure() == null ? done.sides() : Set.<Side>of()) {
+      if (cached(done.position(), side, false) == null) {
+        keepAsItIs(done.position(), side, Invariants.present(rows.await().get(side), "a row"));
+        done.missed().stream()
+            .filter(put -> Side.of(put.key()) == side)
+            .forEach(put -> update(cached(done.position(), side, false), put.key(), put.value()));
+      }
+    }
   }
 
   /** The present version of one record, if memory has its row. */
@@ -110,12 +163,12 @@ final class LayerRows {
     if (row == null && isFirst && use == Rows.Use.ROWS) {
       row = Row.EMPTY;
     }
-    if (row instanceof ChunkedRow chunked) {
-      chunked.put(key, value);
-      resized(position, side, chunked);
-    } else if (row instanceof byte[] packed && packed.length > 0) {
-      boolean fits = packed.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
-      keep(position, side, fits ? Row.with(packed, key, value) : TOO_LONG);
+    update(row, key, value);
+    if (loading != null && loading.position() == position && loading.sides().contains(side)) {
+      loading.missed().add(new Batch.Put(Column.GRAPH, key, value));
+      if (loading.missed().size() > LANE_STEPS_MAX) {
+        abandon(loading);
+      }
     }
     // Only a first version is sure to be the newest.
     if (isFirst && use == Rows.Use.HEADERS && isHeader(key) && StoredValues.isLive(value)) {
@@ -123,8 +176,27 @@ final class LayerRows {
     }
   }
 
+  private void update(@Nullable Object row, byte[] key, byte[] value) {
+    long position = Longs.fromByteArray(key);
+    Side side = Side.of(key);
+    if (row instanceof ChunkedRow chunked) {
+      chunked.put(key, value);
+      resized(position, side, chunked);
+    } else if (row instanceof byte[] packed && packed.length > 0) {
+      boolean fits = packed.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
+      keep(position, side, fits ? Row.with(packed, key, value) : TOO_LONG);
+    }
+  }
+
+  private void abandon(Loading load) {
+    loading = new Loading(load.position(), Set.of(), List.of());
+  }
+
   void delete(byte[] key, BooleanSupplier mayUncover) {
     long position = Longs.fromByteArray(key);
+    if (loading != null && loading.position() == position) {
+      abandon(loading);
+    }
     Side side = Side.of(key);
     forgetHeader(key);
     Object row = cached(position, side, false);
@@ -148,13 +220,20 @@ final class LayerRows {
     }
   }
 
-  /** The newest versions on these sides of a position. Safe on a worker. */
-  static Map<Side, byte[]> load(long position, Set<Side> sides, Function<KeyRange, Cursor> source) {
+  /**
+   * The newest versions on these sides of a position; empty if that takes more than so many steps.
+   * Safe on a worker.
+   */
+  static Map<Side, byte[]> load(
+      long position, Set<Side> sides, Function<KeyRange, Cursor> source, int stepsMax) {
     Map<Side, PageWriter> records = new EnumMap<>(Side.class);
     sides.forEach(side -> records.put(side, new PageWriter()));
     Map<Side, byte[]> rows = new EnumMap<>(Side.class);
     try (Cursor cursor = source.apply(KeyRange.ofPositions(Column.GRAPH, position, position + 1))) {
-      while (cursor.valid()) {
+      for (long steps = 0; cursor.valid(); ) {
+        if (steps > stepsMax) {
+          return Map.of();
+        }
         byte[] key = cursor.key();
         Side side = Side.of(key);
         PageWriter row = records.get(side);
@@ -165,7 +244,9 @@ final class LayerRows {
           rows.put(side, TOO_LONG);
         } else {
           row.add(key, cursor.value(), StoredValues.VALUE_OFFSET);
-          Skips.record(cursor, key);
+          int taken = Skips.record(cursor, key);
+          Fiber.countRecords(taken);
+          steps += taken;
         }
       }
     }
@@ -223,16 +304,24 @@ final class LayerRows {
 
   /** There must be no long row under the key. */
   private Object keep(long position, Side side, byte[] row) {
+    return keepAsItIs(position, side, inItsForm(row));
+  }
+
+  private static Object inItsForm(byte[] row) {
+    boolean isShort = row.length <= ByteCache.VALUE_BYTES_MAX && !ChunkedRow.isWorthwhile(row);
+    return isShort ? row : new ChunkedRow(row);
+  }
+
+  private Object keepAsItIs(long position, Side side, Object row) {
     long key = key(position, side);
-    if (row.length <= ByteCache.VALUE_BYTES_MAX && !ChunkedRow.isWorthwhile(row)) {
-      cache.offHeap.put(key, row);
-      return row;
+    if (row instanceof ChunkedRow chunked) {
+      hasLongRows = true;
+      cache.offHeap.remove(key);
+      cache.putLong(key, chunked);
+    } else {
+      cache.offHeap.put(key, (byte[]) row);
     }
-    ChunkedRow chunked = new ChunkedRow(row);
-    hasLongRows = true;
-    cache.offHeap.remove(key);
-    cache.putLong(key, chunked);
-    return chunked;
+    return row;
   }
 
   private void resized(long position, Side side, ChunkedRow row) {

@@ -14,10 +14,12 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.read.LayerScan;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
@@ -35,10 +37,8 @@ public final class Rows {
   /** From this many checks or changes on, a commit is taken for part of a bulk load. */
   private static final int BULK_MIN = 256;
 
-  /** A commit is checked in one piece, so one this long first has its rows loaded, turn by turn. */
-  private static final int LONG_MIN = 8192;
-
-  private static final int SPANS_PER_TURN = 128;
+  /** Finding a row costs about as much as handling so many records. */
+  private static final int RECORDS_PER_LOOK_UP = 4;
 
   /** What a write adds to the cache, besides changing what is there. */
   enum Use {
@@ -89,7 +89,9 @@ public final class Rows {
   /** The same, with any rows that are missing taken from the source. */
   public @Nullable Present read(
       int layer, Span span, long since, int limit, Function<KeyRange, Cursor> source) {
-    return span.isWithinEntity() ? of(layer).read(span, since, limit, source) : null;
+    Present present = span.isWithinEntity() ? of(layer).read(span, since, limit, source) : null;
+    Fiber.countRecords(RECORDS_PER_LOOK_UP + (present == null ? 0 : present.page().getCount()));
+    return present;
   }
 
   /** See {@link RecentPast#at}. */
@@ -116,11 +118,13 @@ public final class Rows {
 
   /** As {@link #prefetch(int, List)}, for all that the leader will look at to admit the commit. */
   public void prefetch(CommitRequest request) {
-    if (!store.mayWaitForDisk() && request.getChecksCount() < LONG_MIN) {
+    if (!store.mayWaitForDisk()) {
       return;
     }
     List<Span> spans = new ArrayList<>();
-    request.getReadsList().forEach(reads -> spans.addAll(Span.of(reads.getSpansList())));
+    request.getReadsList().stream()
+        .filter(LayerScan::isShort)
+        .forEach(reads -> spans.addAll(Span.of(reads.getSpansList())));
     request.getOperationsList().forEach(operation -> spans.add(Spans.of(operation.getKey())));
     LayerRows rows = of(request.getLayer());
     for (Check check : request.getChecksList()) {
@@ -136,16 +140,12 @@ public final class Rows {
    * caches, so what the lane reads afterwards is as exact as ever.
    */
   public void prefetch(int layer, List<Span> spans) {
-    boolean isLong = spans.size() >= LONG_MIN;
-    if (!store.mayWaitForDisk() && !isLong) {
+    if (!store.mayWaitForDisk()) {
       return;
     }
     List<Span> cold = new ArrayList<>(0);
-    int done = 0;
     for (Span span : spans) {
-      if (isLong && ++done % SPANS_PER_TURN == 0) {
-        replica.lane.sleep(0);
-      }
+      Fiber.giveWayIfDue();
       try {
         if (replica.holds(span.position(layer))) {
           read(layer, span, Long.MAX_VALUE, 1, store::scanWithoutWaiting);
@@ -161,7 +161,7 @@ public final class Rows {
 
   private int warm(int layer, List<Span> spans) {
     for (Span span : spans) {
-      LayerRows.load(span.position(layer), Side.touchedBy(span), store::scan);
+      LayerRows.load(span.position(layer), Side.touchedBy(span), store::scan, Integer.MAX_VALUE);
     }
     return spans.size();
   }

@@ -129,32 +129,43 @@ public final class Leader {
   /** Waits for the commit's rows and its locks. */
   private Promise<Stamped> commitInTurn(CommitRequest request, Footprint footprint) {
     replica.rows.prefetch(request);
-    Validation validation = new Validation(replica, request, footprint, true);
     boolean closes = request.getStage() != 0;
     if (closes) {
       closing.add(request.getLayer());
     }
-    try {
+    Failure refusal;
+    try (Validation validation = new Validation(replica, request, footprint, true)) {
       lockManager.admit(
           request,
           footprint,
           replica.lane.deadline(LOCK_WAIT_MILLIS),
-          () -> {
-            awaitSplit();
-            return obstacle(request, footprint, validation);
-          });
+          () -> awaitObstacle(request, footprint, validation));
+      refusal = validation.failedCheck();
     } finally {
       if (closes) {
         closing.remove(request.getLayer());
       }
     }
-    Failure refusal = validation.failedCheck();
     if (refusal != null) {
       throw proven(refusal);
     }
     return footprint.hasOperations()
         ? evaluate(request, footprint)
         : append(request, footprint, Map.of());
+  }
+
+  /** As {@link #obstacle}, which it calls last of all, after whatever that has to wait for. */
+  private Locks.@Nullable Hold awaitObstacle(
+      CommitRequest request, Footprint footprint, Validation validation) {
+    while (true) {
+      validation.lookAhead();
+      awaitSplit();
+      try {
+        return obstacle(request, footprint, validation);
+      } catch (CacheMiss e) {
+        validation.watchReads();
+      }
+    }
   }
 
   /**

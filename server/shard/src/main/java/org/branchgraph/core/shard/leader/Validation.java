@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.graph.Keys;
@@ -18,11 +19,16 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.leader.Presences.Presence;
 import org.branchgraph.core.shard.read.LayerScan;
+import org.branchgraph.core.shard.read.ReadWatch;
+import org.branchgraph.core.shard.read.Watches;
 import org.branchgraph.core.shard.state.Footprint;
 import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +36,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares what a commit has read, and what it expects to exist, with what a leader has applied.
  */
-final class Validation {
+final class Validation implements AutoCloseable {
+  /** More are looked up ahead of the step that admits the commit. */
+  private static final int CHECKS_AT_ONCE = 4;
+
   private final Replica replica;
   private final CommitRequest request;
   private final Footprint footprint;
   private final int layer;
   private final boolean mayScan;
 
+  /** One for each of the request's read sets, once they have turned out to need it. */
+  private List<Watches.Use> watches = List.of();
+
+  private @Nullable Presences presences;
+
   /** By the keys of the headers. */
   private @Nullable Map<ByteString, PropGrowth> growths;
 
   /**
-   * @param mayScan if not, it throws {@link CacheMiss} where the rows in memory cannot tell
+   * @param mayScan if not, its checks throw {@link CacheMiss} where the rows in memory cannot tell
    */
   Validation(Replica replica, CommitRequest request, Footprint footprint, boolean mayScan) {
     this.replica = replica;
@@ -51,16 +65,39 @@ final class Validation {
     layer = request.getLayer();
   }
 
+  /** Throws {@link CacheMiss} if it cannot tell without {@link #watchReads}. */
   void requireReadsHold() {
     for (int i = 0; i < request.getReadsCount(); i++) {
       Reads reads = request.getReads(i);
       replica.requireRetained(reads.getSince());
-      if (mayScan
+      if (watches.isEmpty()
           ? LayerScan.changed(
               replica, layer, reads, Long.MAX_VALUE, record -> matters(record, reads))
-          : changed(reads)) {
+          : watches.get(i).watch.hasChanged()) {
         throw CONFLICT.because("another commit changed what this transaction read; run it again");
       }
+    }
+  }
+
+  /** Waits until {@link #requireReadsHold} can always tell at once. */
+  void watchReads() {
+    Invariants.check(watches.isEmpty(), "a commit's reads are watched once");
+    watches = request.getReadsList().stream().map(this::watch).toList();
+    watches.forEach(use -> use.watch.awaitSearch());
+  }
+
+  private Watches.Use watch(Reads reads) {
+    long asker = reads.getOfEdits() ? request.getClaim().getOwner() : 0;
+    return replica.watches.open(
+        new ReadWatch.Question(layer, asker, Long.MAX_VALUE, reads),
+        record -> matters(record, reads));
+  }
+
+  @Override
+  public void close() {
+    watches.forEach(Watches.Use::close);
+    if (presences != null) {
+      presences.close();
     }
   }
 
@@ -94,27 +131,26 @@ final class Validation {
     return write != null && !write.hasValue();
   }
 
-  private boolean changed(Reads reads) {
-    for (Span span : Span.of(reads.getSpansList())) {
-      Page newer = fromRows(span, reads.getSince());
-      if (Pages.retain(
-                  reads.getCollector() ? newer : Pages.inheritable(newer),
-                  record -> matters(record, reads))
-              .getCount()
-          > 0) {
-        return true;
-      } else if (!newer.isLast()) {
-        throw new CacheMiss();
-      }
+  /** Does most of the work of {@link #failedCheck}, and gives way meanwhile. */
+  void lookAhead() {
+    if (request.getChecksCount() > CHECKS_AT_ONCE) {
+      presences = presences == null ? new Presences(replica, request, this::lookUp) : presences;
+      presences.catchUp();
     }
-    return false;
   }
 
   /** Why the commit is to be refused; null if its checks hold. */
   @Nullable Failure failedCheck() {
+    long counted = Fiber.recordsCounted();
     for (int i = 0; i < request.getChecksCount(); i++) {
+      if (!mayScan && Fiber.recordsCounted() - counted > LayerScan.LANE_STEPS_MAX) {
+        throw new CacheMiss();
+      }
       Check check = request.getChecks(i);
-      if ((check.hasRoom() ? existsWithRoom(check) : exists(check)) != check.getExists()) {
+      Presence presence = presences == null ? lookUp(check) : presences.of(i);
+      if (check.hasRoom() && presence.bodyBytes() > roomLeft(check)) {
+        throw Failure.Kind.NEAR_LIMIT.because("an entity has large props");
+      } else if (presence.exists() != check.getExists()) {
         String id = Keys.entity(check.getKey());
         return check.getExists()
             ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
@@ -132,14 +168,18 @@ final class Validation {
   }
 
   /** The header and the props are one row, so their size costs no further look-up. */
-  private boolean existsWithRoom(Check check) {
-    Page body = present(Spans.upTo(check.getKey(), Part.PROP));
-    long room = check.getRoom() - replica.locks.propBytesAt(Keys.position(layer, check.getKey()));
-    if (!body.isLast()
-        || (body.bytes() > room && Pages.retain(body, PageCursor::isLive).bytes() > room)) {
-      throw Failure.Kind.NEAR_LIMIT.because("an entity has large props");
+  private Presence lookUp(Check check) {
+    if (!check.hasRoom()) {
+      return new Presence(exists(check), 0);
     }
-    return exists(check, body);
+    Page body = present(Spans.upTo(check.getKey(), Part.PROP));
+    // Tombstones are told apart only where they may tip the balance.
+    Page counted = body.bytes() > roomLeft(check) ? Pages.retain(body, PageCursor::isLive) : body;
+    return new Presence(exists(check, body), body.isLast() ? counted.bytes() : Long.MAX_VALUE);
+  }
+
+  private long roomLeft(Check check) {
+    return check.getRoom() - replica.locks.propBytesAt(Keys.position(layer, check.getKey()));
   }
 
   private static boolean exists(Check check, Page records) {
@@ -147,10 +187,8 @@ final class Validation {
   }
 
   private Page present(Span span) {
-    return mayScan ? LayerScan.present(replica, layer, span) : fromRows(span, 0);
-  }
-
-  private Page fromRows(Span span, long since) {
-    return LayerScan.get(replica, layer, span, since, Long.MAX_VALUE, 0);
+    return mayScan
+        ? LayerScan.present(replica, layer, span)
+        : LayerScan.get(replica, layer, span, 0, Long.MAX_VALUE, 0);
   }
 }

@@ -22,6 +22,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ScanSpec;
@@ -49,6 +50,11 @@ public final class LayerScan {
   private static final int REPLY_BYTES = 2 << 20;
   private static final int REPLY_RECORDS_VISITED = 16_384;
   private static final int VERSION_OVERHEAD_BYTES = 200;
+  private static final int SPANS_CHECKED_AT_ONCE = 512;
+
+  /** On a lane, a reply ends after so many steps through rows and the store. */
+  public static final int LANE_STEPS_MAX = 8192;
+
   private static final long HISTORY_BYTES_MAX =
       Math.min(Network.FRAME_BYTES_MAX / 2, Runtime.getRuntime().maxMemory() / 8);
 
@@ -71,6 +77,10 @@ public final class LayerScan {
   private long validUntil = Long.MAX_VALUE;
   private int bytes;
   private int visited;
+
+  /** In rows and in the store, since {@link #pages} was last called. */
+  private long steps;
+
   private int roomNeeded;
 
   LayerScan(Replica replica, ScanSpec spec, long stamp, long @Nullable [] positions) {
@@ -88,22 +98,38 @@ public final class LayerScan {
     return !spec.getHistory() && !spec.getSuperseded() && !spec.getUncached();
   }
 
-  /** Whether the layer has a version of these reads above their stamp and up to another. */
+  /**
+   * Whether the layer has a version of these reads above their stamp and up to another. Throws
+   * {@link CacheMiss} unless that can be told at once, and a {@link ReadWatch} must then tell.
+   */
   public static boolean changed(
       Replica replica, int layer, Reads reads, long until, Predicate<PageCursor> matters) {
+    if (!isShort(reads)) {
+      throw new CacheMiss();
+    }
     ScanSpec spec = ScanSpec.newBuilder().setLayer(layer).setSince(reads.getSince()).build();
-    for (Span whole : Span.of(reads.getSpansList())) {
-      for (Span span = whole; span != null; ) {
-        long[] positions = replica.types.positionsFor(layer, List.of(whole));
-        Page page = new LayerScan(replica, spec, until, positions).page(span);
-        if (Pages.retain(reads.getCollector() ? page : Pages.inheritable(page), matters).getCount()
-            > 0) {
+    LayerScan scan = new LayerScan(replica, spec, until, null);
+    scan.forbidWaiting();
+    for (Span span : Span.of(reads.getSpansList())) {
+      if (!span.isWithinEntity()) {
+        throw new CacheMiss();
+      }
+      Page newer = scan.page(span);
+      for (PageCursor record = PageCursor.of(newer); record.valid(); record.next()) {
+        if (Watches.counts(record, reads) && matters.test(record)) {
           return true;
         }
-        span = Spans.after(span, page);
+      }
+      if (!newer.isLast()) {
+        throw new CacheMiss();
       }
     }
     return false;
+  }
+
+  /** Whether it is worth trying to check these reads in one step, from their rows. */
+  public static boolean isShort(Reads reads) {
+    return reads.getSpansCount() <= SPANS_CHECKED_AT_ONCE;
   }
 
   /**
@@ -138,7 +164,7 @@ public final class LayerScan {
     return validUntil;
   }
 
-  /** From now on, it throws {@link CacheMiss} where it might wait for the disk. */
+  /** For a lane: it throws {@link CacheMiss} where it might wait, and keeps its replies short. */
   void forbidWaiting() {
     mayWait = false;
   }
@@ -152,6 +178,7 @@ public final class LayerScan {
 
   /** One page for each span, cut at the position where the shard ends. */
   List<Page> pages(List<Span> spans, long end) {
+    steps = 0;
     List<Page> pages = new ArrayList<>(spans.size());
     try (SpanWalk opened =
         usesRows || !staged.isEmpty()
@@ -253,8 +280,10 @@ public final class LayerScan {
       return Pages.unread(span);
     }
     since = Math.max(spec.getSince(), span.since());
+    long counted = Fiber.recordsCounted();
     Rows.Present present =
         usesRows ? replica.rows.read(spec.getLayer(), span, since, room(), this::scan) : null;
+    steps += Fiber.recordsCounted() - counted;
     if (present == null || (present.newest() > stamp && !isWorthRewinding(present))) {
       return readStore(span);
     }
@@ -279,8 +308,8 @@ public final class LayerScan {
     for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
       lookUps += record.stamp() > stamp && remembered(record) == null ? 1 : 0;
     }
-    int steps = since == 0 ? page.getCount() : present.among();
-    return lookUps <= Math.max(FEW_REWOUND, steps / STEPS_PER_LOOK_UP);
+    int scanned = since == 0 ? page.getCount() : present.among();
+    return lookUps <= Math.max(FEW_REWOUND, scanned / STEPS_PER_LOOK_UP);
   }
 
   /** What a newer record was at the stamp, if memory has that, or if it cannot be wanted. */
@@ -334,10 +363,12 @@ public final class LayerScan {
 
   private Page readStore(Span span) {
     PageWriter page = new PageWriter();
+    int before = visited;
     KeyRange range = Spans.stored(spec.getLayer(), span);
     try (Cursor cursor = walk == null ? scan(range) : walk.scan(range)) {
       for (byte[] key = keyAt(cursor); key.length > 0; key = keyAt(cursor)) {
-        if (isSpent() || isFull(page.count())) {
+        // Whatever the row has cost, the page must move on.
+        if ((visited > before && isSpent()) || isFull(page.count())) {
           return page.build(Keys.recordKey(key));
         }
         visited++;
@@ -358,7 +389,7 @@ public final class LayerScan {
         newest = Math.max(newest, version);
         boolean leap = ++later > LATER_VERSIONS_MAX;
         validUntil = Math.min(validUntil, leap ? stamp : version - 1);
-        Skips.downTo(cursor, key, leap ? stamp : version - 1);
+        count(Skips.downTo(cursor, key, leap ? stamp : version - 1));
         continue;
       }
       boolean recent = version > since;
@@ -374,17 +405,22 @@ public final class LayerScan {
           taken > 1 && spec.getHistoryBytes() > 0 && takenBytes >= spec.getHistoryBytes();
       if (recent && spec.getHistory() && !isFull(taken) && !enough) {
         requireRoomForHistory(taken);
-        Skips.downTo(cursor, key, stopBelow(version));
+        count(Skips.downTo(cursor, key, stopBelow(version)));
       } else if (recent && spec.getSuperseded()) {
-        Skips.downTo(cursor, key, since);
+        count(Skips.downTo(cursor, key, since));
       } else {
         if (recent && spec.getHistory() && !staged.isEmpty()) {
           cutAt.put(Keys.recordKey(key), version);
         }
-        Skips.record(cursor, key);
+        count(Skips.record(cursor, key));
         return;
       }
     }
+  }
+
+  private void count(int more) {
+    steps += more;
+    Fiber.countRecords(more);
   }
 
   private long stopBelow(long version) {
@@ -488,7 +524,9 @@ public final class LayerScan {
 
   private boolean isSpent() {
     int bytesMax = spec.getRoom() > 0 ? Math.min(spec.getRoom(), REPLY_BYTES) : REPLY_BYTES;
-    return bytes >= bytesMax || visited >= REPLY_RECORDS_VISITED;
+    return bytes >= bytesMax
+        || visited >= REPLY_RECORDS_VISITED
+        || (!mayWait && steps >= LANE_STEPS_MAX);
   }
 
   private static byte[] keyAt(Cursor cursor) {

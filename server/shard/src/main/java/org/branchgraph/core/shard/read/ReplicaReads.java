@@ -15,6 +15,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Contention;
 import org.branchgraph.core.shard.Freshness;
@@ -43,7 +44,6 @@ public final class ReplicaReads {
   private static final long WAIT_MILLIS = 1000;
   private static final int SPANS_PER_TURN = 16;
   private static final int GET_BYTES_MAX = 2 << 20;
-  private static final long SLOW_TURN_NANOS = 100_000;
 
   private final Replica replica;
 
@@ -71,7 +71,11 @@ public final class ReplicaReads {
       if (stamp > safe && !isSettled(layer, spans, stamp)) {
         return null;
       }
+      long counted = Fiber.recordsCounted();
       for (int i = 0, bytes = 0; i < spans.size(); i++) {
+        if (i > 0 && Fiber.recordsCounted() - counted > LayerScan.LANE_STEPS_MAX) {
+          return null;
+        }
         Span span = spans.get(i);
         Page page = LayerScan.get(replica, layer, span, span.since(), stamp, limit);
         bytes += page.bytes();
@@ -225,11 +229,8 @@ public final class ReplicaReads {
       }
       List<Page> pages = new ArrayList<>(spans.size());
       for (List<Span> some : Lists.partition(spans, SPANS_PER_TURN)) {
-        long began = replica.lane.nanos();
+        Fiber.giveWayIfDue();
         pages.addAll(scan.pages(some, end));
-        if (replica.lane.nanos() - began > SLOW_TURN_NANOS) {
-          replica.lane.sleep(0);
-        }
       }
       return pages;
     } catch (CacheMiss e) {
@@ -241,7 +242,9 @@ public final class ReplicaReads {
     int layer = request.getLayer();
     Reads reads = request.getReads();
     List<Span> spans = Span.of(reads.getSpansList());
-    replica.rows.prefetch(layer, spans);
+    if (LayerScan.isShort(reads)) {
+      replica.rows.prefetch(layer, spans);
+    }
     if (request.getLatest()) {
       replica.log().confirmLead().await();
     }
@@ -250,9 +253,20 @@ public final class ReplicaReads {
     replica.requireHolds(Footprint.ofReads(layer, spans));
     requireReadable(layer, spans, reads.getSince(), false);
     // A prepare that was waited for may have been decided at a higher stamp.
-    if (LayerScan.changed(
-        replica, layer, reads, request.getLatest() ? Long.MAX_VALUE : stamp, any -> true)) {
+    if (hasChanged(layer, reads, request.getLatest() ? Long.MAX_VALUE : stamp)) {
       throw CONFLICT.because("another commit changed what this transaction read; run it again");
+    }
+  }
+
+  private boolean hasChanged(int layer, Reads reads, long until) {
+    try {
+      return LayerScan.changed(replica, layer, reads, until, any -> true);
+    } catch (CacheMiss e) {
+      ReadWatch.Question question = new ReadWatch.Question(layer, 0, until, reads);
+      try (Watches.Use use = replica.watches.open(question, any -> true)) {
+        use.watch.awaitSearch();
+        return use.watch.hasChanged();
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -122,25 +123,37 @@ public final class Stages {
   void written(int layer, ByteString writes, Batch batch) {
     if (!stages.isEmpty()) {
       for (Stage stage : in(Stage.Phase.OPEN, layer)) {
-        PageCursor write = PageCursor.of(writes);
-        while (write.valid() && !spoils(write, stage)) {
-          write.next();
-        }
-        if (write.valid()) {
+        if (spoils(writes, stage)) {
           abandon(stage, batch);
         }
       }
     }
   }
 
-  private boolean spoils(PageCursor write, Stage stage) {
-    Part part = write.part();
-    if (part.isCollectors() && !stage.getCollector()) {
-      return false;
+  /** Writes come in runs of rising keys, and between two guards they need no look at the store. */
+  private boolean spoils(ByteString writes, Stage stage) {
+    byte[] end = keys.guards(stage.getId()).to();
+    byte[] unguardedFrom = end;
+    byte[] nextGuard = end;
+    for (PageCursor write = PageCursor.of(writes); write.valid(); write.next()) {
+      if (write.part().isCollectors() && !stage.getCollector()) {
+        continue;
+      }
+      byte[] guard = keys.guard(stage.getId(), write.key());
+      if (Arrays.compareUnsigned(guard, unguardedFrom) < 0
+          || Arrays.compareUnsigned(guard, nextGuard) > 0) {
+        unguardedFrom = guard;
+        try (Cursor guards = store.scan(new KeyRange(Column.META, guard, end))) {
+          nextGuard = guards.valid() ? guards.key() : end;
+        }
+      }
+      // The flags on the targets of garbage are too many to guard, and are seldom lifted meanwhile.
+      if ((write.part() == Part.SOURCES_CONDEMNED && !write.isLive())
+          || Arrays.equals(guard, nextGuard)) {
+        return true;
+      }
     }
-    // The flags on the targets of garbage are too many to guard, and are seldom lifted meanwhile.
-    return (part == Part.SOURCES_CONDEMNED && !write.isLive())
-        || store.get(Column.META, keys.guard(stage.getId(), write.key())) != null;
+    return false;
   }
 
   /** Ends the layer's other open stages that may rest on its records. */
