@@ -34,6 +34,34 @@ class ApplyResult(_message.Message):
     chunks: _containers.RepeatedCompositeFieldContainer[AppliedChunk]
     def __init__(self, chunks: _Optional[_Iterable[_Union[AppliedChunk, _Mapping]]] = ...) -> None: ...
 
+class ClusterHistory(_message.Message):
+    __slots__ = ["cluster", "lost_plans", "lost_stamps", "origin", "timelines"]
+    class LostPlansEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class LostStampsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    LOST_PLANS_FIELD_NUMBER: _ClassVar[int]
+    LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    TIMELINES_FIELD_NUMBER: _ClassVar[int]
+    cluster: int
+    lost_plans: _containers.ScalarMap[int, int]
+    lost_stamps: _containers.ScalarMap[int, int]
+    origin: str
+    timelines: _containers.RepeatedCompositeFieldContainer[Timeline]
+    def __init__(self, cluster: _Optional[int] = ..., timelines: _Optional[_Iterable[_Union[Timeline, _Mapping]]] = ..., lost_plans: _Optional[_Mapping[int, int]] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., origin: _Optional[str] = ...) -> None: ...
+
 class CutChunk(_message.Message):
     __slots__ = ["chunk", "records", "rest"]
     CHUNK_FIELD_NUMBER: _ClassVar[int]
@@ -66,27 +94,38 @@ class CutRequest(_message.Message):
     def __init__(self, pieces: _Optional[_Iterable[_Union[CutRequest.Piece, _Mapping]]] = ..., chunk_size: _Optional[int] = ...) -> None: ...
 
 class Descent(_message.Message):
-    __slots__ = ["ancestors", "merges_unknown_until", "own", "remains_kept_after", "remains_since"]
+    __slots__ = ["ancestors", "merges_unknown_until", "own", "remains_kept_after", "remains_since", "timeline_of"]
     class Segment(_message.Message):
-        __slots__ = ["after", "branch", "cluster"]
+        __slots__ = ["after", "branch", "cluster", "restored_from"]
         AFTER_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         CLUSTER_FIELD_NUMBER: _ClassVar[int]
+        RESTORED_FROM_FIELD_NUMBER: _ClassVar[int]
         after: int
         branch: int
         cluster: int
-        def __init__(self, cluster: _Optional[int] = ..., branch: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
+        restored_from: int
+        def __init__(self, cluster: _Optional[int] = ..., branch: _Optional[int] = ..., after: _Optional[int] = ..., restored_from: _Optional[int] = ...) -> None: ...
+    class TimelineOfEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     ANCESTORS_FIELD_NUMBER: _ClassVar[int]
     MERGES_UNKNOWN_UNTIL_FIELD_NUMBER: _ClassVar[int]
     OWN_FIELD_NUMBER: _ClassVar[int]
     REMAINS_KEPT_AFTER_FIELD_NUMBER: _ClassVar[int]
     REMAINS_SINCE_FIELD_NUMBER: _ClassVar[int]
+    TIMELINE_OF_FIELD_NUMBER: _ClassVar[int]
     ancestors: _containers.RepeatedCompositeFieldContainer[GlobalSnapshot]
     merges_unknown_until: int
     own: _containers.RepeatedCompositeFieldContainer[Descent.Segment]
     remains_kept_after: int
     remains_since: int
-    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ..., remains_since: _Optional[int] = ..., remains_kept_after: _Optional[int] = ...) -> None: ...
+    timeline_of: _containers.ScalarMap[int, int]
+    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ..., remains_since: _Optional[int] = ..., remains_kept_after: _Optional[int] = ..., timeline_of: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class ForgetPartnerRequest(_message.Message):
     __slots__ = ["id", "request_id", "ticket"]
@@ -109,8 +148,15 @@ class GlobalSnapshot(_message.Message):
     def __init__(self, branch: _Optional[int] = ..., stamp: _Optional[int] = ..., cluster: _Optional[int] = ...) -> None: ...
 
 class HeldBranch(_message.Message):
-    __slots__ = ["branch", "name", "planned_at", "published"]
+    __slots__ = ["branch", "name", "planned_at", "published", "timeline_of"]
     class PlannedAtEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    class TimelineOfEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -121,11 +167,13 @@ class HeldBranch(_message.Message):
     NAME_FIELD_NUMBER: _ClassVar[int]
     PLANNED_AT_FIELD_NUMBER: _ClassVar[int]
     PUBLISHED_FIELD_NUMBER: _ClassVar[int]
+    TIMELINE_OF_FIELD_NUMBER: _ClassVar[int]
     branch: SourceBranch
     name: str
     planned_at: _containers.ScalarMap[int, int]
     published: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., published: _Optional[_Iterable[int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    timeline_of: _containers.ScalarMap[int, int]
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., published: _Optional[_Iterable[int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., timeline_of: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Holdings(_message.Message):
     __slots__ = ["bases", "branches", "cluster", "finished_plan", "origin", "unfinished"]
@@ -147,34 +195,8 @@ class ListPartnersRequest(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
 
-class Losses(_message.Message):
-    __slots__ = ["cluster", "origin", "plans", "stamps"]
-    class PlansEntry(_message.Message):
-        __slots__ = ["key", "value"]
-        KEY_FIELD_NUMBER: _ClassVar[int]
-        VALUE_FIELD_NUMBER: _ClassVar[int]
-        key: int
-        value: int
-        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
-    class StampsEntry(_message.Message):
-        __slots__ = ["key", "value"]
-        KEY_FIELD_NUMBER: _ClassVar[int]
-        VALUE_FIELD_NUMBER: _ClassVar[int]
-        key: int
-        value: int
-        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
-    CLUSTER_FIELD_NUMBER: _ClassVar[int]
-    ORIGIN_FIELD_NUMBER: _ClassVar[int]
-    PLANS_FIELD_NUMBER: _ClassVar[int]
-    STAMPS_FIELD_NUMBER: _ClassVar[int]
-    cluster: int
-    origin: str
-    plans: _containers.ScalarMap[int, int]
-    stamps: _containers.ScalarMap[int, int]
-    def __init__(self, cluster: _Optional[int] = ..., plans: _Optional[_Mapping[int, int]] = ..., stamps: _Optional[_Mapping[int, int]] = ..., origin: _Optional[str] = ...) -> None: ...
-
 class Manifest(_message.Message):
-    __slots__ = ["all_listed_at", "branches", "complete", "globs", "losses", "lost_stamps", "since", "stamp"]
+    __slots__ = ["all_listed_at", "branches", "complete", "globs", "histories", "lost_stamps", "since", "stamp"]
     class AllListedAtEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -238,7 +260,7 @@ class Manifest(_message.Message):
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     GLOBS_FIELD_NUMBER: _ClassVar[int]
-    LOSSES_FIELD_NUMBER: _ClassVar[int]
+    HISTORIES_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -246,11 +268,11 @@ class Manifest(_message.Message):
     branches: _containers.RepeatedCompositeFieldContainer[Manifest.Entry]
     complete: bool
     globs: _containers.RepeatedScalarFieldContainer[str]
-    losses: _containers.RepeatedCompositeFieldContainer[Losses]
+    histories: _containers.RepeatedCompositeFieldContainer[ClusterHistory]
     lost_stamps: _containers.ScalarMap[int, int]
     since: int
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., losses: _Optional[_Iterable[_Union[Losses, _Mapping]]] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ["name"]
@@ -320,7 +342,7 @@ class RestoreResult(_message.Message):
     def __init__(self, branches: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., lost_tags: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ["base", "base_stamp", "bases", "branch", "damaged_until", "descent", "direct", "given_up", "imports_kept_from", "inherited_until", "losses", "lost_stamps", "mirrored_at", "name", "of_backup", "planned_at", "predecessors", "stops", "unrecorded"]
+    __slots__ = ["base", "base_stamp", "bases", "branch", "damaged_until", "descent", "direct", "given_up", "histories", "imports_kept_from", "inherited_until", "lost_stamps", "mirrored_at", "name", "of_backup", "planned_at", "predecessors", "spares_lost_mirror", "stops", "timeline_of"]
     class DamagedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -356,7 +378,7 @@ class Run(_message.Message):
         key: int
         value: int
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
-    class UnrecordedEntry(_message.Message):
+    class TimelineOfEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -371,17 +393,18 @@ class Run(_message.Message):
     DESCENT_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     GIVEN_UP_FIELD_NUMBER: _ClassVar[int]
+    HISTORIES_FIELD_NUMBER: _ClassVar[int]
     IMPORTS_KEPT_FROM_FIELD_NUMBER: _ClassVar[int]
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
-    LOSSES_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     MIRRORED_AT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     OF_BACKUP_FIELD_NUMBER: _ClassVar[int]
     PLANNED_AT_FIELD_NUMBER: _ClassVar[int]
     PREDECESSORS_FIELD_NUMBER: _ClassVar[int]
+    SPARES_LOST_MIRROR_FIELD_NUMBER: _ClassVar[int]
     STOPS_FIELD_NUMBER: _ClassVar[int]
-    UNRECORDED_FIELD_NUMBER: _ClassVar[int]
+    TIMELINE_OF_FIELD_NUMBER: _ClassVar[int]
     base: SourceBranch
     base_stamp: int
     bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
@@ -390,18 +413,19 @@ class Run(_message.Message):
     descent: Descent
     direct: bool
     given_up: _containers.ScalarMap[int, int]
+    histories: _containers.RepeatedCompositeFieldContainer[ClusterHistory]
     imports_kept_from: int
     inherited_until: _containers.ScalarMap[int, int]
-    losses: _containers.RepeatedCompositeFieldContainer[Losses]
     lost_stamps: _containers.ScalarMap[int, int]
     mirrored_at: int
     name: str
     of_backup: bool
     planned_at: _containers.ScalarMap[int, int]
     predecessors: _containers.RepeatedScalarFieldContainer[int]
+    spares_lost_mirror: bool
     stops: _containers.RepeatedScalarFieldContainer[int]
-    unrecorded: _containers.ScalarMap[int, int]
-    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., unrecorded: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., losses: _Optional[_Iterable[_Union[Losses, _Mapping]]] = ..., damaged_until: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    timeline_of: _containers.ScalarMap[int, int]
+    def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., damaged_until: _Optional[_Mapping[int, int]] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., spares_lost_mirror: bool = ...) -> None: ...
 
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]
@@ -503,6 +527,22 @@ class SyncProgress(_message.Message):
 class SyncProgressRequest(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
+
+class Timeline(_message.Message):
+    __slots__ = ["id", "last_sent", "parent", "parted_at", "revived", "sent_until"]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LAST_SENT_FIELD_NUMBER: _ClassVar[int]
+    PARENT_FIELD_NUMBER: _ClassVar[int]
+    PARTED_AT_FIELD_NUMBER: _ClassVar[int]
+    REVIVED_FIELD_NUMBER: _ClassVar[int]
+    SENT_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    last_sent: int
+    parent: int
+    parted_at: int
+    revived: bool
+    sent_until: int
+    def __init__(self, id: _Optional[int] = ..., parent: _Optional[int] = ..., sent_until: _Optional[int] = ..., parted_at: _Optional[int] = ..., revived: bool = ..., last_sent: _Optional[int] = ...) -> None: ...
 
 class UnfinishedRun(_message.Message):
     __slots__ = ["missing", "run"]

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.branchgraph.api.ClusterHistory;
 import org.branchgraph.api.Glob;
-import org.branchgraph.api.Losses;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Manifest.Entry;
 import org.branchgraph.api.Run;
@@ -48,19 +48,19 @@ final class RestorePoint {
     Set<Manifest> given = new HashSet<>(manifests);
     oldestFirst.forEach(manifest -> point.add(manifest, given.contains(manifest)));
     unlisted.stream().filter(Run::getOfBackup).forEach(point::requireSuperseded);
-    Set<Losses> losses = new LinkedHashSet<>();
-    manifests.forEach(manifest -> losses.addAll(losses(manifest)));
-    return point.merged().addAllLosses(losses).build();
+    Set<ClusterHistory> histories = new LinkedHashSet<>();
+    manifests.forEach(manifest -> histories.addAll(histories(manifest)));
+    return point.merged().addAllHistories(histories).build();
   }
 
   /** Up to release 0.3.1 a backup listed only those of its own cluster. */
-  private static List<Losses> losses(Manifest backup) {
-    if (backup.getLossesCount() > 0 || backup.getBranchesCount() == 0) {
-      return backup.getLossesList();
+  private static List<ClusterHistory> histories(Manifest backup) {
+    if (backup.getHistoriesCount() > 0 || backup.getBranchesCount() == 0) {
+      return backup.getHistoriesList();
     }
     long cluster = backup.getBranches(0).getBranch().getCluster();
     return List.of(
-        Losses.newBuilder().setCluster(cluster).putAllPlans(backup.getLostStampsMap()).build());
+        ClusterHistory.newBuilder().setCluster(cluster).putAllLostPlans(backup.getLostStampsMap()).build());
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Timeline;
 
 /**
  * Keeps a restore to one history. Backups from both sides of a revival, or of a return to a cold
@@ -35,8 +36,31 @@ public final class Revivals {
     return stamp < later.getStamp()
         && later.getBranchesCount() > 0
         && hasOwnBranch(backup, later.getBranches(0).getBranch().getCluster())
+        && !isInHistoryOf(later, backup);
+  }
+
+  private static boolean isInHistoryOf(Manifest later, Manifest backup) {
+    long stamp = backup.getStamp();
+    List<Timeline> its = timelines(backup);
+    long timeline = its.isEmpty() ? 0 : its.get(its.size() - 1).getId();
+    if (timeline == 0
         && later.getLostStampsMap().entrySet().stream()
-            .anyMatch(range -> range.getKey() < stamp && stamp <= range.getValue());
+            .anyMatch(range -> range.getKey() < stamp && stamp <= range.getValue())) {
+      return false;
+    }
+    List<Timeline> way = timelines(later);
+    int last = way.size() - 1;
+    while (last >= 0 && way.get(last).getId() != timeline) {
+      if (stamp > way.get(last--).getSentUntil()) {
+        return false;
+      }
+    }
+    return last >= 0 || timeline == (way.isEmpty() ? 0 : way.get(0).getParent());
+  }
+
+  /** Those of the cluster that made the backup, oldest first. */
+  private static List<Timeline> timelines(Manifest backup) {
+    return backup.getHistoriesCount() == 0 ? List.of() : backup.getHistories(0).getTimelinesList();
   }
 
   /** A cluster has no record of the stamps of others' backups, nor of those of mirrors alone. */

@@ -30,6 +30,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
+import org.branchgraph.core.sync.lineage.Histories;
 import org.branchgraph.core.sync.lineage.LostCopies;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.transaction.Gateway;
@@ -89,10 +90,11 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
 
   Map<GlobalBranch, Long> lostPart(View view) {
     Map<GlobalBranch, Long> lostPart = new LinkedHashMap<>();
-    for (Layer layer : view.layers()) {
-      if (LostCopies.include(gateway.catalog().view(), layer)) {
-        GlobalBranch branch = GlobalBranch.of(descents().name(layer.id(), layer.stamp()));
-        lostPart.merge(LostCopies.alias(branch), layer.stamp(), Math::max);
+    Histories histories = new Histories(gateway.catalog().view());
+    for (Histories.Placed ancestor : histories.ancestorsOf(view)) {
+      if (histories.isLost(ancestor)) {
+        GlobalSnapshot name = LostCopies.alias(ancestor.name());
+        lostPart.merge(GlobalBranch.of(name), name.getStamp(), Math::max);
       }
     }
     return lostPart;

@@ -4,7 +4,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,11 +20,10 @@ import org.branchgraph.core.merge.Ancestry.Stretch;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
+import org.branchgraph.core.sync.lineage.Histories;
 import org.branchgraph.core.sync.lineage.LostCopies;
-import org.branchgraph.core.sync.lineage.RivalHistories;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a merge compares both sides with: the snapshots that both hold, by descent or through
@@ -96,31 +94,16 @@ final class MergeBase {
             other -> !other.equals(holder) && isHeldInEffect(other, view(holder), its));
       }
     }
-    RivalHistories rivals = new RivalHistories(catalog, source, target);
+    RivalHistories rivals = new RivalHistories(catalog, new Histories(catalog), ancestry, stored);
     for (GlobalSnapshot base : candidates) {
-      if (rivals.mayPartBefore(base, offered, held)) {
+      if (!rivals.sideHad(view(base), source, offered) || !rivals.sideHad(view(base), target, held)) {
         throw EXPIRED.because(
             ("the sides come from two histories of one cluster, which parted at a return to a cold copy or a revival,"
-                    + " and only one has %s; take what you need with `diff` or `export`")
+                    + " and perhaps only one has all of %s; take what you need with `diff` or `export`")
                 .formatted(stored.describe(base)));
-      }
-      GlobalBranch branch = GlobalBranch.of(base);
-      long later = Math.max(offered.getOrDefault(branch, 0L), held.getOrDefault(branch, 0L));
-      if (stored.isLost(view(base))
-          && Collections.disjoint(historiesOf(base), historiesOf(branch.at(later)))) {
-        throw EXPIRED.because(
-            "both sides have commits that %s has lost, but perhaps on two occasions%s"
-                .formatted(stored.describe(LostCopies.alias(base)), WAY_OUT));
       }
     }
     return candidates.stream().map(this::view).toList();
-  }
-
-  private List<@Nullable Object> historiesOf(GlobalSnapshot lost) {
-    return stored
-        .views(lost)
-        .<@Nullable Object>map(view -> LostCopies.historyOf(catalog, view.top().id(), view.stamp()))
-        .toList();
   }
 
   private void addCommon(Map<GlobalBranch, Long> one, Map<GlobalBranch, Long> other) {
@@ -240,7 +223,8 @@ final class MergeBase {
   private Failure missing(GlobalSnapshot base) {
     return EXPIRED.because(
         stored.view(LostCopies.alias(base)).filter(stored::isLost).isPresent()
-            ? ("only one side has what %s may have lost in a revival or a return to a cold"
+            ? ("the sides come from two histories of one cluster, and only one has what %s may have lost"
++ " in a revival or a return to a cold"
                     + " copy; merge it on that branch's own cluster first, within retention")
                 .formatted(stored.describe(base))
             : "the base of this merge, %s, is no longer stored%s"

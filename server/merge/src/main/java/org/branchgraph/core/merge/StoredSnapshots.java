@@ -18,6 +18,7 @@ import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
+import org.branchgraph.core.sync.lineage.Histories;
 import org.branchgraph.core.sync.lineage.LostCopies;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -26,6 +27,7 @@ import org.branchgraph.core.view.View;
 final class StoredSnapshots {
   private final CatalogView catalog;
   private final Descents descents;
+  private final Histories histories;
   private final Retained retained;
   private final View near;
   private final List<Layer> damaged;
@@ -43,6 +45,7 @@ final class StoredSnapshots {
     this.near = near;
     this.damaged = damaged;
     descents = new Descents(catalog);
+    histories = new Histories(catalog);
     retained = new Retained(catalog);
   }
 
@@ -75,7 +78,7 @@ final class StoredSnapshots {
   }
 
   boolean isLost(View view) {
-    return LostCopies.include(catalog, view.top());
+    return histories.isLost(view.top());
   }
 
   private Stream<View> named(GlobalSnapshot snapshot) {

@@ -48,7 +48,7 @@ public final class LostCommits {
     }
   }
 
-  private static long lastSent(CatalogView catalog) {
+  static long lastSent(CatalogView catalog) {
     Int64Value row = catalog.get(SENT, "");
     return row == null ? 0 : row.getValue();
   }

@@ -202,6 +202,15 @@ public final class Replica implements StateMachine {
     return state.progress().getEraStart();
   }
 
+  /** Its last commit of an earlier era. */
+  public long inherited() {
+    return state.progress().getInherited();
+  }
+
+  public long inheritedEra() {
+    return state.progress().getInheritedEra();
+  }
+
   public Load load() {
     return load;
   }

@@ -13,7 +13,6 @@ import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fork holds commits that its source lost, and one cluster is restored before it is merged. */
 class RestoredRescueTest {
@@ -137,7 +136,6 @@ class RestoredRescueTest {
   }
 
   @Test
-  @ExpectedToFail("a parent that was restored only up to a fork point shows no later stamp")
   void norIsItIfOnlyTheForkWasBackedUp() {
     mergeFromASharedForkPoint("wet");
   }

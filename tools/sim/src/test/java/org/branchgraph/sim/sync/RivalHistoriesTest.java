@@ -10,7 +10,6 @@ import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source goes on from a cold copy for a while, and then returns to the history that it left. */
 class RivalHistoriesTest {
@@ -34,7 +33,6 @@ class RivalHistoriesTest {
   }
 
   @Test
-  @ExpectedToFail("only a sync, export or backup tells the two histories apart")
   void norDoesItIfTheNewerHistoryHadSentNothing() {
     mergeAfterTheReturn(RivalHistoriesTest::keepFolders);
   }

@@ -143,6 +143,7 @@ public final class ShardSite implements Site {
     if (replica.isLeader()) {
       report.setTerm(status.getTerm()).addAllLagging(replica.log().lagging());
       report.setEra(replica.era()).setEraStart(replica.eraStart());
+      report.setInherited(replica.inherited()).setInheritedEra(replica.inheritedEra());
       if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
         report.setLoadSplit(SplitPoints.byLoad(replica.shard(), replica.load().recentPositions()));
       }

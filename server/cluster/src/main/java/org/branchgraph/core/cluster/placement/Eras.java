@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
+import org.branchgraph.core.catalog.Timelines;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.status.Census;
@@ -13,7 +14,7 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 
-/** Keeps the catalog's {@link Resumptions} up to date. */
+/** Keeps the catalog's {@link Resumptions} and {@link Timelines} up to date. */
 final class Eras {
   private final Lane lane;
   private final Clock clock;
@@ -32,6 +33,7 @@ final class Eras {
     Census census = hearsay.isDone() ? direct.with(hearsay.await()) : direct;
     Resumption last = Resumptions.last(census.view);
     long era = clock.era();
+    planTimelines(census, era, plan);
     Resumption known = last != null && last.getEra() == era ? last : null;
     Resumption.Builder next = Resumption.newBuilder().setEra(era);
     next.setStart(known == null ? 0 : known.getStart());
@@ -62,6 +64,22 @@ final class Eras {
           "%s shards have yet to enter the clock's era".formatted(next.getAwaitedCount()),
           view -> Objects.equals(Resumptions.last(view), last),
           update -> Resumptions.record(update, resumption));
+    }
+  }
+
+  private void planTimelines(Census census, long era, Plan plan) {
+    Timelines timelines = new Timelines(census.view).enter(era, clock.now(), lane.random());
+    for (Census.Group group : census.groups()) {
+      ReplicaReport report = group.leading();
+      if (era != 0 && report.getEra() == era) {
+        timelines.inherit(report.getInherited(), report.getInheritedEra());
+      }
+    }
+    if (timelines.isChanged()) {
+      plan.note(
+          "the cluster is in timeline %x".formatted(timelines.present()),
+          timelines::isCurrentIn,
+          timelines::store);
     }
   }
 }

@@ -177,6 +177,10 @@ public final class ShardState {
       }
       if (entry.getEra() != 0) {
         next.setEra(entry.getEra()).setEraStart(Math.min(progress.getCeiling(), entry.getClosed()));
+        next.setLastCommit(next.hasLastCommit() ? next.getLastCommit() : next.getEraStart());
+        if (next.getLastCommit() > next.getInherited()) {
+          next.setInherited(next.getLastCommit()).setInheritedEra(progress.getEra());
+        }
       }
     }
 
@@ -247,6 +251,7 @@ public final class ShardState {
 
     /** A prepare counts, and not its decision, which is logged after the client has its answer. */
     private void noteStamp(int layer, long stamp) {
+      next.setLastCommit(Math.max(next.getLastCommit(), stamp));
       if (journal.getAhead() != 0) {
         journal.putHighest(layer, Math.max(stamp, journal.getHighestOrDefault(layer, 0)));
       }

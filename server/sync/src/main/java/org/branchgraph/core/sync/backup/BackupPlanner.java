@@ -24,6 +24,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.BackupContents;
 import org.branchgraph.core.sync.BackupContents.Chain;
 import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.sync.lineage.Telling;
 import org.branchgraph.core.sync.send.Depths;
 import org.branchgraph.core.view.Layer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public final class BackupPlanner {
   private final CatalogView catalog;
   private final Retained retained;
   private final Depths depths;
-  private final long plannedAt;
+  private final Telling telling;
   private final Map<SourceBranch, Chain> chains = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
 
@@ -51,9 +52,9 @@ public final class BackupPlanner {
       Retained retained,
       BackupContents earlier,
       List<NamedSnapshot> goals,
-      long plannedAt,
+      Telling telling,
       Collection<Snapshot> kept) {
-    this.plannedAt = plannedAt;
+    this.telling = telling;
     this.catalog = catalog;
     this.retained = retained;
     depths = new Depths(catalog);
@@ -154,7 +155,7 @@ public final class BackupPlanner {
     chain.addAllStops(stops).addEnds(stops.last());
     waves
         .computeIfAbsent(wave, unused -> SyncPlan.Wave.newBuilder())
-        .addRuns(Runs.whole(Runs.stopAt(catalog, run, stops, plannedAt)));
+        .addRuns(Runs.whole(telling.stopAt(run, stops)));
   }
 
   private static Chain.Builder only(Chain chain, Predicate<Long> stays) {

@@ -36,7 +36,8 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
-import org.branchgraph.core.sync.lineage.KnownLosses;
+import org.branchgraph.core.sync.lineage.HeardHistories;
+import org.branchgraph.core.sync.lineage.Mark;
 import org.branchgraph.core.sync.lineage.Predecessors;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.receive.Arrival;
@@ -166,8 +167,8 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
       }
     }
     Predecessors.succeed(update, copies, manifests);
-    KnownLosses losses = new KnownLosses(update);
-    manifests.forEach(each -> each.getLossesList().forEach(l -> losses.add(l.getOrigin(), l)));
+    HeardHistories histories = new HeardHistories(update);
+    manifests.forEach(each -> each.getHistoriesList().forEach(histories::hear));
     backup.pinBases(update);
     discardOtherAttempts(update, now);
     if (!manifests.stream().anyMatch(Manifest::getComplete)) {
@@ -205,6 +206,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
     return copy.branch().toBuilder()
         .setDescent(new Descents(update.unguarded()).of(copy.branch()))
         .setRestoredAt(copy.last())
+        .setRestoredFrom(Mark.in(copy.branch(), copy.last()).timeline())
         .setMirror(false)
         .setCopiedFrom(entry.getOrigin())
         .addAllCopied(entry.getOrigin().isEmpty() ? List.of() : copy.branch().getPublishedList())

@@ -71,14 +71,32 @@ public final class Copies {
     }
 
     /** Whether it may have commits that the run's source has lost. */
-    boolean isAheadOf(Run run) {
+    boolean isAheadOf(CatalogView catalog, Run run) {
+      long cluster = copy.getSource().getCluster();
+      boolean ofSource = isFrom(run.getBranch().getCluster());
+      boolean judged =
+          ofSource
+              ? run.getSparesLostMirror() && Runs.since(run) < last() && last() < Runs.stamp(run)
+              : run.containsInheritedUntil(cluster);
       return isPast(run.getBranch(), run.getInheritedUntilMap())
-          || (isFrom(run.getBranch().getCluster())
-              && LostCommits.isIn(run.getLostStampsMap(), last()))
-          || run.getLossesList().stream()
-              .filter(losses -> run.containsInheritedUntil(losses.getCluster()))
-              .filter(losses -> isFrom(losses.getCluster()) && copy.getMirroredAt() == 0)
-              .anyMatch(losses -> LostCommits.isIn(losses.getPlansMap(), last()));
+          || (ofSource && LostCommits.isIn(run.getLostStampsMap(), last()))
+          || (judged && isMadeBy(cluster, last()) && !isInHistoryOf(catalog, run, cluster));
+    }
+
+    private boolean isInHistoryOf(CatalogView catalog, Run run, long cluster) {
+      History told = History.toldBy(run, cluster);
+      long present = told.newest();
+      return HeardHistories.addTo(told, catalog, copy.getOrigin(), cluster)
+          .includes(present, Mark.in(branch, last()));
+    }
+
+    /** As opposed to passed on by it. Chunks of format 1 do not say. */
+    private boolean isMadeBy(long cluster, long stamp) {
+      List<Descent.Segment> made = branch.getDescent().getOwnList();
+      return made.isEmpty()
+          ? isFrom(cluster) && copy.getMirroredAt() == 0
+          : made.getLast().getCluster() == cluster
+              && (made.size() == 1 || stamp > made.getLast().getAfter());
     }
 
     /**
@@ -99,11 +117,18 @@ public final class Copies {
 
     /** As {@link #has}, but not from a history that the run's source has given up. */
     boolean hasFor(Run run, long stamp) {
-      List<Descent.Segment> made = branch.getDescent().getOwnList();
-      boolean madeThere =
-          !made.isEmpty() && made.getLast().getCluster() == run.getBranch().getCluster();
-      return has(stamp)
-          && !(madeThere && SentStamp.in(branch, stamp).wasPlannedIn(run.getGivenUpMap()));
+      long cluster = run.getBranch().getCluster();
+      if (!has(stamp) || !isMadeBy(cluster, stamp)) {
+        return has(stamp);
+      }
+      Mark mark = Mark.in(branch, stamp);
+      if (mark.timeline() != 0 && mark.timeline() == run.getTimelineOfOrDefault(stamp, 0)) {
+        return true;
+      }
+      History told = History.toldBy(run, cluster);
+      // A run without timelines can judge only by its ranges.
+      return told.includes(
+          told.newest(), told.newest() == 0 ? new Mark(stamp, 0, mark.plannedAt()) : mark);
     }
 
     public @Nullable Published published(long stamp) {

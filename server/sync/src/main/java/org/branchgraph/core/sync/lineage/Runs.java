@@ -9,7 +9,6 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -89,23 +88,17 @@ public final class Runs {
         .setImportsKeptFrom(OldImports.keptFrom(catalog, branch));
   }
 
-  /** Gives the run its stops, and says for each which plan sent it: this one, or an earlier one. */
-  public static Run.Builder stopAt(
-      CatalogView catalog, Run.Builder run, Collection<Long> stops, long plannedAt) {
-    Branch branch = Snapshots.branch(catalog, run.getBranch().getId());
-    handOn(branch, run.addAllStops(stops));
-    if (!branch.getMirror() && plannedAt != 0) {
-      stops.stream()
-          .filter(stop -> stop > branch.getRestoredAt())
-          .forEach(stop -> run.putPlannedAt(stop, plannedAt));
-    }
-    return run;
-  }
-
   /** Has the run say of its stops what the copy that they are read from knows. */
   public static Run.Builder handOn(Branch copy, Run.Builder run) {
     List<Long> stops = run.getStopsList();
-    run.clearPlannedAt().putAllPlannedAt(SentStamp.plansIn(copy, stops)).clearDamagedUntil();
+    run.clearPlannedAt().clearTimelineOf().clearDamagedUntil();
+    for (long stop : stops) {
+      Mark mark = Mark.in(copy, stop);
+      run.putTimelineOf(stop, mark.timeline());
+      if (mark.timeline() == 0 && mark.plannedAt() != 0) {
+        run.putPlannedAt(stop, mark.plannedAt());
+      }
+    }
     stops.stream()
         .filter(stop -> RevivedMirrors.isDamaged(copy, stop))
         .forEach(stop -> run.putDamagedUntil(stop, RevivedMirrors.damagedUntil(copy, stop)));

@@ -6,8 +6,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Manifest;
@@ -21,16 +19,9 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.compare.Retained;
-import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.sync.Sending;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The stamps that this cluster has sent. If its folders were put back from a copy, a partner may
- * hold others. They can be read here too, but show another graph, so nothing may be built on them.
- */
+/** What the last syncs, exports and backups were planned to send, for `--since` to go on from. */
 public final class SentLog {
   /** Keyed by the plan's stamp. */
   private static final Table<Sending> TABLE = new Table<>("sent", Sending.parser());
@@ -38,9 +29,7 @@ public final class SentLog {
   private static final int PLANS_KEPT = 128;
 
   private final CatalogView catalog;
-  private final Retained retained;
   private final SortedMap<String, Sending> plans;
-  private final Supplier<Set<Long>> stops;
   private final Supplier<Set<Long>> exports;
 
   /** Every plan with a later stamp is on record. */
@@ -48,14 +37,7 @@ public final class SentLog {
 
   public SentLog(CatalogView catalog) {
     this.catalog = catalog;
-    retained = new Retained(catalog);
     plans = catalog.rows(TABLE, "");
-    stops =
-        Suppliers.memoize(
-            () ->
-                plans.values().stream()
-                    .flatMap(plan -> plan.getStopsList().stream())
-                    .collect(Collectors.toSet()));
     exports =
         Suppliers.memoize(
             () ->
@@ -70,25 +52,11 @@ public final class SentLog {
             plans.size() < PLANS_KEPT ? 0 : HexFormat.fromHexDigitsToLong(plans.firstKey()));
   }
 
-  public static void add(
-      Catalog.Update update, long stamp, long era, SyncPlan plan, Pauses pauses) {
+  public static void add(Catalog.Update update, long stamp, SyncPlan plan) {
     Sending same = update.get(TABLE, key(stamp));
     Sending.Builder sending = same == null ? Sending.newBuilder() : same.toBuilder();
-    Set<Long> stops = new TreeSet<>(Set.of(stamp));
-    Retained retained = new Retained(update.unguarded());
     for (SyncPlan.Wave wave : plan.getWavesList()) {
       for (Run run : Lists.transform(wave.getRunsList(), UnfinishedRun::getRun)) {
-        // Copies have another history's stamps, and so may a backup's tags.
-        Branch branch = Snapshots.branch(update.unguarded(), run.getBranch().getId());
-        if (!branch.getMirror()) {
-          run.getStopsList().stream()
-              .filter(
-                  stop ->
-                      !run.getOfBackup()
-                          || !pauses.includes(stop)
-                          || retained.forkPoints(branch).contains(stop))
-              .forEach(stops::add);
-        }
         for (Manifest.Base base : run.getDirect() ? List.<Manifest.Base>of() : run.getBasesList()) {
           sending
               .addBasesBuilder()
@@ -102,42 +70,8 @@ public final class SentLog {
     List.copyOf(update.unguarded().rows(TABLE, "").keySet()).reversed().stream()
         .skip(PLANS_KEPT)
         .forEach(old -> update.remove(TABLE, old));
-    update.put(
-        TABLE,
-        key(stamp),
-        sending.addAllStops(stops).setEra(era).setVersion(update.version()).build());
+    update.put(TABLE, key(stamp), sending.build());
     LostCommits.noteSent(update, stamp);
-  }
-
-  /** That of the last plan. Before there was a record, plans left only their pins. */
-  long lastStamp() {
-    return plans.isEmpty()
-        ? SyncPins.newestOwnStamp(catalog)
-        : HexFormat.fromHexDigitsToLong(plans.lastKey());
-  }
-
-  /** The stamp of the last plan on record before this one; 0 for none. */
-  long lastBefore(long stamp) {
-    SortedMap<String, Sending> earlier = plans.headMap(key(stamp));
-    return earlier.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(earlier.lastKey());
-  }
-
-  /** Whether the last plan was made in this era of the clock, and this epoch of the catalog. */
-  boolean endsIn(long era) {
-    Sending last = plans.isEmpty() ? null : plans.lastEntry().getValue();
-    return last != null
-        && last.getEra() == era
-        && !Epochs.isOfLater(catalog.version(), last.getVersion());
-  }
-
-  /** Whether a partner's copy of the branch at this stamp is known to be what this cluster has. */
-  public boolean vouchesFor(Branch branch, SentStamp sent, Pauses pauses) {
-    return branch.getMirror()
-        || (!denies(sent, pauses) && (isOnRecord(sent) || retained.isPinned(branch, sent.stamp())));
-  }
-
-  private boolean isOnRecord(SentStamp sent) {
-    return plans.containsKey(key(sent.plannedAt())) || stops.get().contains(sent.stamp());
   }
 
   /** Whether the plan with this stamp is known to have sent the branch. */
@@ -159,35 +93,17 @@ public final class SentLog {
     return plan == null ? List.of() : plan.getBasesList();
   }
 
-  /** Whether what was sent at this stamp is of a history that has been given up. */
-  public boolean denies(SentStamp sent, Pauses pauses) {
-    long stamp = sent.stamp();
-    return LostCommits.mayBeIn(catalog, stamp)
-        || (stamp > completeAfter && !isOnRecord(sent))
-        || isOfUnknownPlan(sent)
-        || (sent.rangeIn(pauses.givenUp()).isPresent()
-            && (sent.plannedAt() != 0 || !stops.get().contains(stamp)));
+  /** Whether the record shows that no plan of this history had the stamp. */
+  public boolean denies(long stamp) {
+    return stamp > completeAfter && !plans.containsKey(key(stamp));
   }
 
-  /** Up to the last plan before that one, the two histories are the same. */
-  private boolean isOfUnknownPlan(SentStamp sent) {
-    String plan = key(sent.plannedAt());
-    return sent.plannedAt() > Math.max(completeAfter, sent.stamp() - 1)
-        && !plans.containsKey(plan)
-        && plans.subMap(key(sent.stamp()), plan).isEmpty();
-  }
-
-  /**
-   * As {@link #denies}. Folders from before there was a record may have been put back too, and then
-   * only the branch's pins vouch for a stamp.
-   */
-  boolean disowns(@Nullable Branch branch, SentStamp sent, Pauses pauses) {
-    LongPredicate unseen = stamp -> pauses.includes(stamp) || stamp > lastStamp();
-    return denies(sent, pauses)
-        || (branch != null
-            && unseen.test(sent.stamp())
-            && (sent.plannedAt() == 0 || unseen.test(sent.plannedAt()))
-            && !vouchesFor(branch, sent, pauses));
+  /** Whether a plan of this history is known to have had the stamp, and has lost nothing since. */
+  public boolean knows(Branch branch, long stamp) {
+    return !LostCommits.mayBeIn(catalog, stamp)
+        && (plans.containsKey(key(stamp))
+            || exports.get().contains(stamp)
+            || (!denies(stamp) && SyncPins.holdAsLastStop(catalog, branch, stamp)));
   }
 
   private static String key(long stamp) {

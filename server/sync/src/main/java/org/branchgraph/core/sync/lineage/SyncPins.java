@@ -99,15 +99,6 @@ public final class SyncPins {
         .toList();
   }
 
-  /** The last stamp of this cluster's clock that is kept for a partner or for files; else 0. */
-  static long newestOwnStamp(CatalogView catalog) {
-    return byPartner(catalog, Table.PINS).values().stream()
-        .flatMap(pins -> pins.values().stream())
-        .filter(pin -> catalog.branch(pin.getBranch()) instanceof Branch own && !own.getMirror())
-        .mapToLong(Pin::getStamp)
-        .reduce(0, Math::max);
-  }
-
   /** Whether a run of the branch has ended at the stamp. A mirror's backups have its stamps too. */
   static boolean holdAsLastStop(CatalogView catalog, Branch branch, long stamp) {
     return catalog.rows(Table.PINS, branch.getId() + OWNER).entrySet().stream()
@@ -179,7 +170,10 @@ public final class SyncPins {
 
   /** It stays for as long as the partner names it as a base. */
   public void pinBase(Snapshot base) {
-    put(base.getBranch(), BASE, base.getStamp(), "");
+    if (update.unguarded().rows(Table.PINS, base.getBranch() + infix).values().stream()
+        .noneMatch(pin -> pin.getStamp() == base.getStamp())) {
+      put(base.getBranch(), BASE, base.getStamp(), "");
+    }
   }
 
   /** Release 0.2.0 did not record who synced, so that is taken to be whoever does it next. */

@@ -44,7 +44,7 @@ public sealed interface Verdict {
       return new Clash("'" + name + "' exists and is no mirror; delete it, or sync with --as");
     } else if (mirror != null && !mirror.yieldsTo(run.getBranch(), run.getPredecessorsList())) {
       return new Clash("'" + name + "' mirrors another cluster; delete it, or sync with --as");
-    } else if (mirror != null && mirror.isAheadOf(run)) {
+    } else if (mirror != null && mirror.isAheadOf(catalog, run)) {
       return new Clash(ahead(name, mirror.last()));
     }
     List<Copies.Held> copies = Copies.bases(catalog, origin, run.getBranch());

@@ -26,8 +26,8 @@ import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.Delivery;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
+import org.branchgraph.core.sync.lineage.HeardHistories;
 import org.branchgraph.core.sync.lineage.KeptBases;
-import org.branchgraph.core.sync.lineage.LossReports;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.Verdict;
 import org.branchgraph.core.transaction.Gateway;
@@ -41,7 +41,7 @@ public final class Bookings {
   private final Supplier<Iterator<Integer>> freeLayers;
   private final Retained retained;
   private final Supplier<KeptBases> bases;
-  private final LossReports losses;
+  private final HeardHistories histories;
 
   /** Copies and names that a step has changed, so that later ones must wait for the next update. */
   private final Set<Object> touched = new HashSet<>();
@@ -52,7 +52,7 @@ public final class Bookings {
     this.update = update;
     now = gateway.clock().now();
     retained = new Retained(update.unguarded());
-    losses = new LossReports(update, caller);
+    histories = new HeardHistories(update);
     bases = Suppliers.memoize(() -> new KeptBases(update.unguarded()));
     freeLayers =
         Suppliers.memoize(
@@ -81,7 +81,7 @@ public final class Bookings {
     if (verdict instanceof Verdict.Clash(String reason)) {
       throw INVALID_ARGUMENT.because(reason);
     }
-    losses.hear(arrival.delivery().getOrigin(), arrival.run());
+    histories.hear(caller, arrival.delivery().getOrigin(), arrival.run());
     boolean free = verdict instanceof Verdict.Extend(Copies.Held held) && isClean(held);
     boolean placed = !arrival.isPlaced() && place(arrival, verdict, whole && free);
     if (verdict.isWanted() && !placed && arrival.delivery().getSpool() == 0) {
@@ -251,6 +251,7 @@ public final class Bookings {
           .addPublishedBuilder()
           .setStamp(stop)
           .setSettledAt(settledAt)
+          .setTimeline(run.getTimelineOfOrDefault(stop, 0))
           .setPlannedAt(run.getPlannedAtOrDefault(stop, 0))
           .setDamagedUntil(run.getDamagedUntilOrDefault(stop, 0));
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.PartnerList;
 import org.branchgraph.api.SyncProgress;
@@ -26,7 +27,6 @@ import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.lineage.SentStamp;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.Verdict;
 
@@ -40,15 +40,20 @@ public final class Reports {
     for (Copies.Held held :
         Iterables.filter(Copies.under(catalog, origin), each -> !each.branch().getIncomplete())) {
       List<Long> stamps = Lists.transform(held.branch().getPublishedList(), Published::getStamp);
-      holdings
+      HeldBranch.Builder listed = holdings
           .addBranchesBuilder()
           .setBranch(held.copy().getSource())
           .setName(
               held.isHidden() || held.copy().getReplaced()
                   ? ""
                   : held.branch().getName().substring(origin.length() + 1))
-          .addAllPublished(stamps)
-          .putAllPlannedAt(SentStamp.plansIn(held.branch(), stamps));
+          .addAllPublished(stamps);
+      for (Published each : held.branch().getPublishedList()) {
+        listed.putTimelineOf(each.getStamp(), each.getTimeline());
+        if (each.getPlannedAt() != 0) {
+          listed.putPlannedAt(each.getStamp(), each.getPlannedAt());
+        }
+      }
     }
     for (Arrival arrival : Arrival.under(catalog, origin + "/")) {
       if (arrival.isPlaced()

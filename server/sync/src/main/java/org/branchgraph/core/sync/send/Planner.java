@@ -36,15 +36,14 @@ import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.Sending;
-import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
+import org.branchgraph.core.sync.lineage.Histories;
 import org.branchgraph.core.sync.lineage.KeptBases;
-import org.branchgraph.core.sync.lineage.KnownLosses;
-import org.branchgraph.core.sync.lineage.Pauses;
+import org.branchgraph.core.sync.lineage.Mark;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
-import org.branchgraph.core.sync.lineage.SentStamp;
 import org.branchgraph.core.sync.lineage.SyncPins;
+import org.branchgraph.core.sync.lineage.Telling;
 import org.branchgraph.core.sync.lineage.Verdict;
 import org.branchgraph.core.view.Layer;
 import org.jspecify.annotations.Nullable;
@@ -90,10 +89,10 @@ final class Planner {
   private final Retained retained;
   private final Depths depths;
   private final SentLog log;
-  private final Pauses pauses;
+  private final Histories histories;
+  private final Telling telling;
   private final boolean takeOver;
   private final long cluster;
-  private final long plannedAt;
   private final List<Snapshot> goals;
   private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
@@ -101,12 +100,11 @@ final class Planner {
   Planner(
       CatalogView catalog,
       Retained retained,
-      Pauses pauses,
+      Histories histories,
       List<NamedSnapshot> goals,
-      long plannedAt,
       boolean takeOver) {
-    this.plannedAt = plannedAt;
-    this.pauses = pauses;
+    this.histories = histories;
+    telling = new Telling(catalog, histories);
     this.catalog = catalog;
     this.retained = retained;
     depths = new Depths(catalog);
@@ -198,30 +196,35 @@ final class Planner {
     }
   }
 
-  /**
-   * A mirror's last stamp stays pinned here, so one that nothing vouches for may be of a lost
-   * history, however old it is. A deleted branch's pins go with it, so there the time decides.
-   */
+  /** A mirror ends at the stamp of a plan. */
   private boolean mayBeAhead(HeldBranch held) {
-    SentStamp last = sent(held).getLast();
+    Mark last = sent(held).getLast();
     Subject subject = find(held.getBranch());
-    return subject == null
-        ? log.denies(last, pauses) || pauses.mayHaveLost(last.stamp())
-        : !log.vouchesFor(subject.branch, last, pauses);
+    return !vouchesFor(subject == null ? null : subject.branch, last);
   }
 
-  /** A partner of an earlier release names no plans, but its mirrors end at the stamps of plans. */
-  private static List<SentStamp> sent(HeldBranch held) {
+  /** A machine that is rolled back with its memory stays in its timeline, but lacks the plan. */
+  private boolean vouchesFor(@Nullable Branch branch, Mark sent) {
+    boolean ofPlan = sent.plannedAt() == sent.stamp() && (branch == null || !branch.getMirror());
+    return histories.vouchesFor(branch, sent) && !(ofPlan && log.denies(sent.stamp()));
+  }
+
+  private static List<Mark> sent(HeldBranch held) {
     return Lists.transform(
         held.getPublishedList(),
-        stamp ->
-            !held.getName().isEmpty() && stamp.equals(held.getPublishedList().getLast())
-                ? SentStamp.ofPlan(stamp)
-                : SentStamp.of(stamp, held.getPlannedAtMap()));
+        stamp -> {
+          boolean ends = !held.getName().isEmpty() && stamp.equals(held.getPublishedList().getLast());
+          return new Mark(
+              stamp,
+              held.getTimelineOfOrDefault(stamp, 0),
+              ends ? stamp : held.getPlannedAtOrDefault(stamp, 0));
+        });
   }
 
-  private static List<SentStamp> sent(Run run) {
-    return Lists.transform(run.getStopsList(), stop -> SentStamp.of(stop, run.getPlannedAtMap()));
+  private static List<Mark> sent(Run run) {
+    return Lists.transform(
+        run.getStopsList(),
+        stop -> new Mark(stop, run.getTimelineOfOrDefault(stop, 0), run.getPlannedAtOrDefault(stop, 0)));
   }
 
   /** Takes the partner to have what the export with that stamp is known to have sent. */
@@ -246,7 +249,7 @@ final class Planner {
         note(
             Runs.identity(cluster, source.branch),
             "",
-            List.of(new SentStamp(base.getStamp(), since)));
+            List.of(histories.markOf(source.branch, base.getStamp())));
       }
     }
     return plan(false);
@@ -263,12 +266,12 @@ final class Planner {
       throw EXPIRED.because(
           "stamp %s of '%s' is no longer kept; export without --since"
               .formatted(stamp, branch.getName()));
-    } else if (!branch.getMirror() && log.denies(SentStamp.ofPlan(stamp), pauses)) {
+    } else if (!branch.getMirror() && !log.knows(branch, stamp)) {
       throw INVALID_ARGUMENT.because(
           "stamp %s is of no export of this cluster's present history; export without --since"
               .formatted(stamp));
     } else if (sent) {
-      note(Runs.identity(cluster, branch), branch.getName(), List.of(SentStamp.ofPlan(stamp)));
+      note(Runs.identity(cluster, branch), branch.getName(), List.of(histories.markOf(branch, stamp)));
     }
   }
 
@@ -296,16 +299,13 @@ final class Planner {
                 .filter(stamp -> retained.holds(subject.branch, stamp))
                 .findFirst()
                 .orElse(0L);
-        add(wave, Runs.whole(run(subject, before, passed).setDirect(direct)));
+        add(wave, run(subject, before, passed).setDirect(direct));
       }
       if (!subject.stops.isEmpty()) {
         Run.Builder run = named(subject, run(subject, start, subject.stops)).setDirect(direct);
         boolean ownGoal = subject.goal != 0 && !subject.branch.getMirror();
-        if (ownGoal && !takeOver && !direct) {
-          // Files tell the source nothing of the mirror, so the partner has to judge.
-          run.putAllLostStamps(pauses.doubtedAfter(start(subject)));
-        }
-        add(wave, Runs.whole(run));
+        // Files tell the source nothing of the mirror, so the partner has to judge.
+        add(wave, run.setSparesLostMirror(ownGoal && !takeOver && !direct));
       }
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
@@ -357,14 +357,13 @@ final class Planner {
   }
 
   private Run.Builder run(Subject subject, long start, NavigableSet<Long> stops) {
-    Run.Builder run =
-        Runs.stopAt(catalog, Runs.describe(catalog, subject.branch), stops, plannedAt);
-    tellOfLosses(subject.branch, run);
+    return telling.stopAt(from(subject, start, stops.first()), stops);
+  }
+
+  private Run.Builder from(Subject subject, long start, long firstStop) {
+    Run.Builder run = Runs.describe(catalog, subject.branch);
     if (takeOver) {
       run.clearInheritedUntil();
-    }
-    if (!subject.branch.getMirror() && subject.branch.getDeletedAt() == 0) {
-      run.putAllUnrecorded(pauses.unrecordedAfter(Math.max(start, subject.branch.getForkedAt())));
     }
     Layer origin = subject.origin;
     if (start != 0) {
@@ -373,22 +372,12 @@ final class Planner {
       return run;
     }
     Subject parent = subject(origin.id());
-    long base = baseIn(parent, origin.stamp(), stops.first());
+    long base = baseIn(parent, origin.stamp(), firstStop);
     if (base != origin.stamp()) {
       // The parent of the run's copy would not tell its ancestors.
       run.setDescent(new Descents(catalog).withAncestors(subject.branch));
     }
     return base == 0 ? run : run.setBase(Runs.identity(cluster, parent.branch)).setBaseStamp(base);
-  }
-
-  private void tellOfLosses(Branch branch, Run.Builder run) {
-    Set<Long> others = new TreeSet<>(run.getPredecessorsList());
-    run.getDescent().getOwnList().forEach(segment -> others.add(segment.getCluster()));
-    if (!branch.getMirror()) {
-      others.remove(cluster);
-      run.putAllGivenUp(Pauses.forRun(pauses.givenUp()));
-    }
-    run.addAllLosses(KnownLosses.forRun(catalog, Copies.originOf(catalog, branch), others));
   }
 
   /**
@@ -425,22 +414,21 @@ final class Planner {
   private boolean isWorthFinishing(Subject subject, Run run) {
     Runs.check(run);
     Subject base = find(run.getBase());
-    SentStamp start = new SentStamp(run.getBaseStamp(), sent(run).getLast().plannedAt());
     return (!Runs.isNamed(run) || (subject.goal != 0 && Runs.stamp(run) > subject.mirrored))
-        && (!run.hasBase() || (base != null && canSend(base, start)))
+        && (!run.hasBase() || (base != null && retained.holds(base.branch, run.getBaseStamp())))
         && sent(run).stream().allMatch(stop -> canSend(subject, stop));
   }
 
-  private boolean canSend(Subject subject, SentStamp sent) {
+  private boolean canSend(Subject subject, Mark sent) {
     return retained.holds(subject.branch, sent.stamp())
-        && log.vouchesFor(subject.branch, sent, pauses);
+        && vouchesFor(subject.branch, sent);
   }
 
-  private void note(SourceBranch branch, String name, List<SentStamp> published) {
+  private void note(SourceBranch branch, String name, List<Mark> published) {
     Subject subject = find(branch);
     if (subject != null && !published.isEmpty()) {
-      for (SentStamp sent : published) {
-        (log.vouchesFor(subject.branch, sent, pauses) ? subject.held : subject.doubtful)
+      for (Mark sent : published) {
+        (vouchesFor(subject.branch, sent) ? subject.held : subject.doubtful)
             .add(sent.stamp());
       }
       // The partner may have a stamp from both histories, and build on either.
@@ -450,6 +438,10 @@ final class Planner {
         subject.mirrored = Math.max(subject.mirrored, published.getLast().stamp());
       }
     }
+  }
+
+  private void add(int wave, Run.Builder run) {
+    add(wave, Runs.whole(telling.addHistories(run)));
   }
 
   private void add(int wave, UnfinishedRun run) {

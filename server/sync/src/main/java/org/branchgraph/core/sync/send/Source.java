@@ -28,6 +28,9 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Resumption;
+import org.branchgraph.core.catalog.Resumptions;
+import org.branchgraph.core.catalog.Timelines;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Lookups;
@@ -36,6 +39,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
@@ -48,13 +52,13 @@ import org.branchgraph.core.sync.chunk.Bounds;
 import org.branchgraph.core.sync.chunk.ChunkFormat;
 import org.branchgraph.core.sync.chunk.Cutter;
 import org.branchgraph.core.sync.chunk.Retries;
-import org.branchgraph.core.sync.lineage.KnownLosses;
+import org.branchgraph.core.sync.lineage.Histories;
 import org.branchgraph.core.sync.lineage.LostCopies;
-import org.branchgraph.core.sync.lineage.Pauses;
 import org.branchgraph.core.sync.lineage.Predecessors;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncPins;
+import org.branchgraph.core.sync.lineage.Telling;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 
@@ -70,6 +74,8 @@ public final class Source {
   private static final int CARGO_BYTES_AT_ONCE = 4 << 20;
   private static final int PIECES_MAX = 1024;
   private static final int REPLY_BYTES = 4 << 20;
+  private static final long YOUNG_ERA = 5 * Stamps.SECOND;
+  private static final long POLL_MILLIS = 50;
 
   private record Packed(CutChunk chunk, int cargoBytes) {}
 
@@ -91,6 +97,7 @@ public final class Source {
     }
     List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
     awaitClock(goals);
+    awaitParting();
     // A fork made during the barrier should be among the stops.
     CatalogView catalog = gateway.catalog().refresh(deadline);
     MirroredMerges mirrored = new MirroredMerges();
@@ -112,6 +119,20 @@ public final class Source {
   private void awaitClock(List<NamedSnapshot> goals) {
     long stamp = ownStamp(gateway.catalog().view(), goals);
     gateway.lane().sleep(Math.max(0, stamp - gateway.clock().now()) / Stamps.MILLISECOND);
+  }
+
+  /**
+   * A new timeline learns where it left its parent as the shards enter its era, which takes a second
+   * or two. A run that left before would name an earlier stamp, and a rescue of it be refused.
+   */
+  private void awaitParting() {
+    Clock clock = gateway.clock();
+    while (clock.now() < clock.era() + YOUNG_ERA
+        && !(Resumptions.last(gateway.catalog().view()) instanceof Resumption last
+            && last.getEra() == clock.era()
+            && last.getAwaitedCount() == 0)) {
+      gateway.lane().sleep(POLL_MILLIS);
+    }
   }
 
   /** 0 if all the goals are mirrors, whose stamps are another cluster's. */
@@ -143,16 +164,17 @@ public final class Source {
     }
     SyncPlan.Builder plan = SyncPlan.newBuilder().addAllGoals(goals);
     long stamp = ownStamp(catalog, goals);
-    long era = gateway.clock().era();
-    Pauses pauses = Pauses.endedBy(update, stamp, era);
+    Timelines timelines = new Timelines(catalog);
+    if (stamp != 0) {
+      timelines.enter(gateway.clock().era(), gateway.clock().now(), gateway.lane().random());
+      timelines.noteSent(stamp);
+      timelines.store(update);
+    }
+    Histories histories = new Histories(catalog, timelines);
     if (request.getBackup()) {
-      planBackup(update, retained, pauses, request, mirrored, plan);
-      plan.getManifestBuilder()
-          .putAllLostStamps(pauses.givenUp())
-          .addLosses(pauses.forBackup())
-          .addAllLosses(KnownLosses.forBackup(catalog));
+      planBackup(update, retained, new Telling(catalog, histories), request, mirrored, plan);
     } else {
-      Planner planner = new Planner(catalog, retained, pauses, goals, stamp, request.getTakeOver());
+      Planner planner = new Planner(catalog, retained, histories, goals, request.getTakeOver());
       if (request.hasHoldings()) {
         plan.addAllWaves(planner.forPartner(request.getHoldings()));
       } else {
@@ -166,10 +188,10 @@ public final class Source {
     for (SyncPlan.Wave wave : plan.getWavesList()) {
       wave.getRunsList().forEach(run -> pins.pin(run.getRun(), plan.getBegunAt()));
     }
-    LostCopies.survivors(catalog, retained, pauses, request.getHoldings().getBasesList())
+    LostCopies.survivors(catalog, retained, request.getHoldings().getBasesList())
         .forEach(pins::pinBase);
     if (stamp != 0) {
-      SentLog.add(update, stamp, era, plan.build(), pauses);
+      SentLog.add(update, stamp, plan.build());
     }
     return plan.build();
   }
@@ -177,7 +199,7 @@ public final class Source {
   private void planBackup(
       Catalog.Update update,
       Retained retained,
-      Pauses pauses,
+      Telling telling,
       PlanRequest request,
       MirroredMerges mirrored,
       SyncPlan.Builder plan) {
@@ -186,16 +208,17 @@ public final class Source {
     ManifestWriter listed =
         new ManifestWriter(
             catalog, goals, mirrored.bases(catalog, retained), gateway.clock().now());
-    LostCopies.survivors(catalog, retained, pauses, LostCopies.all(catalog))
+    LostCopies.survivors(catalog, retained, LostCopies.all(catalog))
         .forEach(listed::addRescueBase);
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
     BackupPlanner planner =
         new BackupPlanner(
-            catalog, retained, earlier, goals, ownStamp(catalog, goals), listed.kept());
+            catalog, retained, earlier, goals, telling, listed.kept());
     long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();
     Manifest manifest = listed.manifest(request.getBranchesList()).setSince(since).build();
     BackupLog.add(update, manifest.getStamp(), since, planner.contents());
     plan.addAllWaves(planner.waves()).setManifest(manifest);
+    telling.addHistories(plan.getManifestBuilder());
   }
 
   /**

@@ -1,0 +1,62 @@
+package org.branchgraph.core.sync.lineage;
+
+import com.google.protobuf.Int64Value;
+import java.util.Map;
+import java.util.TreeMap;
+import org.branchgraph.api.ClusterHistory;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.LostCommits;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.Timelines;
+import org.jspecify.annotations.Nullable;
+
+/** Judges whether what was once sent from this cluster is of its present history. */
+final class OwnHistory {
+  /** As data format 4 left them: the stretches between two plans in which the cluster stopped. */
+  private static final Table<Int64Value> PAUSES = new Table<>("pause", Int64Value.parser());
+
+  final Timelines timelines;
+  final ClusterHistory message;
+  private final History history;
+  private final long sentUntil;
+  private final Map<Long, Long> pauses;
+  private final Retained retained;
+
+  OwnHistory(CatalogView catalog, Timelines timelines) {
+    this.timelines = timelines;
+    sentUntil = timelines.sentUntil();
+    retained = new Retained(catalog);
+    pauses = HeardHistories.ranges(catalog, PAUSES, "");
+    Map<Long, Long> revivals = LostCommits.ranges(catalog);
+    Map<Long, Long> lostPlans = new TreeMap<>(revivals);
+    // The record of plans began with remains, so an earlier pause may have had some.
+    long recordedAfter = Figure.REMAINS_SINCE.in(catalog);
+    pauses.forEach(
+        (from, to) -> {
+          if (recordedAfter != 0 && to > recordedAfter) {
+            lostPlans.merge(Math.max(from, recordedAfter), to, Math::max);
+          }
+        });
+    message =
+        ClusterHistory.newBuilder()
+            .setCluster(Runs.cluster(catalog))
+            .addAllTimelines(timelines.list())
+            .putAllLostPlans(lostPlans)
+            .putAllLostStamps(revivals)
+            .build();
+    history = new History(message.getCluster()).add(message);
+  }
+
+  /** The branch is null if it is gone. */
+  boolean includes(@Nullable Branch branch, Mark mark) {
+    boolean doubtful =
+        mark.timeline() == 0
+            && branch != null
+            && History.covers(pauses, mark)
+            && !retained.isPinned(branch, mark.stamp());
+    return !doubtful && mark.stamp() <= sentUntil && history.includes(timelines.present(), mark);
+  }
+}

@@ -1,0 +1,84 @@
+package org.branchgraph.core.sync.lineage;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.branchgraph.api.ClusterHistory;
+import org.branchgraph.api.Descent;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Run;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.sync.lineage.Histories.Placed;
+
+/** Writes into a plan's runs and manifest what others need to place its snapshots. */
+public final class Telling {
+  private final CatalogView catalog;
+  private final Histories histories;
+  private final History own;
+
+  public Telling(CatalogView catalog, Histories histories) {
+    this.catalog = catalog;
+    this.histories = histories;
+    own = new History(Runs.cluster(catalog)).add(histories.own().message);
+  }
+
+  /** Gives the run its stops, and names their timelines and those of its listed ancestors. */
+  public Run.Builder stopAt(Run.Builder run, Collection<Long> stops) {
+    Branch branch = Snapshots.branch(catalog, run.getBranch().getId());
+    Runs.handOn(branch, run.addAllStops(stops));
+    stops.forEach(stop -> run.putTimelineOf(stop, histories.markOf(branch, stop).timeline()));
+    Descent.Builder descent = run.getDescentBuilder();
+    if (descent.getAncestorsCount() > 0 && branch.getDescent().getAncestorsCount() == 0) {
+      descent.putAllTimelineOf(timelinesOfAncestors(branch));
+    }
+    return run;
+  }
+
+  /** Empty if any has none, since the copies that the run stands on then say more. */
+  private Map<Long, Long> timelinesOfAncestors(Branch branch) {
+    Map<Long, Long> timelines = new TreeMap<>();
+    for (Placed each : histories.ancestorsOf(Snapshots.inherited(catalog, branch))) {
+      long stamp = each.name().getStamp();
+      timelines.put(
+          stamp,
+          each.original() ? histories.own().timelines.nameOf(stamp) : each.mark().timeline());
+    }
+    return timelines.containsValue(0L) ? Map.of() : timelines;
+  }
+
+  /** Adds the histories of all clusters that made the run's branch. Every chunk has them. */
+  public Run.Builder addHistories(Run.Builder run) {
+    Branch branch = Snapshots.branch(catalog, run.getBranch().getId());
+    long oldest = run.hasBase() ? run.getBaseStamp() : run.getStops(0);
+    Set<Long> others = new TreeSet<>(run.getPredecessorsList());
+    run.getDescent().getOwnList().forEach(segment -> others.add(segment.getCluster()));
+    run.getDescent().getAncestorsList().forEach(ancestor -> others.add(ancestor.getCluster()));
+    if (!branch.getMirror()) {
+      others.remove(run.getBranch().getCluster());
+      // A partner that has the base knows the way there, but a mirror to replace may be older.
+      boolean placed =
+          run.hasBase() && (!run.getSparesLostMirror() || run.getBase().equals(run.getBranch()));
+      run.addHistories(own.since(oldest, placed ? 0 : History.EARLIER_IN_RUNS));
+    }
+    for (long cluster : others) {
+      History heard = histories.tree(Copies.originOf(catalog, branch), cluster);
+      ClusterHistory told = heard.since(oldest, History.EARLIER_IN_RUNS).build();
+      if (!HeardHistories.isEmpty(told)) {
+        run.addHistories(told);
+      }
+    }
+    return run;
+  }
+
+  public void addHistories(Manifest.Builder manifest) {
+    ClusterHistory message = histories.own().message;
+    manifest
+        .putAllLostStamps(message.getLostPlansMap())
+        .addHistories(message)
+        .addAllHistories(HeardHistories.all(catalog));
+  }
+}
