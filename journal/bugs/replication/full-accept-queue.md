@@ -13,9 +13,9 @@ That left 600 peers filling Linux's default of 4,096 places in ten minutes, afte
 it now opens 16 sockets on its port with `SO_REUSEPORT`, and the kernel spreads dials over their queues. A peer dials once more whenever the freeze has doubled, so 1,000 peers would need 65 doublings.
 The first socket binds before it allows sharing, so a second node on the same port is still refused.
 
-**Still open** only if other programs fill all 65,536 places during one freeze. A node whose first dial meets a queue that others have filled gets nothing back. It sends the same packets and receives the same none as in a cut, so the two cannot be told apart from the dial.
-Other nodes cannot tell it either, since their reaching the peer is just what a partial cut looks like. A dial to a closed port would be answered, but so it is through a firewall that cuts only the peers' port.
+**What remains** is a partition, and is listed under the limits of P4: other programs may fill all 65,536 places during one freeze. A node whose first dial meets a queue that others have filled gets nothing back. It sends the same packets and receives the same none as in a cut, so the two cannot be told apart from the dial.
+Other nodes cannot tell it either, since their reaching the peer is just what a partial cut looks like. A dial to a closed port would be answered, but so it is through a firewall that cuts only the peers' port. The snapshot's age is true either way, so no answer is wrong.
 
 **Cost.** Dials that overlap take the time of two handshakes. A node has 15 more descriptors.
 
-**Tests.** `TransportTest.aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds` and `aFrozenPeerStillAcceptsADialAfterFourTimesAsManyAsOneQueueHolds`. The open case is marked beside them.
+**Tests.** `TransportTest.aFrozenPeerStaysInReachThoughThereAreMoreDialsThanItsAcceptQueueHolds` and `aFrozenPeerStillAcceptsADialAfterFourTimesAsManyAsOneQueueHolds`. `aPeerWhoseAcceptQueueOthersHaveFilledIsCutOffUntilThatHasRoom` checks that such a cut ends by itself.

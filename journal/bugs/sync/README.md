@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [backup-hides-a-dead-sync](backup-hides-a-dead-sync.md) | A backup reset the metric that shows a dead sync |
 | [backup-makes-lost-stamp-trusted](backup-makes-lost-stamp-trusted.md) | A backup made a lost stamp trusted again |
 | [chain-across-revival](chain-across-revival.md) | Backups from both sides of a revival did not restore together |
 | [cluster-is-its-own-predecessor](cluster-is-its-own-predecessor.md) | A restore into the cluster that made the backup blocked its syncs and later restores |
@@ -14,7 +15,7 @@
 | [export-since-refused](export-since-refused.md) | An export was refused for a branch that the earlier one lacked |
 | [failed-exports-drop-the-base](failed-exports-drop-the-base.md) | Four failed exports made the source forget the last good one |
 | [false-past-through-fork](false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
-| [fork-of-mirror-moves-the-clock](fork-of-mirror-moves-the-clock.md) | A fork of a mirror moves the partner's clock |
+| [fork-of-mirror-moves-the-clock](fork-of-mirror-moves-the-clock.md) | A fork of a mirror moved the partner's clock |
 | [full-backup-does-not-supersede-pattern](full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
 | [large-versions-unrestorable](large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
 | [lost-commits-in-hidden-copy](lost-commits-in-hidden-copy.md) | A partner merged lost commits away if no named mirror had them |

@@ -1,7 +1,7 @@
-# A fork of a mirror moves the partner's clock
+# A fork of a mirror moved the partner's clock
 
-**Still open. Found by** a model, testing independently. With a source whose clock was 25 s fast, a fork of its mirror took the stamps of the partner's own `main` into the future, where reads were refused.
-Those refusals are gone, since the partner's whole clock now leaps past the mirror's stamps. But so one cluster's clock still moves another's stamps, and for good.
+**Found by** a model, testing independently. With a source whose clock was 25 s fast, a fork of its mirror took the stamps of the partner's own `main` into the future, where reads were refused.
+Those refusals are gone, since the partner's whole clock then leapt past the mirror's stamps. But so any writer's fork let one cluster's clock move another's stamps, and for good.
 
 **Cause.** A fork's stamps must lie above its fork point, which is the source's stamp: a lower one names its parent's past. And a backup or a table of several branches closes one stamp on all of their shards.
 
@@ -20,4 +20,9 @@ Home and a restored cluster would need the second stamp too, in a new format of 
 
 On real processes with a source 25 s fast, `main` was stamped 23.6 s ahead after the fork. Reads at the present time and at that stamp, `digest`, `history` and a merge were all right.
 
-**Test.** `ForeignClockTest.aForkOfAMirrorLeavesThePartnersOwnStampsAlone`, marked as expected to fail.
+**Fix.** Only an admin moves the clock. A fork waits for a mirror that is up to 5 s ahead, and is otherwise refused unless an admin passes `--allow-clock-leap`. A writer's `--take-over` of a mirror that is ahead
+moved the source's clock in the same way, on the word of holdings that the writer supplies, and now needs an admin too. Small leaps are not allowed either, since repeating one would move the clock as far as a large one.
+
+**Cost.** While a source's clock is ahead, its partner cannot fork the newest mirror without an admin. The leap is needed once for each time that the source gains.
+
+**Test.** `ForeignClockTest`.

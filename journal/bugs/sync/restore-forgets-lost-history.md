@@ -23,6 +23,6 @@ A backup of 0.3.1 has its cluster's own ranges, which are used, but nothing of w
 All that a restore gave a branch is of one history, and its descent says where that ends. Such a stamp now counts as lost only if a lost range has that end too (`LostCopies`).
 Sending the backup's own plans was rejected by reading: the restored cluster has no record of them, and would disown the partner's copies.
 
-**Still open.** A parent that was not in the backup by name ends at the fork point, which shows nothing. `norIsItIfOnlyTheForkWasBackedUp` is marked as expected to fail.
+**What that left.** A parent that was not in the backup by name ends at the fork point, which showed nothing. [Timelines](../../design/timelines.md) have since replaced these ranges. A restored branch keeps its backup's timeline, so `norIsItIfOnlyTheForkWasBackedUp` passes.
 
 **Tests.** `RestoredRescueTest`.

@@ -20,7 +20,7 @@ A later look for a clock that runs on thought only of the hardware clock, which 
 
 **Cost.** A new client of a node that is cut off is not told how old its snapshot is, only that it may be of any age. A client with the wrong time makes its node compare clocks, once in 10 s. At first there was no such limit, and a tester's pings held up everybody's weak reads (`aClientWithTheWrongTimeDoesNotHoldUpOthersWeakReads`).
 
-**Tests.** `TrueSnapshotsTest.aClientTellsItsNodeOfASuspensionThatBothOfItsClocksMissed` and `aNewClientOfASuspendedNodeIsToldTheTrueAge`. `aClientThatWasSuspendedWithItsNodeIsToldTheTrueAge` is marked as expected to fail.
+**Tests.** `TrueSnapshotsTest.aClientTellsItsNodeOfASuspensionThatBothOfItsClocksMissed` and `aNewClientOfASuspendedNodeIsToldTheTrueAge`. The joint suspension is outside the fault model, for the reason above. `aClientThatWasSuspendedWithItsNodeIsToldAnAgeThatLacksOnlyTheSuspension` checks what is promised there: no strong read, the ages of a cut that began on waking, and fresh reads once the network is back.
 
 **The case on real processes** gave no verdict for a while, because the cluster stopped even without its trigger. That was its harness. With libfaketime's `FAKETIME_FORCE_MONOTONIC_FIX=0`, a Java program
 that only parks for 100 ms does not return within 3 s. With 1 it does, and the case then passes.

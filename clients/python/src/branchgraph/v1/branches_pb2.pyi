@@ -102,7 +102,8 @@ class FindStampRequest(_message.Message):
     def __init__(self, branch: _Optional[str] = ..., when: _Optional[str] = ...) -> None: ...
 
 class ForkRequest(_message.Message):
-    __slots__ = ["at", "names", "parent", "parent_generation", "request_id", "ticket", "ttl_millis"]
+    __slots__ = ["allow_clock_leap", "at", "names", "parent", "parent_generation", "request_id", "ticket", "ttl_millis"]
+    ALLOW_CLOCK_LEAP_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     NAMES_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
@@ -110,6 +111,7 @@ class ForkRequest(_message.Message):
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     TTL_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    allow_clock_leap: bool
     at: int
     names: _containers.RepeatedScalarFieldContainer[str]
     parent: int
@@ -117,7 +119,7 @@ class ForkRequest(_message.Message):
     request_id: int
     ticket: _changes_pb2.Ticket
     ttl_millis: int
-    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ..., parent_generation: _Optional[int] = ...) -> None: ...
+    def __init__(self, parent: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., at: _Optional[int] = ..., ttl_millis: _Optional[int] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ..., parent_generation: _Optional[int] = ..., allow_clock_leap: bool = ...) -> None: ...
 
 class ListBranchesRequest(_message.Message):
     __slots__ = ["cursor"]

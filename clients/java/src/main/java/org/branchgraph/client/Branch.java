@@ -145,8 +145,20 @@ public final class Branch {
    * @param timeToLive after which the forks are deleted, or zero for never
    */
   public List<Branch> forkMany(List<String> names, long at, Duration timeToLive) {
+    return forkMany(names, at, timeToLive, false);
+  }
+
+  /**
+   * As {@link #forkMany(List, long, Duration)}.
+   *
+   * @param allowClockLeap for admins: if this is a mirror whose stamp lies in the future, the
+   *     cluster's clock leaps there, for good
+   */
+  public List<Branch> forkMany(
+      List<String> names, long at, Duration timeToLive, boolean allowClockLeap) {
     var request =
         ForkRequest.newBuilder()
+            .setAllowClockLeap(allowClockLeap)
             .setParent(id())
             .setParentGeneration(info.getGeneration())
             .setAt(at);

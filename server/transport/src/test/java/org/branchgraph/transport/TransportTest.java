@@ -38,7 +38,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, unit = SECONDS)
 class TransportTest {
@@ -271,8 +270,7 @@ class TransportTest {
   }
 
   @Test
-  @ExpectedToFail("nothing comes back from a peer whose queue is full, just as in a cut")
-  void aFrozenPeerWhoseAcceptQueueOthersFilledBeforeTheFirstDialIsInReach() throws Exception {
+  void aPeerWhoseAcceptQueueOthersHaveFilledIsCutOffUntilThatHasRoom() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     InetAddress host = InetAddress.getLoopbackAddress();
     try (var frozen = new ServerSocket(0, 1, host);
@@ -280,8 +278,17 @@ class TransportTest {
         var second = new Socket(host, frozen.getLocalPort())) {
       assertThat(List.of(first, second)).allMatch(Socket::isConnected);
       String address = host.getHostAddress() + ":" + frozen.getLocalPort();
-      a.send(address, (byte) 1);
-      a.losses.take();
+      while (a.transport.network().reaches(address)) {
+        a.send(address, (byte) 1);
+        a.losses.take();
+      }
+
+      frozen.accept().close();
+      frozen.accept().close();
+      for (int tries = 0; tries < 20 && !a.transport.network().reaches(address); tries++) {
+        a.send(address, (byte) 1);
+        a.losses.take();
+      }
 
       assertThat(a.transport.network().reaches(address)).isTrue();
     }

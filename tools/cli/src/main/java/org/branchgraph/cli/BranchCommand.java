@@ -137,10 +137,16 @@ final class BranchCommand {
         description = "Delete them after this long, such as 36h.")
     private Duration ttl = Duration.ZERO;
 
+    @Option(
+        names = "--allow-clock-leap",
+        description =
+            "For admins: fork a mirror from a clock that is ahead. This cluster's clock leaps there, for good.")
+    private boolean allowClockLeap;
+
     @Override
     void run(Database db) {
       Branch parent = db.branch(from);
-      long stamp = parent.forkMany(names, at.givenOn(parent), ttl).getFirst().forkedAt();
+      long stamp = parent.forkMany(names, at.givenOn(parent), ttl, allowClockLeap).getFirst().forkedAt();
       String what = names.size() == 1 ? names.getFirst() : names.size() + " branches";
       output.result(
           new Forked(names, from, stamp), "Forked %s from %s at %s.".formatted(what, from, stamp));

@@ -57,7 +57,7 @@ record Forks(Gateway gateway) {
                 BranchRef.requested(request.getParent(), request.getParentGeneration()), deadline);
     Layer point = closedAt(parent, request.getAt(), deadline);
     if (parent.getMirror()) {
-      ForeignStamps.overtake(gateway, point.stamp(), deadline);
+      overtake(caller, request, parent, point.stamp(), deadline);
     }
     long idFreeSince = gateway.ages().ago(ID_FREE_MIN);
     Branch fork =
@@ -78,6 +78,20 @@ record Forks(Gateway gateway) {
           ttl == 0 ? fork : ages(update, request).expireIn(ttl, fork.toBuilder()).build();
       return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
     };
+  }
+
+  private void overtake(
+      Caller caller, ForkRequest request, Branch mirror, long stamp, Deadline deadline) {
+    if (request.getAllowClockLeap()) {
+      caller.require(Caller.Role.ADMIN);
+    } else if (ForeignStamps.needsLeap(gateway, stamp)) {
+      throw INVALID_ARGUMENT.because(
+          ("'%s' is %s ahead of this cluster's clock, and a fork must commit after it; wait, or have"
+                  + " an admin run `branch fork` with --allow-clock-leap, which moves the stamps of"
+                  + " all branches ahead for good")
+              .formatted(mirror.getName(), ForeignStamps.lead(gateway, stamp)));
+    }
+    ForeignStamps.overtake(gateway, stamp, deadline);
   }
 
   /**

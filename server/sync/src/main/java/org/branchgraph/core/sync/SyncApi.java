@@ -22,7 +22,10 @@ public final class SyncApi {
 
   private SyncApi() {}
 
-  /** The gate bounds the lane's long jobs. The listener is told whenever chunks are asked for. */
+  /**
+   * The gate bounds the lane's long jobs. The listener is told whenever a sync or an export asks for
+   * chunks. A backup does not count, or it would hide a sync that has stopped.
+   */
   public static void register(Api api, Gateway gateway, Gate gate, Runnable sending) {
     Source source = new Source(gateway);
     // Pins hold disk space, so a reader may not set them.
@@ -41,7 +44,9 @@ public final class SyncApi {
         SyncSourceGrpc.getCutChunksMethod(),
         Caller.Role.READER,
         (caller, request, deadline) -> {
-          sending.run();
+          if (request.getPiecesList().stream().anyMatch(piece -> !piece.getRun().getOfBackup())) {
+            sending.run();
+          }
           return gate.pass(deadline, () -> source.cut(request, deadline));
         });
     registerTarget(api, gateway, gate);

@@ -123,6 +123,14 @@ public final class SimBranch {
     return forkMany(List.of(name), stamp).getFirst();
   }
 
+  /** Of a mirror, whose stamp may be ahead of the clock. */
+  public SimBranch forkWithLeap(String name) {
+    ForkRequest.Builder request = forkRequest().addNames(name).setAllowClockLeap(true);
+    request.setRequestId(client.world().random().nextLong());
+    return new SimBranch(
+        client, client.call(BranchesGrpc.getForkMethod(), request.build()).getBranches(0));
+  }
+
   /** The start of a request to fork this branch. */
   public ForkRequest.Builder forkRequest() {
     return ForkRequest.newBuilder().setParent(id()).setParentGeneration(info.getGeneration());

@@ -114,7 +114,7 @@ class BackupChainTest {
           lab.remove("main", "own0");
           sync(home.site, lab, false);
 
-          lab.branch("origin/main").fork("study");
+          lab.branch("origin/main").forkWithLeap("study");
           lab.remove("study", "r0");
           assertThat(lab.graph("study").live()).contains("r1").doesNotContain("r0");
           lab.client.collect(false);

@@ -23,6 +23,22 @@ import org.junit.jupiter.api.Test;
 /** What a long call reports is what became of it. */
 class TrueReportsTest {
   @Test
+  void aBackupDoesNotHideThatSyncsHaveStopped() {
+    Pair.play(
+        1,
+        pair -> {
+          pair.sync(0, "main");
+          assertThat(pair.source.cluster.status().getSyncSentAgoMillis()).isBetween(1L, 10_000L);
+          pair.world.sleep(60_000);
+          pair.source.populate("main", "r", 1);
+
+          pair.pump.backup(List.of("*"), 0, moved -> {}, (wave, chunk) -> {});
+
+          assertThat(pair.source.cluster.status().getSyncSentAgoMillis()).isGreaterThan(60_000);
+        });
+  }
+
+  @Test
   void aLargeMergeReportsItsStampAfterItsTargetIsDeleted() {
     Site.play(
         2,

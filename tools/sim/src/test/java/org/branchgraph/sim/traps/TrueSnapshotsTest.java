@@ -30,7 +30,6 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.branchgraph.sim.world.SimNetwork.Tap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot is what its stamp, its age or its time says. */
 class TrueSnapshotsTest {
@@ -171,8 +170,7 @@ class TrueSnapshotsTest {
   }
 
   @Test
-  @ExpectedToFail("neither sees anything that it would not see in a cut without a suspension")
-  void aClientThatWasSuspendedWithItsNodeIsToldTheTrueAge() {
+  void aClientThatWasSuspendedWithItsNodeIsToldAnAgeThatLacksOnlyTheSuspension() {
     Stage.play(stage -> readAfterSuspension(stage, Client.SUSPENDED));
   }
 
@@ -204,15 +202,33 @@ class TrueSnapshotsTest {
     stage.via(0, fork).write(tx -> tx.set(stage.left, Map.of("level", 1)));
     node.host().setClockError(-20_000);
     resumed.await();
+    long resumedNanos = stage.world.lane().nanos();
+    if (client == Client.SUSPENDED) {
+      assertThat(codeOf(() -> reader.strong().get(stage.left))).isNotNull();
+    }
 
     for (int i = 0; i < 50; i++) {
+      long awakeMillis = (stage.world.lane().nanos() - resumedNanos) / 1_000_000;
       SimTransaction read = reader.weak();
       codeOf(
           () -> {
             assertThat(read.number(stage.left, "level")).isZero();
-            assertThat(read.snapshotAgeMillis()).isGreaterThan(5000);
+            // With all clocks stopped, it is as in a cut that began on waking, 3 s before the write.
+            assertThat(read.snapshotAgeMillis())
+                .isGreaterThan(client == Client.SUSPENDED ? awakeMillis - 3000 : 5000);
           });
       stage.world.sleep(100);
     }
+
+    stage.world.sleep(5000);
+    SimTransaction stale = reader.weak();
+    assertThat(stale.number(stage.left, "level")).isZero();
+    assertThat(stale.snapshotAgeMillis()).isGreaterThan(5000);
+
+    stage.world.network().heal();
+    stage.world.sleep(5000);
+    SimTransaction read = reader.weak();
+    assertThat(read.number(stage.left, "level")).isEqualTo(1);
+    assertThat(read.snapshotAgeMillis()).isLessThanOrEqualTo(5000);
   }
 }

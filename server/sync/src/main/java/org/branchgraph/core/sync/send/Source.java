@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync.send;
 
+import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -93,11 +94,11 @@ public final class Source {
       gateway.views().requirePast(request.getSince());
     }
     if (request.getTakeOver()) {
-      overtakeLostStamps(request.getHoldings(), deadline);
+      overtakeLostStamps(caller, request.getHoldings(), deadline);
     }
     List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
     awaitClock(goals);
-    awaitParting();
+    awaitParting(deadline);
     // A fork made during the barrier should be among the stops.
     CatalogView catalog = gateway.catalog().refresh(deadline);
     MirroredMerges mirrored = new MirroredMerges();
@@ -125,9 +126,11 @@ public final class Source {
    * A new timeline learns where it left its parent as the shards enter its era, which takes a second
    * or two. A run that left before would name an earlier stamp, and a rescue of it be refused.
    */
-  private void awaitParting() {
+  private void awaitParting(Deadline deadline) {
     Clock clock = gateway.clock();
-    while (clock.now() < clock.era() + YOUNG_ERA
+    Deadline patience = deadline.halfWithin(YOUNG_ERA / Stamps.MILLISECOND);
+    while (!patience.passed()
+        && clock.now() < clock.era() + YOUNG_ERA
         && !(Resumptions.last(gateway.catalog().view()) instanceof Resumption last
             && last.getEra() == clock.era()
             && last.getAwaitedCount() == 0)) {
@@ -224,15 +227,21 @@ public final class Source {
   /**
    * A mirror never goes back, nor do those made from it, and the lost history may have run ahead.
    */
-  private void overtakeLostStamps(Holdings holdings, Deadline deadline) {
+  private void overtakeLostStamps(Caller caller, Holdings holdings, Deadline deadline) {
     CatalogView catalog = gateway.catalog().view();
     List<Long> clusters = new ArrayList<>(Predecessors.of(catalog));
     clusters.add(Runs.cluster(catalog));
-    holdings.getBranchesList().stream()
+    long last = holdings.getBranchesList().stream()
         .filter(held -> clusters.contains(held.getBranch().getCluster()))
         .flatMap(held -> held.getPublishedList().stream())
-        .max(Long::compare)
-        .ifPresent(stamp -> ForeignStamps.overtake(gateway, stamp, deadline));
+        .reduce(0L, Math::max);
+    if (caller.role() != Caller.Role.ADMIN && ForeignStamps.needsLeap(gateway, last)) {
+      throw DENIED.because(
+          ("a mirror is %s ahead of this cluster's clock, which would have to leap there for good;"
+                  + " wait, or have an admin take it over")
+              .formatted(ForeignStamps.lead(gateway, last)));
+    }
+    ForeignStamps.overtake(gateway, last, deadline);
   }
 
   public Released release(Caller caller, Holdings holdings, Deadline deadline) {

@@ -1,0 +1,204 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Timelines;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source wanders between copies of its folders, and studies of all its histories come home. */
+class TimelinesTest {
+  private static final SimSpec SPEC = SimSpec.of(1);
+
+  /** Every commit adds an entity, so no merge may remove one, or leave one of the study's out. */
+  @Test
+  void aMergeOfAnyStudyIntoAnyHistoryIsRefusedOrLosesNothing() {
+    Pair.play(
+        24,
+        SPEC,
+        pair -> {
+          Site home = pair.source;
+          SimNode node = home.cluster.node(0);
+          List<Runnable> copies = new ArrayList<>();
+          List<String> studies = new ArrayList<>();
+          for (int step = 0; step < 40; step++) {
+            switch (pair.world.random().nextInt(7)) {
+              case 0, 1 -> home.populate("main", step + "-", 1);
+              case 2 -> {
+                // Half of the copies are snapshots of the running machine.
+                boolean cold = pair.world.chance(0.5);
+                if (cold) {
+                  node.crash();
+                }
+                copies.add(node.host().backUp());
+                if (cold) {
+                  start(home);
+                }
+              }
+              case 3 -> {
+                node.crash();
+                if (!copies.isEmpty()) {
+                  pair.world.pick(copies).run();
+                  home.cluster.replication().forgetHistory();
+                }
+                start(home);
+              }
+              case 4 -> {
+                sync(home, pair.target, "main", true);
+                pair.assertMirrored("main");
+                studies.add(pair.target.branch("origin/main").fork("s" + step).name());
+                pair.target.populate(studies.getLast(), "own" + step + "-", 1);
+              }
+              default -> {
+                if (!studies.isEmpty()) {
+                  mergeOnEitherSide(pair, pair.world.pick(studies));
+                }
+              }
+            }
+          }
+        });
+  }
+
+  private static void start(Site site) {
+    site.cluster.node(0).start();
+    site.cluster.awaitHealthy();
+    site.world.sleep(site.world.pick(List.of(0, 0, 500, 3000)));
+  }
+
+  private static void mergeOnEitherSide(Pair pair, String study) {
+    if (pair.world.chance(0.3)) {
+      assertRefusedOrWhole(pair.target, "origin/main", study);
+    } else {
+      sync(pair.target, pair.source, study, false);
+      assertRefusedOrWhole(pair.source, "origin/" + study, "main");
+    }
+  }
+
+  private static void assertRefusedOrWhole(Site site, String source, String target) {
+    Set<String> expected = new TreeSet<>(site.graph(target).entities().keySet());
+    var refusal = catchThrowable(() -> new Merges(site).merge(source, target));
+    if (refusal == null) {
+      expected.addAll(site.graph(source).entities().keySet());
+    } else {
+      assertThat(refusal).hasMessageFindingMatch("two histories|is no longer stored");
+    }
+    assertThat(site.graph(target).entities().keySet()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rescueWorksAfterRestartsOnBothSidesOfTheCopy(boolean cold) {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          Site home = pair.source;
+          for (int i = 0; i < 3; i++) {
+            home.restartWithClockError(0);
+            home.populate("main", "shared" + i, 1);
+          }
+          SimNode node = home.cluster.node(0);
+          if (cold) {
+            node.crash();
+          }
+          Runnable putBack = node.host().backUp();
+          if (!cold) {
+            home.populate("main", "late", 1);
+          }
+          for (int i = 0; i < 3; i++) {
+            home.restartWithClockError(0);
+            home.populate("main", "lost" + i, 1);
+          }
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("rescue");
+          node.crash();
+          putBack.run();
+          home.cluster.replication().forgetHistory();
+          for (int i = 0; i < 3; i++) {
+            home.restartWithClockError(0);
+          }
+          home.remove("main", "shared20");
+
+          sync(pair.target, home, "rescue", false);
+          new Merges(home).merge("origin/rescue", "main");
+
+          Set<String> expected = new TreeSet<>(pair.target.graph("rescue").entities().keySet());
+          expected.remove("shared20");
+          assertThat(home.graph("main").entities().keySet()).isEqualTo(expected);
+        });
+  }
+
+  @Test
+  void restartsWithoutASyncTakeNoRoomAndCostNoMirror() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site home = pair.source;
+          pair.apply(pair.export(0, 0, "main").chunks());
+          pair.target.branch("origin/main").fork("study");
+          for (int i = 0; i < 100; i++) {
+            home.restartWithClockError(0);
+          }
+          home.populate("main", "new", 1);
+
+          assertThat(pair.apply(pair.export(0, 0, "main").chunks())).isEmpty();
+          new Merges(pair.target).merge("origin/main", "study");
+
+          assertThat(pair.target.graph("study")).isEqualTo(home.graph("main"));
+          assertThat(new Timelines(home.cluster.node(0).gateway().catalog().view()).list())
+              .hasSizeLessThan(40);
+        });
+  }
+
+  @Test
+  void aLostSnapshotWithoutATimelineIsNotMerged() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          Runnable putBack = TwoHistoriesTest.coldCopy(home);
+          home.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          lab.branch("origin/main").fork("rescue");
+          putBack.run();
+          forgetTimelinesOfMirror(lab);
+
+          assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
+          sync(lab, home, "rescue", false);
+          assertThatThrownBy(() -> new Merges(home).merge("origin/rescue", "main"))
+              .hasMessageContaining("two histories");
+        });
+  }
+
+  /** Leaves it as release 0.3.2 would have. */
+  private static void forgetTimelinesOfMirror(Site site) {
+    int id = site.branch("origin/main").id();
+    site.changeCatalog(
+        update -> {
+          Branch.Builder mirror = Snapshots.branch(update, id).toBuilder();
+          mirror.getPublishedBuilderList().forEach(Published.Builder::clearTimeline);
+          update.put(mirror);
+        });
+  }
+
+  private static void sync(Site from, Site to, String branch, boolean takeOver) {
+    new Pump(from.client.remote(), from.workers, takeOver)
+        .sync(to.client.remote(), "", List.of(branch), 0, moved -> {});
+  }
+}
