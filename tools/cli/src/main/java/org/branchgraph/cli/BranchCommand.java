@@ -146,7 +146,8 @@ final class BranchCommand {
     @Override
     void run(Database db) {
       Branch parent = db.branch(from);
-      long stamp = parent.forkMany(names, at.givenOn(parent), ttl, allowClockLeap).getFirst().forkedAt();
+      long stamp =
+          parent.forkMany(names, at.givenOn(parent), ttl, allowClockLeap).getFirst().forkedAt();
       String what = names.size() == 1 ? names.getFirst() : names.size() + " branches";
       output.result(
           new Forked(names, from, stamp), "Forked %s from %s at %s.".formatted(what, from, stamp));

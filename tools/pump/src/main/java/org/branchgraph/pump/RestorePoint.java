@@ -60,7 +60,10 @@ final class RestorePoint {
     }
     long cluster = backup.getBranches(0).getBranch().getCluster();
     return List.of(
-        ClusterHistory.newBuilder().setCluster(cluster).putAllLostPlans(backup.getLostStampsMap()).build());
+        ClusterHistory.newBuilder()
+            .setCluster(cluster)
+            .putAllLostPlans(backup.getLostStampsMap())
+            .build());
   }
 
   /**

@@ -186,6 +186,8 @@ final class RunChains {
   /** From the stamp that the layer has reached or, with 0, from where the first part starts. */
   private static Run join(Run firstPart, long reached, List<Long> stops) {
     Run.Builder join = firstPart.toBuilder().clearStops().addAllStops(stops).setDirect(true);
+    // One part's list need not have the timelines of the others.
+    join.clearHistories();
     return (reached == 0 ? join : join.setBase(join.getBranch()).setBaseStamp(reached)).build();
   }
 

@@ -11,8 +11,9 @@ import org.branchgraph.core.transaction.Gateway;
 
 /**
  * Commits on top of another cluster's data need higher stamps than it has, whatever that cluster's
- * clock said. A few seconds are waited out. Beyond that this cluster's clock has to leap, as a Lamport
- * clock does. A leap ages nothing, but moves every branch's stamps for good, so it is for admins.
+ * clock said. A few seconds are waited out. Beyond that this cluster's clock has to leap, as a
+ * Lamport clock does. A leap ages nothing, but moves every branch's stamps for good, so it is for
+ * admins.
  */
 public final class ForeignStamps {
   private static final long WAIT_MAX = 5 * Stamps.SECOND;

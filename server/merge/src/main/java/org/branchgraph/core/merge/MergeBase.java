@@ -96,7 +96,8 @@ final class MergeBase {
     }
     RivalHistories rivals = new RivalHistories(catalog, new Histories(catalog), ancestry, stored);
     for (GlobalSnapshot base : candidates) {
-      if (!rivals.sideHad(view(base), source, offered) || !rivals.sideHad(view(base), target, held)) {
+      if (!rivals.sideHad(view(base), source, offered)
+          || !rivals.sideHad(view(base), target, held)) {
         throw EXPIRED.because(
             ("the sides come from two histories of one cluster, which parted at a return to a cold copy or a revival,"
                     + " and perhaps only one has all of %s; take what you need with `diff` or `export`")
@@ -224,7 +225,7 @@ final class MergeBase {
     return EXPIRED.because(
         stored.view(LostCopies.alias(base)).filter(stored::isLost).isPresent()
             ? ("the sides come from two histories of one cluster, and only one has what %s may have lost"
-+ " in a revival or a return to a cold"
+                    + " in a revival or a return to a cold"
                     + " copy; merge it on that branch's own cluster first, within retention")
                 .formatted(stored.describe(base))
             : "the base of this merge, %s, is no longer stored%s"

@@ -23,8 +23,8 @@ public final class SyncApi {
   private SyncApi() {}
 
   /**
-   * The gate bounds the lane's long jobs. The listener is told whenever a sync or an export asks for
-   * chunks. A backup does not count, or it would hide a sync that has stopped.
+   * The gate bounds the lane's long jobs. The listener is told whenever a sync or an export asks
+   * for chunks. A backup does not count, or it would hide a sync that has stopped.
    */
   public static void register(Api api, Gateway gateway, Gate gate, Runnable sending) {
     Source source = new Source(gateway);

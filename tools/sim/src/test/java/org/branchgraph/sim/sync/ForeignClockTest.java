@@ -40,7 +40,8 @@ class ForeignClockTest {
     withAMirrorAhead(
         HOUR_MILLIS,
         pair -> {
-          long forkedAt = pair.target.branch("origin/main").forkWithLeap("study").info().getForkedAt();
+          long forkedAt =
+              pair.target.branch("origin/main").forkWithLeap("study").info().getForkedAt();
           pair.world.sleep(5000);
           writer(pair.target).branch("origin/main").fork("second");
 

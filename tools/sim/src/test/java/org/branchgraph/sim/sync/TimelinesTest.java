@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -184,6 +185,32 @@ class TimelinesTest {
           assertThatThrownBy(() -> new Merges(home).merge("origin/rescue", "main"))
               .hasMessageContaining("two histories");
         });
+  }
+
+  @Test
+  void backupsThatAreAppliedAsFilesTellTheirTimelines() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          long since = applyBackup(pair, 0);
+          pair.target.branch("origin/main").fork("study");
+          pair.source.restartWithClockError(0);
+          pair.source.populate("main", "new", 1);
+          applyBackup(pair, since);
+
+          new Merges(pair.target).merge("origin/main", "study");
+
+          assertThat(pair.target.graph("study")).isEqualTo(pair.source.graph("main"));
+        });
+  }
+
+  private static long applyBackup(Pair pair, long since) {
+    List<ByteString> chunks = new ArrayList<>();
+    Pump.Backup backup =
+        pair.pump.backup(List.of("*"), since, m -> {}, (w, chunk) -> chunks.add(chunk.bytes()));
+    assertThat(pair.apply(chunks)).isEmpty();
+    return backup.manifest().getStamp();
   }
 
   /** Leaves it as release 0.3.2 would have. */

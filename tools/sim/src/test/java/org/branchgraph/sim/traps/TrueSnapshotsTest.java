@@ -213,7 +213,8 @@ class TrueSnapshotsTest {
       codeOf(
           () -> {
             assertThat(read.number(stage.left, "level")).isZero();
-            // With all clocks stopped, it is as in a cut that began on waking, 3 s before the write.
+            // With all clocks stopped, it is as in a cut that began on waking, 3 s before the
+            // write.
             assertThat(read.snapshotAgeMillis())
                 .isGreaterThan(client == Client.SUSPENDED ? awakeMillis - 3000 : 5000);
           });

@@ -77,7 +77,7 @@ final class Eras {
     }
     if (timelines.isChanged()) {
       plan.note(
-          "the cluster is in timeline %x".formatted(timelines.present()),
+          "the cluster is in timeline " + Long.toHexString(timelines.present()),
           timelines::isCurrentIn,
           timelines::store);
     }

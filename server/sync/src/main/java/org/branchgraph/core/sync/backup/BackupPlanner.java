@@ -155,7 +155,7 @@ public final class BackupPlanner {
     chain.addAllStops(stops).addEnds(stops.last());
     waves
         .computeIfAbsent(wave, unused -> SyncPlan.Wave.newBuilder())
-        .addRuns(Runs.whole(telling.stopAt(run, stops)));
+        .addRuns(Runs.whole(telling.addHistories(telling.stopAt(run, stops))));
   }
 
   private static Chain.Builder only(Chain chain, Predicate<Long> stays) {

@@ -93,10 +93,14 @@ public final class Copies {
     /** As opposed to passed on by it. Chunks of format 1 do not say. */
     private boolean isMadeBy(long cluster, long stamp) {
       List<Descent.Segment> made = branch.getDescent().getOwnList();
-      return made.isEmpty()
-          ? isFrom(cluster) && copy.getMirroredAt() == 0
-          : made.getLast().getCluster() == cluster
-              && (made.size() == 1 || stamp > made.getLast().getAfter());
+      if (made.isEmpty()) {
+        return isFrom(cluster) && copy.getMirroredAt() == 0;
+      }
+      // A cluster may also pass on a copy of its own snapshot, which is under another id there.
+      return isFrom(cluster)
+          && GlobalBranch.of(made.getLast())
+              .equals(new GlobalBranch(cluster, copy.getSource().getId()))
+          && (made.size() == 1 || stamp > made.getLast().getAfter());
     }
 
     /**

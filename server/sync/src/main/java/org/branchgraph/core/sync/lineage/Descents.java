@@ -42,7 +42,12 @@ public final class Descents {
     Descent.Builder descent = branch.getDescent().toBuilder();
     if (!branch.getMirror()) {
       long after = branch.hasDescent() ? branch.getRestoredAt() : branch.getForkedAt();
-      descent.addOwnBuilder().setCluster(cluster).setBranch(branch.getId()).setAfter(after).setRestoredFrom(branch.getRestoredFrom());
+      descent
+          .addOwnBuilder()
+          .setCluster(cluster)
+          .setBranch(branch.getId())
+          .setAfter(after)
+          .setRestoredFrom(branch.getRestoredFrom());
       if (isRestoredWithoutDescent(branch)) {
         descent.setMergesUnknownUntil(branch.getSettledAt());
       }

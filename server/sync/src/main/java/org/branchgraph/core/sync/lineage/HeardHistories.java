@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterHistory;
+import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
@@ -47,6 +48,9 @@ public final class HeardHistories {
 
   /** A partner's word counts only for its own copies, or it could make others pass for lost. */
   public void hear(Caller caller, String origin, Run run) {
+    if (run.getOfBackup() && Origins.isRestoring(origin)) {
+      return; // The manifest also says on whose word each history was heard.
+    }
     Stream.concat(
             run.getHistoriesList().stream().map(ClusterHistory::getCluster),
             Stream.of(run.getBranch().getCluster()))

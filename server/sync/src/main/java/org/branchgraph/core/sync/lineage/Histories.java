@@ -34,6 +34,7 @@ public final class Histories {
 
   private final CatalogView catalog;
   private final Descents descents;
+  private final Timelines timelines;
   private final Supplier<OwnHistory> own;
   private final Map<Source, History> trees = new HashMap<>();
   private final Map<Source, Long> newest = new HashMap<>();
@@ -45,8 +46,13 @@ public final class Histories {
   /** With the timelines that an update is about to store. */
   public Histories(CatalogView catalog, Timelines timelines) {
     this.catalog = catalog;
+    this.timelines = timelines;
     descents = new Descents(catalog);
     own = Suppliers.memoize(() -> new OwnHistory(catalog, timelines));
+  }
+
+  Timelines timelines() {
+    return timelines;
   }
 
   OwnHistory own() {
@@ -65,7 +71,7 @@ public final class Histories {
   /** As a run names the branch's snapshot. */
   public Mark markOf(Branch branch, long stamp) {
     return isOriginal(branch, stamp)
-        ? new Mark(stamp, own().timelines.nameOf(stamp), 0)
+        ? new Mark(stamp, timelines.nameOf(stamp), 0)
         : Mark.in(branch, stamp);
   }
 
@@ -76,7 +82,7 @@ public final class Histories {
   Placed place(Branch branch, GlobalSnapshot name) {
     long stamp = name.getStamp();
     return isOriginal(branch, stamp)
-        ? new Placed(name, new Mark(stamp, own().timelines.present(), 0), "", true)
+        ? new Placed(name, new Mark(stamp, timelines.present(), 0), "", true)
         : new Placed(name, Mark.in(branch, stamp), Copies.originOf(catalog, branch), false);
   }
 
@@ -90,7 +96,8 @@ public final class Histories {
       // A copy need not stand on the stamp of its parent that it was forked at.
       if (descent.getTimelineOfCount() > 0) {
         for (GlobalSnapshot name : descent.getAncestorsList()) {
-          Mark mark = new Mark(name.getStamp(), descent.getTimelineOfOrDefault(name.getStamp(), 0), 0);
+          Mark mark =
+              new Mark(name.getStamp(), descent.getTimelineOfOrDefault(name.getStamp(), 0), 0);
           all.add(new Placed(name, mark, Copies.originOf(catalog, branch), false));
         }
         break;

@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync.lineage;
 
+import org.branchgraph.api.Descent;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.PublishedStamps;
@@ -31,7 +32,7 @@ public record Mark(long stamp, long timeline, long plannedAt) {
     return copy.getDescent().getOwnList().stream()
         .skip(1)
         .filter(segment -> stamp <= segment.getAfter())
-        .map(segment -> segment.getRestoredFrom())
+        .map(Descent.Segment::getRestoredFrom)
         .findFirst()
         .or(
             () ->

@@ -8,9 +8,9 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.Timelines;
+import org.branchgraph.core.compare.Retained;
 import org.jspecify.annotations.Nullable;
 
 /** Judges whether what was once sent from this cluster is of its present history. */
@@ -18,15 +18,15 @@ final class OwnHistory {
   /** As data format 4 left them: the stretches between two plans in which the cluster stopped. */
   private static final Table<Int64Value> PAUSES = new Table<>("pause", Int64Value.parser());
 
-  final Timelines timelines;
   final ClusterHistory message;
   private final History history;
+  private final long present;
   private final long sentUntil;
   private final Map<Long, Long> pauses;
   private final Retained retained;
 
   OwnHistory(CatalogView catalog, Timelines timelines) {
-    this.timelines = timelines;
+    present = timelines.present();
     sentUntil = timelines.sentUntil();
     retained = new Retained(catalog);
     pauses = HeardHistories.ranges(catalog, PAUSES, "");
@@ -57,6 +57,6 @@ final class OwnHistory {
             && branch != null
             && History.covers(pauses, mark)
             && !retained.isPinned(branch, mark.stamp());
-    return !doubtful && mark.stamp() <= sentUntil && history.includes(timelines.present(), mark);
+    return !doubtful && mark.stamp() <= sentUntil && history.includes(present, mark);
   }
 }

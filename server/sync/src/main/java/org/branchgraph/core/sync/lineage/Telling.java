@@ -44,8 +44,7 @@ public final class Telling {
     for (Placed each : histories.ancestorsOf(Snapshots.inherited(catalog, branch))) {
       long stamp = each.name().getStamp();
       timelines.put(
-          stamp,
-          each.original() ? histories.own().timelines.nameOf(stamp) : each.mark().timeline());
+          stamp, each.original() ? histories.timelines().nameOf(stamp) : each.mark().timeline());
     }
     return timelines.containsValue(0L) ? Map.of() : timelines;
   }

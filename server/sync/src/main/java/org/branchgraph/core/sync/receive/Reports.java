@@ -40,14 +40,15 @@ public final class Reports {
     for (Copies.Held held :
         Iterables.filter(Copies.under(catalog, origin), each -> !each.branch().getIncomplete())) {
       List<Long> stamps = Lists.transform(held.branch().getPublishedList(), Published::getStamp);
-      HeldBranch.Builder listed = holdings
-          .addBranchesBuilder()
-          .setBranch(held.copy().getSource())
-          .setName(
-              held.isHidden() || held.copy().getReplaced()
-                  ? ""
-                  : held.branch().getName().substring(origin.length() + 1))
-          .addAllPublished(stamps);
+      HeldBranch.Builder listed =
+          holdings
+              .addBranchesBuilder()
+              .setBranch(held.copy().getSource())
+              .setName(
+                  held.isHidden() || held.copy().getReplaced()
+                      ? ""
+                      : held.branch().getName().substring(origin.length() + 1))
+              .addAllPublished(stamps);
       for (Published each : held.branch().getPublishedList()) {
         listed.putTimelineOf(each.getStamp(), each.getTimeline());
         if (each.getPlannedAt() != 0) {

@@ -213,7 +213,8 @@ final class Planner {
     return Lists.transform(
         held.getPublishedList(),
         stamp -> {
-          boolean ends = !held.getName().isEmpty() && stamp.equals(held.getPublishedList().getLast());
+          boolean ends =
+              !held.getName().isEmpty() && stamp.equals(held.getPublishedList().getLast());
           return new Mark(
               stamp,
               held.getTimelineOfOrDefault(stamp, 0),
@@ -224,7 +225,9 @@ final class Planner {
   private static List<Mark> sent(Run run) {
     return Lists.transform(
         run.getStopsList(),
-        stop -> new Mark(stop, run.getTimelineOfOrDefault(stop, 0), run.getPlannedAtOrDefault(stop, 0)));
+        stop ->
+            new Mark(
+                stop, run.getTimelineOfOrDefault(stop, 0), run.getPlannedAtOrDefault(stop, 0)));
   }
 
   /** Takes the partner to have what the export with that stamp is known to have sent. */
@@ -271,7 +274,10 @@ final class Planner {
           "stamp %s is of no export of this cluster's present history; export without --since"
               .formatted(stamp));
     } else if (sent) {
-      note(Runs.identity(cluster, branch), branch.getName(), List.of(histories.markOf(branch, stamp)));
+      note(
+          Runs.identity(cluster, branch),
+          branch.getName(),
+          List.of(histories.markOf(branch, stamp)));
     }
   }
 
@@ -420,16 +426,14 @@ final class Planner {
   }
 
   private boolean canSend(Subject subject, Mark sent) {
-    return retained.holds(subject.branch, sent.stamp())
-        && vouchesFor(subject.branch, sent);
+    return retained.holds(subject.branch, sent.stamp()) && vouchesFor(subject.branch, sent);
   }
 
   private void note(SourceBranch branch, String name, List<Mark> published) {
     Subject subject = find(branch);
     if (subject != null && !published.isEmpty()) {
       for (Mark sent : published) {
-        (vouchesFor(subject.branch, sent) ? subject.held : subject.doubtful)
-            .add(sent.stamp());
+        (vouchesFor(subject.branch, sent) ? subject.held : subject.doubtful).add(sent.stamp());
       }
       // The partner may have a stamp from both histories, and build on either.
       subject.doubtful.forEach(subject.held::remove);

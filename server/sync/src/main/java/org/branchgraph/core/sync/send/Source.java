@@ -123,8 +123,9 @@ public final class Source {
   }
 
   /**
-   * A new timeline learns where it left its parent as the shards enter its era, which takes a second
-   * or two. A run that left before would name an earlier stamp, and a rescue of it be refused.
+   * A new timeline learns where it left its parent as the shards enter its era, which takes a
+   * second or two. A run that left before would name an earlier stamp, and a rescue of it be
+   * refused.
    */
   private void awaitParting(Deadline deadline) {
     Clock clock = gateway.clock();
@@ -211,12 +212,10 @@ public final class Source {
     ManifestWriter listed =
         new ManifestWriter(
             catalog, goals, mirrored.bases(catalog, retained), gateway.clock().now());
-    LostCopies.survivors(catalog, retained, LostCopies.all(catalog))
-        .forEach(listed::addRescueBase);
+    LostCopies.survivors(catalog, retained, LostCopies.all(catalog)).forEach(listed::addRescueBase);
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
     BackupPlanner planner =
-        new BackupPlanner(
-            catalog, retained, earlier, goals, telling, listed.kept());
+        new BackupPlanner(catalog, retained, earlier, goals, telling, listed.kept());
     long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();
     Manifest manifest = listed.manifest(request.getBranchesList()).setSince(since).build();
     BackupLog.add(update, manifest.getStamp(), since, planner.contents());
@@ -231,10 +230,11 @@ public final class Source {
     CatalogView catalog = gateway.catalog().view();
     List<Long> clusters = new ArrayList<>(Predecessors.of(catalog));
     clusters.add(Runs.cluster(catalog));
-    long last = holdings.getBranchesList().stream()
-        .filter(held -> clusters.contains(held.getBranch().getCluster()))
-        .flatMap(held -> held.getPublishedList().stream())
-        .reduce(0L, Math::max);
+    long last =
+        holdings.getBranchesList().stream()
+            .filter(held -> clusters.contains(held.getBranch().getCluster()))
+            .flatMap(held -> held.getPublishedList().stream())
+            .reduce(0L, Math::max);
     if (caller.role() != Caller.Role.ADMIN && ForeignStamps.needsLeap(gateway, last)) {
       throw DENIED.because(
           ("a mirror is %s ahead of this cluster's clock, which would have to leap there for good;"
