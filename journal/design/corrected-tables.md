@@ -1,5 +1,7 @@
 # Corrected tables
 
+> Who made a link is no longer inferred as it is described here: [a link stores the tables that list it](link-origins.md).
+
 **Problem.** Imports ended well and were wrong. A link's key was a hash of its props, so two branches that corrected one
 link merged into two links, and a repeated import wiped a prop that was added by hand. A river table's columns were copied
 onto its links, where they went stale and made false conflicts. A column's type came from the file at hand, so a one-row

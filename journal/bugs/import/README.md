@@ -3,8 +3,10 @@
 | Entry | Bug |
 | --- | --- |
 | [aligned-name-fills-next-column](aligned-name-fills-next-column.md) | An aligned name with a space filled the next column |
+| [binary-file-gets-encoding-advice](binary-file-gets-encoding-advice.md) | A GeoPackage was refused as text in the wrong encoding |
 | [carriage-return-swallows-row](carriage-return-swallows-row.md) | A carriage return in a quoted last cell swallowed the next row |
 | [code-spelled-with-exponent](code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
+| [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
@@ -13,7 +15,7 @@
 | [folder-parts-skipped](folder-parts-skipped.md) | Parts of a folder were skipped silently |
 | [gap-in-a-csv-list](gap-in-a-csv-list.md) | A gap in a list of numbers shifted the series |
 | [gzip-rest-dropped](gzip-rest-dropped.md) | Rows after a gzip member were dropped |
-| [hand-made-link-with-key-0](hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` (open) |
+| [hand-made-link-with-key-0](hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` |
 | [import-needs-its-note](import-needs-its-note.md) | An interrupted import that adds links was refused on another machine |
 | [import-removes-before-it-replaces](import-removes-before-it-replaces.md) | An import removed old links, and was then refused or interrupted |
 | [interrupted-keyed-junctions](interrupted-keyed-junctions.md) | An interrupted correction of keyed reaches between junctions was refused when it was run again |
@@ -39,13 +41,15 @@
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
 | [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
+| [pipes-overwrite-junctions](pipes-overwrite-junctions.md) | Pipes overwrote the junctions that had their numbers |
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
 | [rename-hits-renamed-column](rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
-| [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone (partly open) |
+| [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
 | [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
-| [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row (partly open) |
+| [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row |
+| [several-ends-in-one-cell](several-ends-in-one-cell.md) | A cell with several ends was one id, and the advice gave a wrong river |
 | [sparse-json-field-in-another-case](sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
 | [stale-files-in-a-folder](stale-files-in-a-folder.md) | A folder gave rows from backups and from files that Delta Lake had removed |
-| [two-rivers-share-a-link](two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named (partly open) |
+| [two-rivers-share-a-link](two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |

@@ -1,4 +1,4 @@
-# `--replace` removes a user's link whose key is `0` (open)
+# `--replace` removes a user's link whose key is `0`
 
 **Found by** a model, testing independently.
 
@@ -11,4 +11,6 @@ A hidden mark on imported links has the same gap: a link without it is a program
 
 **Cost.** None.
 
-**Test.** `OtherLinksTest.aUsersLinkWithTheKeyZeroIsNotReplaced`, which is expected to fail.
+**Test.** `OtherLinksTest.aUsersLinkWithTheKeyZeroIsNotReplaced`, which was expected to fail.
+
+**Closed** by [storing the tables that list a link](../../design/link-origins.md). The gap that is named above is real: a program's link and an old import's both lack the mark. Neither is removed now until the user names it, so `--replace` is refused only over such links. Tests: `DoubtfulLinksTest.aUsersLinkWithTheKeyZeroIsNotReplaced`, and `ReimportTest.aProgramsLinkWithTheKeyZeroOutlastsReplacing` on real processes.

@@ -12,4 +12,6 @@
 
 **Test.** `DoubtfulLinksTest.replacingAllReachesLeavesALinkThatBearsNoReachsId`.
 
-**Found later** by a model that tested the fix. `--replace-all` keeps the link of a reach whose entity was deleted before. This is open: nothing tells that key from a user's, and undoing the fix would remove users' links. `DoubtfulLinksTest.replacingAllReachesRemovesTheLinkOfADeletedOne` is expected to fail.
+**Found later** by a model that tested the fix. `--replace-all` keeps the link of a reach whose entity was deleted before. This stayed open: nothing tells that key from a user's, and undoing the fix would remove users' links. `DoubtfulLinksTest.replacingAllReachesRemovesTheLinkOfADeletedOne` was expected to fail.
+
+**Closed** by [storing the tables that list a link](../../design/link-origins.md). Tests: `OwnLinksTest.replacingAllReachesRemovesTheLinkOfADeletedOne` and `DoubtfulLinksTest.replacingAllReachesLeavesALinkWithoutAnOriginToTheUser`.

@@ -12,4 +12,6 @@
 
 **Test.** `MeantColumnsTest.aKeyIsSpelledAsOnTheBranch`.
 
-**Found later** by a model that tested the fix. Each chunk of rows reads all links of its sources, so 400,000 links of one source take 94 s to import again, against 12 s in 0.3.1. This is open, and no fix has been tried. `MeantColumnsTest.aHubWithFractionalKeysHasItsLinksReadOnlyAFewTimes` is expected to fail.
+**Found later** by a model that tested the fix. Each chunk of rows reads all links of its sources, so 400,000 links of one source take 94 s to import again, against 12 s in 0.3.1. This stayed open, and no fix has been tried. `MeantColumnsTest.aHubWithFractionalKeysHasItsLinksReadOnlyAFewTimes` was expected to fail.
+
+**Closed** by `StoredKeys`, which reads each source's links once for the whole import, and keeps hashes of their keys in a temporary file. Skipping keys such as `17.5`, which have one spelling, would have left `17.0` quadratic. The test now passes.

@@ -12,4 +12,6 @@
 
 **Test.** `DoubtfulLinksTest.aKeyedRowKnowsItsLinkThoughNoRowHasItsTypeAnyMore`.
 
-**Found later** by a model that tested the fix. `--replace` removed a user's link if it was the only one left to the old end. Nothing tells the two apart, so that part is undone: such a link stays with `--replace` or `--add`, and is refused without them. `aKeyedOutletLosesItsLinkThoughNoRowHasItsTypeAnyMore` is expected to fail.
+**Found later** by a model that tested the fix. `--replace` removed a user's link if it was the only one left to the old end. Nothing tells the two apart, so that part is undone: such a link stays with `--replace` or `--add`, and is refused without them. `aKeyedOutletLosesItsLinkThoughNoRowHasItsTypeAnyMore` was expected to fail.
+
+**Closed** by [storing the tables that list a link](../../design/link-origins.md). Tests: `OwnLinksTest.aKeyedOutletLosesItsLinkThoughNoRowHasItsTypeAnyMore` and `DoubtfulLinksTest.anyKeyMayBeThatOfATableWithAColumnOfKeys`.

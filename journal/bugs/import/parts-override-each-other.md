@@ -15,3 +15,5 @@
 **Test.** `FoldersTest`.
 
 **Found later** by a model that tested the fix. `data_2023.csv` and `data_2024.csv` were taken for parts, so a file named between them overrode the later one. Only files found in a folder are parts now, and not by such names. So parts that are named one by one, and DuckDB's `data_0` and `data_1` outside partitions, override each other as in 0.3.1. Tests: `FoldersTest.yearlyFilesOverrideEachOther` and `filesThatAreNamedOneByOneCountInTheirOrder`.
+
+**Closed** by dropping the guess from names. No file of a folder replaces another's values: those with the same columns are one table, and others may only add props. `base.csv` beside `fixes.csv` must now be named one by one, which also puts their order in the user's hands instead of the alphabet's. Tests: `FoldersTest.twoFilesOfAFolderDoNotOverrideEachOther` and `filesOfAFolderMayEachAddColumns`.

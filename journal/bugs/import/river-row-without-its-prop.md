@@ -1,4 +1,4 @@
-# A corrected river row left its old link if the prop that named it was gone (partly open)
+# A corrected river row left its old link if the prop that named it was gone
 
 **Found by** a model, testing independently.
 
@@ -26,7 +26,9 @@ One that is found far from the files' junctions is refused even with `--replace`
 This costs `--add` on every import of a river whose outlet has another table's link of the same type, with no props of its own. The scan also runs when a first import finds its reaches loaded already, as after an interruption.
 Keys such as `1` are shared by many links, so there a file of only some rows may need `--add` to give an outlet a link.
 
-**Still open.** An outlet's link with props that the table has no column for passes for another table's, though a user may have added them to the reach's own. Refusing it too was tried, and broke
+**Left open by that.** An outlet's link with props that the table has no column for passes for another table's, though a user may have added them to the reach's own. Refusing it too was tried, and broke
 `ReimportTest.aRiverTableReplacesItsOwnLinksAndNoOthers`: a river with a canal at its outlet is plain use, and has been corrected without an option since 0.2.0.
 
-**Test.** `OtherLinksTest` and `DoubtfulLinksTest`. `aReachWhosePropIsGoneLosesTheLinkThatAUserGaveAProp` is expected to fail.
+**Test.** `OtherLinksTest` and `DoubtfulLinksTest`. `aReachWhosePropIsGoneLosesTheLinkThatAUserGaveAProp` was expected to fail.
+
+**Closed** by [storing the tables that list a link](../../design/link-origins.md), so the prop is no evidence any more, and `RiverEnd` and `Strays` are gone. A link to which a user has added a prop has lost its mark, and is listed for the user. A canal at an outlet has the mark of its own table, and needs no option. Tests: `OwnLinksTest`, and `DoubtfulLinksTest.aLinkThatAUserGaveAPropIsLeftToTheUser`.

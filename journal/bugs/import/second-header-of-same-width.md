@@ -1,4 +1,4 @@
-# A second header of the same width loaded as a row (partly open)
+# A second header of the same width loaded as a row
 
 **Found by** a model, testing independently.
 
@@ -12,6 +12,8 @@
 
 **Tried, or weighed and dropped.** Matching in any case would refuse `ID,Idaho`.
 
-**Test.** `MeantColumnsTest.aSecondHeaderOfTheSameWidthIsRefused`, `aSecondHeaderOfLinksIsRefused` and `rowsThatOnlyResembleThoseFaultsLoad`. `aSecondHeaderThatNamesItsIdsOtherwiseIsRefused` is expected to fail.
+**Test.** `MeantColumnsTest.aSecondHeaderOfTheSameWidthIsRefused`, `aSecondHeaderOfLinksIsRefused` and `rowsThatOnlyResembleThoseFaultsLoad`. `aSecondHeaderThatNamesItsIdsOtherwiseIsRefused` was expected to fail.
 
-**Found later** by a model that tested the fix. `ID,Idaho` under `ID,NAME` was refused. A line that repeats only the title of the ids must now also fill a column that has numbers. Test: `aRowOfTextMayHaveTheTitleOfTheIdsForItsId`. In return, `aSecondHeaderThatSharesOnlyItsIdsWithATableOfTextIsRefused` is expected to fail.
+**Found later** by a model that tested the fix. `ID,Idaho` under `ID,NAME` was refused. A line that repeats only the title of the ids must now also fill a column that has numbers. Test: `aRowOfTextMayHaveTheTitleOfTheIdsForItsId`. In return, `aSecondHeaderThatSharesOnlyItsIdsWithATableOfTextIsRefused` was expected to fail.
+
+**Closed** by refusing both readings. Each earlier rule tried to tell the header from `ID,Idaho` by the other cells, and each had a counterexample. Now a row whose id is the title of the ids, in any case, is refused until `--one-header` says that it is a row. That costs a table of American states an option. A header that shares no title of ids has the bytes of a row, which the manual says. Tests: the two that were expected to fail, and `aRowWithTheTitleOfTheIdsForItsIdLoadsOnceAnOptionSaysSo`.

@@ -1,4 +1,4 @@
-# Correcting one river table removed a link that another still named (partly open)
+# Correcting one river table removed a link that another still named
 
 **Found by** a model, testing independently.
 
@@ -19,8 +19,10 @@ It costs an option for a row that moves a link to which a user has added a prop,
 
 Stored evidence was weighed again. A hidden mark on each link would need new formats for folders and sync files, and its own rules in digests and merges. Every link that exists today would still lack it, so no rule could go.
 
-**Still open.** If the table of links gives the link no props of its own, importing it after the river writes nothing. The branch is then the same as after the river alone, whose correction must move the link without an option.
+**Left open by that.** If the table of links gives the link no props of its own, importing it after the river writes nothing. The branch is then the same as after the river alone, whose correction must move the link without an option.
 Refusing that table instead would refuse the second run of any table of links whose entities name their neighbours.
 
 **Test.** `OtherLinksTest.aLinkThatTheRowsOfTwoRiversNameIsLeftToAnOption`, and `DoubtfulLinksTest`. `SeveralTablesTest` no longer excuses a canal that a row has shared.
-`aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo` is expected to fail.
+`aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo` was expected to fail.
+
+**Closed** by [storing the tables that list a link](../../design/link-origins.md). The table of links adds its name to the shared link, which then stays. `Releases` and `LinkingProps` are gone. Tests: `OwnLinksTest.aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo` and `aSharedLinkGoesWithTheLastTableThatListsIt`.

@@ -1,6 +1,5 @@
 package org.branchgraph.cli;
 
-import com.google.common.primitives.Booleans;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -109,19 +108,19 @@ final class ImportCommand extends BulkCommand {
   @Option(
       names = "--replace",
       description =
-          "The files correct an earlier import: remove their sources' imported links that they do not list, and the props whose cells are empty.")
+          "The files correct an earlier import: remove the links of their sources that the table made and no longer lists, and the props whose cells are empty.")
   private boolean replace;
 
   @Option(
       names = "--replace-all",
       description =
-          "The same, and the files are all there is of their types: also delete the entities and imported links of those types that they do not list.")
+          "The same, and the files are all there is of their types: also delete the entities of those types, and the table's links, that they do not list.")
   private boolean replaceAll;
 
   @Option(
       names = "--add",
       description =
-          "The files add to an earlier import: keep its links. A river's row still moves its own.")
+          "The files add to an earlier import: keep its links. A river's row still moves its own. With --replace or --update, it keeps only the links in doubt.")
   private boolean add;
 
   @Option(
@@ -129,6 +128,56 @@ final class ImportCommand extends BulkCommand {
       description =
           "The files correct the props of the links that they list, and leave all others. A river's row still moves its own.")
   private boolean update;
+
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description =
+          "The name that the links store; an import removes only those of its own table. Default: links, or for a river such as to:COLUMN.")
+  void table(String name) {
+    if (name.isEmpty()) {
+      throw new Failure("--table cannot be empty");
+    }
+    options.table = name;
+  }
+
+  @Option(
+      names = "--remove-links",
+      paramLabel = "FILE",
+      description =
+          "Of the links in doubt that a refused import has listed, remove those in this file and keep the others.")
+  void removeLinks(Path file) {
+    options.removeLinks = file;
+  }
+
+  @Option(
+      names = "--adopt",
+      description =
+          "The listed links that store no table, such as those of releases before 0.4.0, are this table's.")
+  void adopt(boolean adopt) {
+    options.adopt = adopt;
+  }
+
+  @Option(
+      names = "--retype",
+      description = "A row may give another type to an entity that has one.")
+  void retype(boolean retype) {
+    options.retype = retype;
+  }
+
+  @Option(
+      names = "--split-ends",
+      paramLabel = "CHAR",
+      description =
+          "What parts several ends in one cell: a mark, 'space', or 'none' if each cell is one id.")
+  void splitEnds(String text) {
+    options.endSeparator = text.equals("space") ? " " : text.equals("none") ? "" : text;
+  }
+
+  @Option(names = "--one-header", description = "A row that looks like a second header is a row.")
+  void oneHeader(boolean one) {
+    options.oneHeader = one;
+  }
 
   @Option(names = "--no-header", description = "The columns have no names, and are 1, 2, ...")
   void noHeader(boolean absent) {
@@ -257,9 +306,11 @@ final class ImportCommand extends BulkCommand {
     Limits.checkName("type", options.type);
     Limits.checkName("link type", Objects.requireNonNullElse(options.linkType, ""));
     replace |= replaceAll;
-    if (Booleans.countTrue(replace, update, add) > 1) {
-      throw new Failure("pass only one of --replace, --update and --add");
+    Limits.checkName("table name", Objects.requireNonNullElse(options.table, ""));
+    if (replace && update) {
+      throw new Failure("pass only one of --replace and --update");
     }
+    options.keepLinksInDoubt = add;
     if (decimalComma && decimalPoint) {
       throw new Failure("pass only one of --decimal-comma and --decimal-point");
     }

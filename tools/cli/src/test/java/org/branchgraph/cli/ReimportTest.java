@@ -115,8 +115,59 @@ class ReimportTest {
       tx.commit();
     }
     succeeds(links("b,c,1\n"));
-    succeeds(river("id,toid,type\na,c,flowpath\n", "id", "toid"));
+    String corrected = "id,toid,type\na,c,flowpath\n";
+    Path list = listInDoubt(river(corrected, "id", "toid"));
+    assertThat(links()).containsExactly("a>b", "b>c");
+    succeeds(river(corrected, "id", "toid", "--remove-links", list));
+    Files.delete(list);
     assertThat(links()).containsExactly("a>c", "b>c");
+  }
+
+  @Test
+  void aProgramsLinkWithTheKeyZeroOutlastsReplacing() throws IOException {
+    succeeds(links("a,b,1\nc,b,1\n"));
+    succeeds(run("link", "a", "link", "c", "--key", "0"));
+    Files.delete(listInDoubt(links("a,d,1\n", "--replace")));
+    succeeds(links("a,d,1\n", "--replace", "--add"));
+    assertThat(links()).containsExactly("a>c", "a>d", "c>b");
+  }
+
+  @Test
+  void anExportedRiverIsStillCorrectedByItsTable() throws IOException {
+    succeeds(river("id,toid\na,b\nb,c\nc,\n", "id", "toid"));
+    succeeds(links("b,c,1\n", "--link-type", "flows_to", "--table", "canals"));
+    String digest = branch.digest().digest();
+    succeeds(run("export", "--out", dir));
+    fork();
+    succeeds(
+        run(
+            "import",
+            "--entities",
+            dir.resolve("entities.jsonl"),
+            "--links",
+            dir.resolve("links.jsonl")));
+    assertThat(branch.digest().digest()).isEqualTo(digest);
+
+    succeeds(river("id,toid\na,c\nb,\n", "id", "toid"));
+    assertThat(links()).containsExactly("a>c", "b>c");
+  }
+
+  @Test
+  void adoptingOldLinksLeavesTheDigest() throws IOException {
+    succeeds(river("id,toid\na,b\nb,\n", "id", "toid"));
+    String digest = branch.digest().digest();
+    succeeds(run("link", "a", "flows_to", "b", "--key", "0"));
+    assertThat(branch.digest().digest()).isEqualTo(digest);
+    succeeds(river("id,toid\na,b\n", "id", "toid", "--adopt"));
+    assertThat(branch.digest().digest()).isEqualTo(digest);
+
+    succeeds(river("id,toid\na,\n", "id", "toid"));
+    assertThat(links()).isEmpty();
+  }
+
+  private static Path listInDoubt(Cli refused) {
+    assertThat(refused.exitCode()).isOne();
+    return Path.of(refused.err().replaceAll("(?s).*are listed in (.*?); pass.*", "$1"));
   }
 
   @Test

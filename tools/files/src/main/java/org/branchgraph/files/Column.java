@@ -52,6 +52,9 @@ final class Column {
   /** Whether words and numbers may well mix in it, as among ids. */
   boolean mixed;
 
+  /** What parts several ends in one of its cells, or else an empty text. */
+  String separator = "";
+
   /** Whether its cell is in the name of a folder. */
   boolean fromFolder;
 

@@ -16,6 +16,8 @@ import org.branchgraph.files.Column.Role;
 /** Reads CSV and its kin. */
 final class DelimitedFile implements Table {
   private static final Pattern TOTALS = Pattern.compile("(?i)(grand )?totals?:?|sum:?");
+  private static final Pattern ANY_GAP = Pattern.compile("\\s");
+  private static final Pattern ALIGNING_GAP = Pattern.compile("\t|  ");
 
   private final InputFile file;
   private final ImportOptions options;
@@ -43,6 +45,7 @@ final class DelimitedFile implements Table {
             .filter(i -> holdsIds.test(columns.get(i)))
             .boxed()
             .toList();
+    checkForUnsplitIds();
     if (columns.getFirst().title.isEmpty()
         && layout.rows().stream().allMatch(row -> row.cells().getFirst().matches("\\d*"))) {
       header.leaveOutRowNumbers(0);
@@ -109,10 +112,10 @@ final class DelimitedFile implements Table {
           "%s may begin a comment; pass --comment '#' if it does, or --text-column 1 if it is data"
               .formatted(quote(first)));
     }
-    if (options.header && (layout.resemblesHeader(line.cells()) || isOtherHeader(line.cells()))) {
-      throw file.error(
-          line.number(),
-          Layout.OTHER_HEADER + ", or use --no-header, --skip-lines and --columns if it is a row");
+    if (options.header
+        && !options.oneHeader
+        && (layout.resemblesHeader(line.cells()) || isOtherHeader(line.cells()))) {
+      throw file.error(line.number(), Layout.OTHER_HEADER + ", or --one-header if it is a row");
     }
     if (!layout.fits(line)) {
       throw file.error(
@@ -131,33 +134,52 @@ final class DelimitedFile implements Table {
   }
 
   /**
-   * Whether the cells repeat the titles of the ids, in their places or beside another title, and
-   * have no number where the header has a word.
+   * Whether the cells repeat the titles of the ids. In their places any case counts, though
+   * ID,Idaho under ID,NAME is such a row. Elsewhere another title must come too, and no number
+   * under a word.
    */
   private boolean isOtherHeader(List<String> cells) {
     List<String> titles = layout.titles();
-    if (cells.size() != titles.size()) {
+    if (idColumns.isEmpty()
+        || !idColumns.stream().map(titles::get).allMatch(DelimitedFile::isWord)) {
       return false;
+    } else if (idColumns.stream()
+        .allMatch(i -> i < cells.size() && cells.get(i).equalsIgnoreCase(titles.get(i)))) {
+      return true;
     }
     Predicate<String> repeated = title -> isWord(title) && cells.contains(title);
-    return !idColumns.isEmpty()
+    return cells.size() == titles.size()
         && idColumns.stream().map(titles::get).allMatch(repeated)
-        && ((idColumns.stream().allMatch(i -> cells.get(i).equals(titles.get(i)))
-                && fillsColumnOfNumbers(cells))
-            || titles.stream().filter(repeated).count() > 1)
+        && titles.stream().filter(repeated).count() > 1
         && IntStream.range(0, cells.size())
             .noneMatch(i -> Numerals.isNumeric(cells.get(i)) && !Numerals.isNumeric(titles.get(i)));
   }
 
-  /** In a table of nothing but text, a header looks like the row ID,Idaho. */
-  private boolean fillsColumnOfNumbers(List<String> cells) {
-    return IntStream.range(0, cells.size())
-        .filter(i -> !cells.get(i).isEmpty() && !Numerals.isGap(cells.get(i)))
-        .anyMatch(
-            i ->
-                layout.rows().stream()
-                    .map(Line::cells)
-                    .anyMatch(row -> i < row.size() && Numerals.isNumeric(row.get(i))));
+  /**
+   * A mark that only begins comments fits as a delimiter too, as the semicolons of EPANET and SWMM
+   * do. Each row's cells then land together in its id.
+   */
+  private void checkForUnsplitIds() {
+    List<Line> rows = layout.rows();
+    for (int column :
+        options.delimiter == null && !rows.isEmpty() ? idColumns : List.<Integer>of()) {
+      Pattern gap = layout.titles().get(column).isEmpty() ? ANY_GAP : ALIGNING_GAP;
+      List<Line> filled =
+          rows.stream()
+              .filter(row -> column < row.cells().size() && !row.cells().get(column).isEmpty())
+              .toList();
+      if (!filled.isEmpty()
+          && filled.stream()
+              .allMatch(
+                  row ->
+                      !row.quoted().get(column) && gap.matcher(row.cells().get(column)).find())) {
+        throw file.error(
+            filled.getFirst().number(),
+            ("the id %s looks like several cells, as the others do; pass --delimiter to say what parts"
+                    + " the cells, and remove any comment marks after the last column")
+                .formatted(quote(filled.getFirst().cells().get(column))));
+      }
+    }
   }
 
   private static boolean isWord(String title) {

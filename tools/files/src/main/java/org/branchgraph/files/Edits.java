@@ -1,13 +1,19 @@
 package org.branchgraph.files;
 
+import com.google.common.collect.Lists;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.Value;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
+import org.branchgraph.client.Link.Origin;
 import org.branchgraph.client.Values;
 
 /** Works out what a row changes, and puts that into the form of the wire. */
@@ -48,11 +54,23 @@ final class Edits {
   }
 
   static Edit unlink(Link link) {
-    return Edit.newBuilder().setUnlink(encode(link).toBuilder().clearProps()).build();
+    return Edit.newBuilder()
+        .setUnlink(encode(link).toBuilder().clearProps().clearOrigins())
+        .build();
   }
 
   static Link with(Link link, String key, Map<String, Object> props) {
-    return new Link(link.source(), link.type(), link.target(), key, props);
+    return new Link(link.source(), link.type(), link.target(), key, props, link.origins());
+  }
+
+  /** With the origins in one order, so that equal links are equal. */
+  static Link withOrigins(Link link, Collection<Origin> origins) {
+    List<Origin> sorted =
+        origins.stream()
+            .distinct()
+            .sorted(Comparator.comparing(Origin::table).thenComparing(Origin::row))
+            .toList();
+    return new Link(link.source(), link.type(), link.target(), link.key(), link.props(), sorted);
   }
 
   static org.branchgraph.api.Entity encode(Entity entity) {
@@ -72,6 +90,11 @@ final class Edits {
         .setTarget(link.target())
         .setKey(link.key())
         .addAllProps(Values.encode(link.props()))
+        .addAllOrigins(
+            Lists.transform(
+                link.origins(),
+                origin ->
+                    LinkOrigin.newBuilder().setTable(origin.table()).setRow(origin.row()).build()))
         .build();
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.Graph.ROOT;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
@@ -13,7 +12,6 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +24,7 @@ import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
+import org.branchgraph.files.LinkTable.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,23 +40,20 @@ final class EntityPlanner {
     final String id;
     final List<Fact> rows = new ArrayList<>();
     final Set<Sheet> sheets = new LinkedHashSet<>();
-    final Map<Role, List<RiverEnd>> riverEnds = new EnumMap<>(Role.class);
 
-    /** The links of its rows in river tables, by the end that it is. */
-    final ListMultimap<Role, Link> riverLinks = ArrayListMultimap.create(0, 1);
+    /** One for each river table that has it as an end of its links, by that end. */
+    final ListMultimap<Role, ReachLinks> rivers = ArrayListMultimap.create(0, 1);
 
-    /** The keys that its rows give their links, if it is a reach between junctions. */
-    final List<String> linkKeys = new ArrayList<>();
+    /** The links of its rows in those tables. */
+    final ListMultimap<LinkTable, Link> riverLinks = ArrayListMultimap.create(0, 1);
 
     @Nullable Fact firstMention;
     long number = -1;
     boolean isSource;
 
-    /** A table of reaches between junctions that names it as one of those. */
-    @Nullable Sheet junctions;
+    /** Whether a table of links describes it, so that its rows may be all of its links there. */
+    boolean isDescribed;
 
-    boolean hasAllLinksListed;
-    boolean hasUnownedLinks;
     boolean isDeleted;
 
     Subject(String id) {
@@ -72,10 +68,6 @@ final class EntityPlanner {
   private final Progress progress;
   private final boolean hasLinkFiles;
   private final Map<String, Subject> batch = new LinkedHashMap<>();
-  private final List<JunctionReach> junctionReaches = new ArrayList<>();
-
-  /** Links that go if their keys are ids of reaches, with the fate that they then have. */
-  private final Map<Link, Tag> ofUnknownReaches = new LinkedHashMap<>();
 
   private Map<String, Entity> stored = Map.of();
 
@@ -106,9 +98,6 @@ final class EntityPlanner {
   private void learn(Subject subject, Fact fact) {
     if (fact.tag() == Tag.ON_BRANCH) {
       return;
-    } else if (fact.tag() == Tag.LINK_KEY) {
-      subject.linkKeys.add(fact.link().getKey());
-      return;
     } else if (subject.number < 0) {
       subject.number = plan.outline.number(subject.id);
       plan.ids.add(Fact.about(subject.id, Tag.ROW, 0, 0, subject.number));
@@ -118,23 +107,18 @@ final class EntityPlanner {
     if (fact.tag() == Tag.ROW) {
       subject.rows.add(fact);
       subject.sheets.add(sheet);
-      subject.hasAllLinksListed |=
-          kind == Kind.ENTITIES && hasLinkFiles && options.existing.replaces();
+      subject.isDescribed |= kind == Kind.ENTITIES && hasLinkFiles && options.existing.replaces();
       return;
     }
     boolean source = fact.tag() == Tag.SOURCE;
     subject.firstMention = requireNonNullElse(subject.firstMention, fact);
     subject.isSource |= source;
-    subject.junctions =
-        sheet.joinsOthers() && sheet.tiesLinksToRows() && options.existing != Existing.ADD
-            ? sheet
-            : subject.junctions;
-    subject.hasAllLinksListed |= source && (kind == Kind.LINKS || sheet.isOwnEnd(Role.SOURCE));
+    subject.isDescribed |= source && kind == Kind.LINKS;
     if (fact.number() >= 0) {
       plan.outline.setEnd(fact.number(), source, subject.number);
     }
     if (fact.body().byteSize() > 0) {
-      subject.riverLinks.put(source ? Role.SOURCE : Role.TARGET, Link.of(fact.link()));
+      subject.riverLinks.put(staging.table(fact), Link.of(fact.link()));
     }
   }
 
@@ -150,21 +134,19 @@ final class EntityPlanner {
         update(subject, old, EntityRows.fold(subject.rows, staging, plan.refusals), subject.sheets);
       }
     }
+    List<Fact> betweenJunctions = new ArrayList<>();
+    batch.values().forEach(subject -> findRivers(subject, betweenJunctions));
     boolean all = options.existing == Existing.REPLACE_ALL;
     graph.linksFrom(
-        existing(each -> each.isSource || each.hasAllLinksListed || all),
+        existing(each -> each.isSource || each.isDescribed || all),
         link -> judge(link, requireNonNull(batch.get(link.source())), Role.SOURCE));
-    Predicate<Sheet> upstream = sheet -> sheet.isOwnEnd(Role.TARGET);
     graph.linksTo(
-        existing(
-            each ->
-                each.isDeleted
-                    || each.junctions != null
-                    || each.sheets.stream().anyMatch(upstream)),
+        existing(each -> each.isDeleted || each.rivers.containsKey(Role.TARGET)),
         link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET));
-    batch.values().forEach(this::settleRivers);
-    settleJunctionReaches();
-    settleUnknownReaches();
+    batch.values().forEach(subject -> subject.rivers.values().forEach(ReachLinks::settle));
+    if (!betweenJunctions.isEmpty()) {
+      plan.junctionLinks.findNear(betweenJunctions, stored);
+    }
     progress.add(batch.size());
     batch.clear();
   }
@@ -177,10 +159,10 @@ final class EntityPlanner {
       write(subject, Edit.newBuilder().setCreate(Edits.encode(row)).build());
       return;
     }
-    subject.sheets.stream()
-        .filter(Sheet::joinsOthers)
-        .map(sheet -> new JunctionReach(plan, rowIn(sheet, subject), old, row, subject.linkKeys))
-        .forEach(junctionReaches::add);
+    if (!subject.rows.isEmpty() && EntityRows.retypes(old.type(), row.type(), options)) {
+      plan.refusals.offer(
+          subject.rows.getLast(), EntityRows.retyping(row, old.type(), "on the branch"));
+    }
     subject.rows.forEach(each -> plan.checkNulls(each, staging.sheet(each).entities, old.props()));
     Map<String, Object> props =
         Edits.updated(
@@ -188,7 +170,6 @@ final class EntityPlanner {
             row.props(),
             name -> sheets.stream().anyMatch(sheet -> sheet.entities.isOpen(name)),
             name -> sheets.stream().anyMatch(sheet -> clears(sheet, name)));
-    plan.releases.noteChange(old, props);
     if (!props.equals(old.props())
         || !old.kept()
         || !row.content().isEmpty()
@@ -223,6 +204,9 @@ final class EntityPlanner {
             && options.existing == Existing.REPLACE_ALL
             && staging.entityTypes.contains(old.type());
     Fact mention = subject.firstMention;
+    if (old == null && mention != null && options.endSeparator == null) {
+      plan.joinedEnds.addMissing(mention);
+    }
     if (old != null && !left) {
       if (mention != null && options.attach && !old.kept()) {
         write(subject, Edit.newBuilder().setKeep(subject.id).build());
@@ -247,109 +231,68 @@ final class EntityPlanner {
     }
   }
 
-  private void judge(Link link, Subject subject, Role end) {
-    if (subject.junctions != null && !LinkKeys.isCounted(link.key())) {
-      staging.passStray(link, subject.junctions);
-    }
-    if (subject.isDeleted) {
-      boolean blocks = end == Role.TARGET && !link.source().equals(ROOT);
-      pass(link, blocks ? Tag.BLOCKS : Tag.GOES);
-    } else if (riverEnds(subject, end).stream().noneMatch(river -> river.takes(link))) {
-      passUnowned(link, subject, end);
-    }
-  }
-
-  private List<RiverEnd> riverEnds(Subject subject, Role end) {
-    return subject.riverEnds.computeIfAbsent(
-        end,
-        _ ->
-            subject.sheets.stream()
-                .filter(sheet -> sheet.isOwnEnd(end))
-                .map(
-                    sheet -> new RiverEnd(plan, sheet, requireNonNull(stored.get(subject.id)), end))
-                .toList());
-  }
-
-  private void settleRivers(Subject subject) {
-    subject.riverEnds.forEach(
-        (end, rivers) -> {
-          for (RiverEnd river : rivers) {
-            river
-                .settle(rowIn(river.sheet, subject), subject.riverLinks.get(end))
-                .forEach(link -> passUnowned(link, subject, end));
-          }
-          boolean outlet = !subject.riverLinks.containsKey(end);
-          if (subject.hasUnownedLinks
-              && (outlet || rivers.stream().noneMatch(RiverEnd::knowsALink))) {
-            Tag tag = outlet ? Tag.OUTLET : Tag.ROW;
-            rivers.forEach(river -> river.doubt(rowIn(river.sheet, subject).tagged(tag)));
-          }
-        });
-  }
-
-  private void passUnowned(Link link, Subject subject, Role end) {
-    if (!staging.linkTypes.contains(link.type())) {
-      return;
-    }
-    List<RiverEnd> rivers = riverEnds(subject, end);
-    if (!options.existing.decides()) {
-      rivers.forEach(river -> staging.passStray(link, river.sheet));
-      subject.hasUnownedLinks = true;
-    }
-    if (end == Role.TARGET) {
-      passIfImported(link, rivers.isEmpty() ? Tag.STAYS : fateOfDescribed(link));
-      return;
-    }
-    boolean described = subject.hasAllLinksListed || options.existing == Existing.REPLACE_ALL;
-    Tag fate = described ? fateOfDescribed(link) : Tag.STAYS;
-    if (fate == Tag.GOES && subject.rows.isEmpty() && options.existing == Existing.REPLACE) {
-      fate = Tag.UNLISTED;
-    }
-    passIfImported(link, fate);
-  }
-
-  private void passIfImported(Link link, Tag fate) {
-    if ((fate == Tag.GOES || fate == Tag.UNLISTED) && staging.needsReach(link)) {
-      ofUnknownReaches.put(link, fate);
-    } else {
-      pass(link, fate);
-    }
-  }
-
-  private void settleUnknownReaches() {
-    for (List<Link> links : Iterables.partition(ofUnknownReaches.keySet(), BATCH_IDS)) {
-      List<String> keys = links.stream().map(Link::key).filter(Names::isValid).distinct().toList();
-      Set<String> reaches = graph.entities(keys).keySet();
-      for (Link link : links) {
-        pass(
-            link,
-            reaches.contains(link.key()) ? requireNonNull(ofUnknownReaches.get(link)) : Tag.STAYS);
+  /** Takes the subject's first row in each river table. */
+  private void findRivers(Subject subject, List<Fact> betweenJunctions) {
+    Entity old = stored.get(subject.id);
+    List<LinkTable> seen = new ArrayList<>();
+    for (Fact row : subject.rows) {
+      LinkTable table = staging.sheet(row).linkTable;
+      if (table == null || seen.contains(table)) {
+        continue;
+      }
+      seen.add(table);
+      if (table.shape == Shape.JUNCTIONS) {
+        betweenJunctions.add(row);
+      } else if (old != null) {
+        subject.rivers.put(
+            table.shape == Shape.DOWNSTREAM ? Role.SOURCE : Role.TARGET,
+            new ReachLinks(plan, row, old, subject.riverLinks.get(table)));
       }
     }
-    ofUnknownReaches.clear();
   }
 
-  private Tag fateOfDescribed(Link link) {
-    Tag fate = options.existing == Existing.ASK ? Tag.DOUBTFUL : Tag.STAYS;
-    return !staging.isImported(link) ? Tag.STAYS : options.existing.replaces() ? Tag.GOES : fate;
+  private void judge(Link link, Subject subject, Role end) {
+    if (subject.isDeleted) {
+      boolean blocks = end == Role.TARGET && !link.source().equals(ROOT);
+      staging.pass(link, blocks ? Tag.BLOCKS : Tag.GOES);
+      return;
+    }
+    subject.rivers.get(end).forEach(river -> river.consider(link));
+    if (end == Role.TARGET) {
+      return;
+    }
+    if (subject.isSource && staging.linkTypes.contains(link.type())) {
+      staging.pass(link, Tag.STAYS);
+    }
+    for (LinkTable table : staging.tables) {
+      if (options.existing == Existing.REPLACE_ALL
+          || (subject.isDescribed && table.shape == Shape.LINKS)) {
+        Tag fate = fateOfDescribed(link, subject, table);
+        if (fate != Tag.STAYS) {
+          staging.pass(link, fate, table);
+        }
+      }
+    }
   }
 
-  private void settleJunctionReaches() {
-    ListMultimap<String, JunctionReach> bySource = ArrayListMultimap.create();
-    junctionReaches.forEach(reach -> reach.sources().forEach(id -> bySource.put(id, reach)));
-    graph.linksFrom(
-        List.copyOf(bySource.keySet()),
-        link -> bySource.get(link.source()).forEach(reach -> reach.consider(link)));
-    junctionReaches.forEach(JunctionReach::settle);
-    junctionReaches.clear();
-  }
-
-  private Fact rowIn(Sheet sheet, Subject subject) {
-    return Iterables.find(subject.rows, each -> staging.sheet(each).equals(sheet));
-  }
-
-  private void pass(Link link, Tag fate) {
-    staging.pass(link, fate);
+  /** For a link whose source the table describes. */
+  private Tag fateOfDescribed(Link link, Subject source, LinkTable table) {
+    boolean own = table.owns(link, "");
+    if (!options.existing.replaces()) {
+      boolean rival = options.existing == Existing.ASK && (own || staging.mayHaveMade(link, table));
+      return rival ? Tag.RIVAL : Tag.STAYS;
+    } else if (own && !table.isNamed && !table.types.contains(link.type())) {
+      return Tag.IN_DOUBT; // Another river with a column of types may share the default name.
+    } else if (own) {
+      return source.rows.isEmpty() && options.existing == Existing.REPLACE ? Tag.UNLISTED : Tag.OWN;
+    }
+    // Between junctions, any key may be the id of a reach that is gone.
+    boolean anyKey =
+        table.shape == Shape.JUNCTIONS && Staging.lacksOrigin(link) && table.speaksOf(link.type());
+    if (anyKey || staging.mayHaveMade(link, table)) {
+      return Tag.IN_DOUBT;
+    }
+    return staging.mayBeUnderAnotherName(link, table) ? Tag.FOREIGN_IF_TABLE_IS_NEW : Tag.STAYS;
   }
 
   private void write(Subject subject, Edit edit) {

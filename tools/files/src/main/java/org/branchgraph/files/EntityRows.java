@@ -5,6 +5,7 @@ import static org.branchgraph.files.BadValue.quote;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,9 @@ final class EntityRows {
   /** For each prop that names a junction, the first row that has it. */
   private final Map<String, Fact> junctionRows = new HashMap<>();
 
+  /** For each prop, the last row that has it. */
+  private final Map<String, Fact> lastRows = new HashMap<>();
+
   private String type = "";
   private ByteString content = ByteString.EMPTY;
   private boolean kept;
@@ -35,8 +39,9 @@ final class EntityRows {
   }
 
   /**
-   * A later table's values replace an earlier one's. Within a table, rows must agree, except on the
-   * far ends of a river that splits, and in Neptune's format. Those values make lists.
+   * A later table's values replace an earlier one's, unless one folder holds both. Within a table,
+   * rows must agree, except on the far ends of a river that splits, and in Neptune's format. Those
+   * values make lists.
    *
    * @param refusals gets the rows that disagree
    */
@@ -74,12 +79,15 @@ final class EntityRows {
     boolean continues = repeats && sheet.spansRows;
     if (repeats && !continues && !without(entity, farEnd).equals(without(firstInTable, farEnd))) {
       throw new BadValue(
-          "the id %s has other values at %s; %s",
+          "the id %s has other values at %s; %s%s",
           quote(entity.id()),
           place(first, row),
           farEnd.isEmpty()
               ? "keep one of the rows, or pass --ignore-column for the columns that differ"
-              : "pass --link-column for the columns that describe its links");
+              : "pass --link-column for the columns that describe its links",
+          first.file() == row.file()
+              ? ""
+              : ", or name the files one by one if the later is to replace the earlier");
     }
     if (sheet.joinsOthers()) {
       checkJunctions(row, entity);
@@ -89,7 +97,11 @@ final class EntityRows {
         .forEach(
             (name, value) -> {
               Set<Object> all = values.computeIfAbsent(name, _ -> new LinkedHashSet<>());
+              Fact earlier = lastRows.put(name, row);
               if (!repeats && !name.equals(farEnd)) {
+                if (earlier != null && !all.contains(value)) {
+                  checkOverride(earlier, row, name);
+                }
                 all.clear();
               }
               Column column = sheet.entities.columns.get(name);
@@ -99,9 +111,32 @@ final class EntityRows {
                     quote(entity.id()), quote(column.title));
               }
             });
+    if (!continues && retypes(type, entity.type(), staging.options)) {
+      throw new BadValue("%s", retyping(entity, type, "in an earlier file"));
+    }
     type = continues || entity.type().isEmpty() ? Names.labels(type, entity.type()) : entity.type();
     content = entity.content().isEmpty() ? content : entity.content();
     kept |= entity.kept();
+  }
+
+  /** Two tables that number their rows apart would otherwise merge unrelated things. */
+  static boolean retypes(String before, String after, ImportOptions options) {
+    return !options.retype && !before.isEmpty() && !after.isEmpty() && !before.equals(after);
+  }
+
+  static String retyping(Entity row, String before, String where) {
+    return "%s has the type %s %s, and this row gives it the type %s; pass --retype if it is the same thing, or else give the rows other ids"
+        .formatted(quote(row.id()), quote(before), where, quote(row.type()));
+  }
+
+  /** A folder's files have no order that the user chose. */
+  private void checkOverride(Fact earlier, Fact row, String prop) {
+    Path folder = staging.sheet(row).folder;
+    if (folder != null && folder.equals(staging.sheet(earlier).folder)) {
+      throw new BadValue(
+          "the id %s has another %s at %s; keep one of the rows, or name the files one by one if the later is to replace the earlier",
+          quote(row.name()), quote(prop), place(earlier, row));
+    }
   }
 
   /** Both rows would make a link, and the reach's props could name only one of them. */
@@ -110,8 +145,8 @@ final class EntityRows {
       String prop = staging.sheet(row).propNaming(end);
       if (!prop.isEmpty() && entity.props().containsKey(prop)) {
         Fact earlier = junctionRows.computeIfAbsent(prop, _ -> row);
-        if (!IdProps.ids(earlier.entity().props().get(prop))
-            .equals(IdProps.ids(entity.props().get(prop)))) {
+        if (!IdSpelling.named(earlier.entity().props().get(prop))
+            .equals(IdSpelling.named(entity.props().get(prop)))) {
           throw new BadValue(
               "the reach %s has another junction at %s; keep one of the rows, or import the files one after the other",
               quote(entity.id()), place(earlier, row));

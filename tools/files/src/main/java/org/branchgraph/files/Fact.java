@@ -26,7 +26,8 @@ import org.branchgraph.client.Link;
  * @param file the number of the file that says it, if one does
  * @param number that of the link or entity in the {@link Outline}, or -1
  * @param body an encoded entity or link, or some edits
- * @param reach the reach between junctions whose link it is, or else an empty text
+ * @param reach the reach whose link it is, or else an empty text. A row's link has it only between
+ *     junctions.
  */
 record Fact(
     int place,
@@ -43,33 +44,33 @@ record Fact(
     SOURCE,
     TARGET,
     ON_BRANCH,
-    /** The key of its link, where it is a reach between junctions and has no prop for that. */
-    LINK_KEY,
-    /** It is a river's reach, and its rows give it no link. */
-    OUTLET,
     // Of a link in the files.
     KEYLESS,
     KEYED,
     /** Its key is the id of the row's entity, which is neither of its ends. */
     KEYED_BY_ID,
-    // What becomes of a link on the branch unless the files list it. The later overrule the
-    // earlier.
-    /** As a stray one, but only a scan has found it, so it may lie among ends that no row names. */
-    FAR_STRAY,
-    /** No fate, but a remark beside one: a river's row may have made it. See {@link Strays}. */
-    STRAY,
+    // What becomes of a link on the branch unless the files list it. It may have several of these.
     STAYS,
-    /** It stays, but the files may be meant to correct it. */
-    DOUBTFUL,
-    /** A row may have given it up, or another table made it. The import is refused. */
-    AMBIGUOUS,
-    /** It stays, and so its target cannot be deleted. */
-    BLOCKS,
-    /** It goes if the files are a whole table of links, and not just the rows that changed. */
-    UNLISTED,
-    GOES,
-    /** It goes in the commit that changes the row which made it. */
+    /** It stays, but a table of links may be meant to correct it. */
+    RIVAL,
+    /** The table gives it up, and it goes unless another table lists it. */
     OWN,
+    /** The same, if the files are a whole table of links and not just the rows that changed. */
+    UNLISTED,
+    /** The table may have made it. See {@link LinksInDoubt}. */
+    IN_DOUBT,
+    /** The same, if {@link LinkTable#hasLostLink}. */
+    IN_DOUBT_IF_LINK_IS_LOST,
+    /** It is in doubt, since the table that made it may be this one under an earlier name. */
+    FOREIGN,
+    /** The same, unless {@link LinkTable#isOnBranch}. */
+    FOREIGN_IF_TABLE_IS_NEW,
+    /** The user has named it, so it goes if it is in doubt. */
+    NAMED,
+    /** If it stays, its target cannot be deleted. */
+    BLOCKS,
+    /** It goes with an entity that is deleted, whoever made it. */
+    GOES,
     EDITS
   }
 
@@ -100,11 +101,9 @@ record Fact(
         file,
         line,
         number,
-        body(Edits.encode(Edits.with(link, link.key(), Map.of()))));
-  }
-
-  Fact tagged(Tag other) {
-    return new Fact(place, name, other, file, line, number, body, reach);
+        body(
+            Edits.encode(
+                new Link(link.source(), link.type(), link.target(), link.key(), Map.of()))));
   }
 
   Fact forReach(String id) {
@@ -125,12 +124,7 @@ record Fact(
    * Links with the same source and type sort together, and among them those with the same target.
    */
   static Fact of(Link link, Tag tag, int file, long line, long number) {
-    return of(link, link, tag, file, line, number);
-  }
-
-  /** The same, sorted as if it were another link of the same source. */
-  static Fact of(Link link, Link beside, Tag tag, int file, long line, long number) {
-    String name = sourceAndType(beside) + beside.target();
+    String name = sourceAndType(link) + link.target();
     return new Fact(place(link.source()), name, tag, file, line, number, body(Edits.encode(link)));
   }
 

@@ -289,6 +289,9 @@ final class Header {
       locate(null, "key")
           .filter(column -> column.isProp() && !column.isEnd())
           .ifPresent(column -> column.link = Role.KEY);
+      columns.stream()
+          .filter(column -> column.isEnd() && column.entity != Role.ID)
+          .forEach(column -> column.separator = requireNonNullElse(options.endSeparator, ""));
       // In a table that was not made for this import, "type" may be the type of anything.
       boolean foreign =
           (options.sourceColumn != null || options.targetColumn != null)

@@ -7,7 +7,9 @@ import static org.branchgraph.files.Graph.ROOT;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.files.Numerals.Shape;
 import org.branchgraph.files.Row.Cell;
@@ -60,6 +62,23 @@ final class IdSpelling {
             || number.precision() - number.scale() > DIGITS_MAX
         ? null
         : number.toBigInteger().toString();
+  }
+
+  /** The ids that a prop names, if they are spelled as usual. */
+  static Set<String> named(@Nullable Object prop) {
+    return (prop instanceof List<?> list ? list.stream() : Stream.ofNullable(prop))
+        .map(Object::toString)
+        .map(text -> isPlain(text) ? text : requireNonNullElse(whole(text), text))
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether the cell is a fraction that a double would spell otherwise. */
+  static boolean isRespelledByDouble(String cell) {
+    BigDecimal number = Numerals.value(cell);
+    return number != null
+        && number.stripTrailingZeros().scale() > 0
+        && !(Double.isFinite(number.doubleValue())
+            && BigDecimal.valueOf(number.doubleValue()).toPlainString().equals(cell));
   }
 
   /** The ids that a cell may stand for. */

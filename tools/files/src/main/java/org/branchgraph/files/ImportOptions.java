@@ -37,16 +37,11 @@ public final class ImportOptions {
     UPDATE,
     /** Removes those whose source the files describe, and the props whose cells are empty. */
     REPLACE,
-    /** Also removes all other imported links of the files' types, and entities of those types. */
+    /** Also removes all the table's other links, and the other entities of the files' types. */
     REPLACE_ALL;
 
     boolean replaces() {
       return this == REPLACE || this == REPLACE_ALL;
-    }
-
-    /** Whether it says what becomes of a link that may or may not be a river's own. */
-    boolean decides() {
-      return this == ADD || replaces();
     }
   }
 
@@ -91,6 +86,28 @@ public final class ImportOptions {
   public Missing missing = Missing.REFUSE;
   public Existing existing = Existing.ASK;
   public boolean attach = true;
+
+  /** The name that the links store as their origin. See {@link LinkTable} for the default. */
+  public @Nullable String table;
+
+  /** Whether the table takes for its own the links that it lists and that have no origin. */
+  public boolean adopt;
+
+  /** The links in doubt that are to go, as a refused import has listed them. The others stay. */
+  public @Nullable Path removeLinks;
+
+  /** Whether all links in doubt stay, as they do under {@link Existing#ADD} in any case. */
+  public boolean keepLinksInDoubt;
+
+  /** Where a refused import lists the links in doubt. */
+  public Path reportFolder = Path.of(System.getProperty("java.io.tmpdir"));
+
+  /** Whether a row may give another type to an entity that has one. */
+  public boolean retype;
+
+  /** Whether a row that looks like a second header is a row. */
+  public boolean oneHeader;
+
   public Charset encoding = StandardCharsets.UTF_8;
 
   // For rows that name no type.
@@ -103,6 +120,18 @@ public final class ImportOptions {
   public @Nullable Quotes quotes;
   public @Nullable Integer skipLines;
   public @Nullable String comment;
+
+  /** What parts several ends in one cell, or an empty text if every cell is one id. */
+  public @Nullable String endSeparator;
+
+  /** Whether the user has said what becomes of the links in doubt. */
+  boolean decidesDoubts() {
+    return keepsOtherLinks() || removeLinks != null;
+  }
+
+  boolean keepsOtherLinks() {
+    return keepLinksInDoubt || existing == Existing.ADD;
+  }
 
   /** The columns that an option names, and that a mistyped name would silently miss. */
   Set<String> optionalColumns() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.CharSource;
+import com.google.common.io.MoreFiles;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,9 +20,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file to import, in whichever format it has.
@@ -44,6 +48,22 @@ record InputFile(
   private static final String PARQUET = "PAR1";
   private static final String UTF8_MARK = "\357\273\277";
   static final int BYTE_ORDER_MARK = 0xFEFF;
+
+  /** Binary formats have a NUL byte among their first counts and version numbers. */
+  private static final int BINARY_HEADER_CHARS = 32;
+
+  private static final Map<String, String> BINARY_FORMATS =
+      Map.of(
+          "gpkg", "a GeoPackage",
+          "sqlite", "a SQLite database",
+          "dbf", "a shapefile's dBASE table",
+          "shp", "a shapefile",
+          "gdbtable", "a table of a file geodatabase",
+          "nc", "a NetCDF file",
+          "h5", "an HDF5 file",
+          "xls", "a workbook",
+          "feather", "an Arrow file",
+          "rds", "an object of R's");
 
   /**
    * The files that the options name, those of entities first. One that they name as both comes
@@ -103,8 +123,12 @@ record InputFile(
     }
   }
 
-  boolean wasFoundInFolder() {
-    return !options.entities.contains(path) && !options.links.contains(path);
+  /** The folder of the options in which it was found, or null if they name the file itself. */
+  @Nullable Path folder() {
+    List<Path> given = Stream.concat(options.entities.stream(), options.links.stream()).toList();
+    return given.contains(path)
+        ? null
+        : given.stream().filter(path::startsWith).findFirst().orElse(null);
   }
 
   private InputFile in(Charset other) {
@@ -117,12 +141,23 @@ record InputFile(
       return new ParquetFile(this);
     } else if (startsWith(path, "PK\3\4")) {
       throw new BadFileException(path, "it is a zip archive or a workbook; save it as CSV");
+    } else if (beginning(BINARY_HEADER_CHARS).indexOf('\0') >= 0) {
+      throw new BadFileException(path, notText());
     } else if (isJson()) {
       return new JsonLinesFile(this);
     } else if (beginning(1 << 16).isBlank()) {
       return (rows, notes) -> notes.accept("it is empty");
     }
     return new DelimitedFile(this);
+  }
+
+  /** Text in UTF-16 has NUL bytes too, so its name has to tell that a file is something else. */
+  private String notText() {
+    String format = BINARY_FORMATS.get(MoreFiles.getFileExtension(path).toLowerCase(Locale.ROOT));
+    return format != null
+        ? "it is %s, which import does not read; convert it to CSV or Parquet".formatted(format)
+        : "it is not text in %s; convert it to CSV or Parquet if its format is binary, or name its encoding with --encoding, such as UTF-16"
+            .formatted(encoding);
   }
 
   private boolean isJson() throws IOException {

@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.client.Link.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonLinesFile implements Table {
   private static final int HEADERS_MAX = 1000;
+  private static final List<String> LINK_FIELDS = List.of("source", "type", "target", "key");
 
   private final InputFile file;
 
@@ -96,12 +98,18 @@ final class JsonLinesFile implements Table {
     // In a row whose props stand beside the id, "kept" is one of them.
     Boolean kept = take(object, "kept", Boolean.class, entities && props != null);
     ByteString content = take(object, "content", ByteString.class, entities);
+    boolean exportedLink = !entities && props != null && object.keySet().containsAll(LINK_FIELDS);
+    List<?> origins = take(object, "origins", List.class, exportedLink);
     var fields = new Trees.Fields(object, file);
     if (headers.size() == HEADERS_MAX) {
       headers.clear();
     }
     Row row = headers.computeIfAbsent(fields.names, this::header).row(line, fields.values);
     row.objects.addAll(fields.objects);
+    if (exportedLink) {
+      row.origins =
+          origins == null ? List.of() : origins.stream().map(JsonLinesFile::origin).toList();
+    }
     row.kept = Boolean.TRUE.equals(kept);
     row.content = requireNonNullElse(content, ByteString.EMPTY);
     var exported = new Trees.Fields(requireNonNullElse(props, Map.of()), file);
@@ -110,6 +118,16 @@ final class JsonLinesFile implements Table {
       row.addTyped(Header.exported(exported.names.get(i), file), exported.values.get(i));
     }
     return row;
+  }
+
+  private static Origin origin(@Nullable Object tree) {
+    if (tree instanceof Map<?, ?> origin
+        && origin.get("table") instanceof String table
+        && requireNonNullElse(origin.get("row"), "") instanceof String row) {
+      return new Origin(Names.checked(table), Names.checked(row));
+    }
+    throw new BadValue(
+        "an origin is not of the form {\"table\": NAME}; correct it, or remove 'origins'");
   }
 
   private static <T> @Nullable T take(

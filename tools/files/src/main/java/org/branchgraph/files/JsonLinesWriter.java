@@ -14,6 +14,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 
@@ -65,7 +66,16 @@ final class JsonLinesWriter implements AutoCloseable {
   void write(Link link) {
     List<Object> fields = Lists.newArrayList("source", link.source(), "type", link.type());
     fields.addAll(List.of("target", link.target(), "key", link.key(), "props", link.props()));
+    if (!link.origins().isEmpty()) {
+      fields.addAll(List.of("origins", Lists.transform(link.origins(), JsonLinesWriter::fields)));
+    }
     line(fields);
+  }
+
+  private static Map<String, String> fields(Link.Origin origin) {
+    return origin.row().isEmpty()
+        ? Map.of("table", origin.table())
+        : Map.of("table", origin.table(), "row", origin.row());
   }
 
   /** Puts the file in place, and returns its number of lines. */

@@ -18,7 +18,8 @@ import org.branchgraph.files.ImportOptions.DecimalMark;
 
 /**
  * The keys of links whose rows give none. They count the links between two ends, and never depend
- * on props. Earlier releases hashed the props, and such links are still known as imported.
+ * on props. Earlier releases hashed the props, so a link without an origin that has either kind may
+ * be imported.
  */
 final class LinkKeys {
   /** Counted keys come in their order. */
@@ -41,11 +42,6 @@ final class LinkKeys {
     return COUNTED.matcher(key).matches();
   }
 
-  /** Whether it is counted, and not the first. */
-  static boolean isParallel(String key) {
-    return isCounted(key) && !key.equals(counted(0));
-  }
-
   /** Whether the key is a hash of the link's props, or of those that are a table's columns. */
   static boolean isHashed(Link link, Predicate<String> isColumn) {
     Matcher key = HASHED.matcher(link.key());
@@ -61,7 +57,10 @@ final class LinkKeys {
   }
 
   static boolean attaches(Link link) {
-    return link.source().equals(ROOT) && link.type().equals(CONTAINS) && link.props().isEmpty();
+    return link.source().equals(ROOT)
+        && link.type().equals(CONTAINS)
+        && link.props().isEmpty()
+        && link.origins().isEmpty();
   }
 
   private static String hash(Map<String, Object> props) {

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Link;
+import org.branchgraph.client.Link.Origin;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +34,46 @@ import org.jspecify.annotations.Nullable;
  * Pairs one range of the files' links with those on the branch, and plans their edits. A row with a
  * key means the link with that key. A row without one means the link of its type between its ends,
  * whatever key and props that has.
+ *
+ * <p>A link stores the tables that list it, and goes when the last of them gives it up. One that
+ * stores none may be a user's or an earlier release's. It stays so when a row lists it, since that
+ * does not show that nobody else needs it, and goes only when the user names it.
  */
 final class LinkPlanner {
   /** Of one source's links, how many are remembered to find a key whose target has changed. */
   private static final int KEYS_MAX = 10_000;
 
-  private record Listed(Fact fact, Link link) {}
+  /** The store's limit. */
+  private static final int ORIGINS_MAX = 100;
 
-  /** A link on the branch. It is trimmed if it has lost props that were copies of its entity's. */
-  private record Stored(Fact fact, Link link, boolean trimmed) {}
+  /** A row's link, with the origins of all the rows that are the same link. */
+  private record Listed(Fact fact, Link link, Set<Origin> origins) {}
+
+  /** A link on the branch, with all that has been said of it. */
+  private static final class Stored {
+    Link link;
+
+    /** Whether it has lost props that were copies of its entity's. */
+    boolean trimmed;
+
+    /** For each of its fates, the fact that gives it; a reach's if there is one. */
+    final Map<Tag, Fact> fates = new EnumMap<>(Tag.class);
+
+    /** The origins that it loses unless a row lists it. */
+    final Set<Origin> released = new HashSet<>();
+
+    Stored(Link link) {
+      this.link = link;
+    }
+
+    List<Origin> remaining() {
+      return link.origins().stream().filter(origin -> !released.contains(origin)).toList();
+    }
+
+    boolean isGivenUpByAll() {
+      return !released.isEmpty() && remaining().isEmpty();
+    }
+  }
 
   private final Plan plan;
   private final Staging staging;
@@ -49,7 +82,7 @@ final class LinkPlanner {
   // Between the present ends: the stored links that no row has claimed yet, and the keys in use.
   private final Map<String, Stored> unclaimed = new TreeMap<>(LinkKeys.ORDER);
   private final Set<String> keys = new HashSet<>();
-  private final Map<List<String>, Fact> strays = new LinkedHashMap<>(); // By key and reach.
+  private final Set<String> named = new HashSet<>();
   private int parallels;
 
   // Of the present source and type, by key: the new links, and those that they may correct.
@@ -74,9 +107,8 @@ final class LinkPlanner {
         link = take(facts.next(), rows);
       } while (facts.hasNext() && facts.peek().name().equals(ends));
       pair(rows);
-      unclaimed.values().forEach(old -> planUnlisted(old, !rows.isEmpty()));
-      strays.values().stream().filter(this::stays).forEach(plan.strays::note);
-      strays.clear();
+      unclaimed.values().forEach(this::planUnlisted);
+      named.clear();
       unclaimed.clear();
       keys.clear();
       parallels = 0;
@@ -90,129 +122,138 @@ final class LinkPlanner {
   private Link take(Fact fact, List<Listed> rows) {
     org.branchgraph.api.Link encoded = fact.link();
     Link link = Link.of(encoded);
-    if (fact.number() < 0) {
-      if (fact.tag() == Tag.STRAY || fact.tag() == Tag.FAR_STRAY) {
-        strays.merge(
-            List.of(link.key(), staging.reachOf(fact, link)),
-            fact,
-            BinaryOperator.maxBy(Comparator.comparing(Fact::tag)));
-      }
+    if (fact.tag() == Tag.NAMED) {
+      named.add(link.key());
+    } else if (fact.number() < 0) {
       keys.add(link.key());
-      unclaimed.merge(
-          link.key(),
-          new Stored(fact, link, link.props().size() < encoded.getPropsCount()),
-          (a, b) -> a.trimmed || (!b.trimmed && a.fact.tag().compareTo(b.fact.tag()) > 0) ? a : b);
+      Stored old = unclaimed.computeIfAbsent(link.key(), _ -> new Stored(link));
+      if (link.props().size() < encoded.getPropsCount()) {
+        old.link = link;
+        old.trimmed = true;
+      }
+      old.fates.merge(fact.tag(), fact, (one, other) -> one.reach().isEmpty() ? other : one);
+      if (fact.tag() == Tag.OWN || fact.tag() == Tag.UNLISTED) {
+        old.released.addAll(staging.table(fact).originsIn(link, fact.reach()));
+      }
     } else if (plan.outline.isLinkKept(fact.number())) {
-      rows.add(new Listed(fact, link));
+      rows.add(new Listed(fact, link, new HashSet<>(link.origins())));
     } else {
       plan.skipped.increment();
     }
     return link;
   }
 
-  private boolean stays(Fact stored) {
-    Stored old = unclaimed.get(stored.link().getKey());
-    return old != null && old.fact.tag().compareTo(Tag.DOUBTFUL) <= 0;
-  }
-
   private void pair(List<Listed> rows) {
     List<Listed> open = new ArrayList<>();
-    Map<Object, Link> seen = new HashMap<>();
+    for (Listed row : distinct(rows)) {
+      plan.links.increment();
+      Stored old = row.fact.tag() == Tag.KEYLESS ? null : unclaimed.remove(row.link.key());
+      if (old != null) {
+        planUpdate(row, old);
+      } else {
+        open.add(row);
+      }
+      keys.add(row.link.key());
+    }
+    if (!unclaimed.isEmpty()) {
+      open = matchKeyless(open);
+      open = rekeyOwn(open);
+      open =
+          match(
+              open,
+              row -> row.fact.tag() == Tag.KEYED && row.fact.reach().isEmpty(),
+              this::mayGetAnyKey,
+              true);
+    }
+    open.forEach(this::planNew);
+  }
+
+  /**
+   * Equal rows of a table of links are parallel links. A reach's repeated row is the same reach.
+   */
+  private List<Listed> distinct(List<Listed> rows) {
+    List<Listed> distinct = new ArrayList<>();
+    Map<Object, Listed> seen = new HashMap<>();
     for (Listed row : rows) {
       Link link = row.link;
       boolean keyless = row.fact.tag() == Tag.KEYLESS;
-      // Equal rows of a table of links are parallel links. A reach's repeated row is the same
-      // reach.
       boolean once = !keyless || staging.sheet(row.fact).isRiver();
-      Link earlier = once ? seen.putIfAbsent(keyless ? link.props() : link.key(), link) : null;
+      Listed earlier = once ? seen.putIfAbsent(keyless ? link.props() : link.key(), row) : null;
       if (earlier == null) {
-        plan.links.increment();
-        Stored old = keyless ? null : unclaimed.remove(link.key());
-        if (old != null) {
-          checkKey(row, old);
-          planUpdate(row, old);
-        } else {
-          open.add(row);
-        }
-        keys.add(link.key());
-      } else if (!earlier.equals(link)) {
+        distinct.add(row);
+      } else if (earlier.link.props().equals(link.props())) {
+        earlier.origins.addAll(row.origins);
+      } else {
         plan.refusals.offer(
             row.fact,
             "an earlier row has the same link with the key %s and other props; change a key"
                 .formatted(quote(link.key())));
       }
     }
-    if (!unclaimed.isEmpty()) {
-      open = adoptOwn(open);
-      open = adopt(open, true, old -> staging.hasMadeKey(old.link));
-      open = adopt(open, true, old -> !LinkKeys.attaches(old.link));
-      open = adopt(open, false, this::mayGetAnyKey);
-    }
-    open.forEach(this::planNew);
+    return distinct;
   }
 
-  /** The id of the reach 0 is also the key of other tables' links. */
-  private void checkKey(Listed row, Stored old) {
-    if (row.fact.tag() == Tag.KEYED_BY_ID
-        && LinkKeys.isCounted(old.link.key())
-        && !old.fact.reach().equals(row.fact.reach())
-        && !existing.replaces()) {
-      plan.refusals.offer(
-          row.fact,
-          ("the link %s with the key %s is on the branch, and may be another table's;"
-                  + " pass --replace if it is this reach's, or give the table a column 'key'")
-              .formatted(ends(old.link), quote(old.link.key())));
+  /** A row prefers its table's links to other imported ones, and those to a user's. */
+  private List<Listed> matchKeyless(List<Listed> rows) {
+    Predicate<Listed> keyless = row -> row.fact.tag() == Tag.KEYLESS;
+    List<LinkTable> tables =
+        rows.stream().filter(keyless).map(row -> staging.table(row.fact)).distinct().toList();
+    List<Listed> open = rows;
+    for (boolean corrects : List.of(false, true)) {
+      for (LinkTable table : tables) {
+        open =
+            match(
+                open,
+                keyless.and(row -> staging.table(row.fact).equals(table)),
+                old -> !table.originsIn(old.link, "").isEmpty(),
+                corrects);
+      }
+      open = match(open, keyless, old -> staging.hasMadeKey(old.link), corrects);
     }
+    return match(open, keyless, old -> !LinkKeys.attaches(old.link), true);
   }
 
   /**
    * Gives reaches between junctions their links that have other keys. Returns the rows that got
    * none.
    */
-  private List<Listed> adoptOwn(List<Listed> rows) {
-    List<Listed> reaches = rows.stream().filter(row -> !row.fact.reach().isEmpty()).toList();
-    if (reaches.isEmpty()) {
-      return rows;
-    }
-    Multimap<String, Stored> byReach = ArrayListMultimap.create();
-    for (Stored old : unclaimed.values()) {
-      String copy = staging.copiedReach(old.link, staging.sheet(reaches.getFirst().fact));
-      if (!old.fact.reach().isEmpty()) {
-        byReach.put(old.fact.reach(), old);
-      } else if (copy != null && existing != Existing.ADD) {
-        byReach.put(copy, old);
-      }
-    }
+  private List<Listed> rekeyOwn(List<Listed> rows) {
+    Multimap<Origin, Stored> byOrigin = ArrayListMultimap.create();
+    unclaimed.values().stream()
+        .filter(Stored::isGivenUpByAll)
+        .forEach(old -> old.released.forEach(origin -> byOrigin.put(origin, old)));
     List<Listed> left = new ArrayList<>();
     for (Listed row : rows) {
-      if (!claim(row, new ArrayDeque<>(byReach.get(row.fact.reach())))) {
+      if (row.fact.reach().isEmpty()
+          || !claim(row, new ArrayDeque<>(byOrigin.get(row.link.origins().getFirst())))) {
         left.add(row);
       }
     }
     return left;
   }
 
-  /** Another's link is renamed only if it would be removed otherwise. */
+  /** A table that has gained a column of keys renames the links that it would remove otherwise. */
   private boolean mayGetAnyKey(Stored old) {
-    return existing.replaces()
-        && old.fact.tag().compareTo(Tag.UNLISTED) >= 0
-        && old.fact.reach().isEmpty()
-        && staging.hasMadeKey(old.link);
+    return old.isGivenUpByAll() && staging.hasMadeKey(old.link);
   }
 
   /**
-   * Gives the rows without keys, or those with keys, some of the unclaimed links: first those that
-   * agree with them, so that the order of parallel rows does not matter, and then the rest in
-   * order. Returns the rows that got none.
+   * Gives some of the rows some of the unclaimed links: first those that agree with them, so that
+   * the order of parallel rows does not matter. Returns the rows that got none.
+   *
+   * @param corrects whether the rest then pair up in order
    */
-  private List<Listed> adopt(List<Listed> rows, boolean keyless, Predicate<Stored> wanted) {
+  private List<Listed> match(
+      List<Listed> rows, Predicate<Listed> takers, Predicate<Stored> wanted, boolean corrects) {
+    if (rows.isEmpty() || unclaimed.isEmpty()) {
+      return rows;
+    }
     List<Stored> links = unclaimed.values().stream().filter(wanted).toList();
     Map<Set<String>, Map<Object, Deque<Stored>>> byColumns = new HashMap<>();
     List<Listed> disagreeing = new ArrayList<>();
     List<Listed> fullestFirst = new ArrayList<>();
     List<Listed> left = new ArrayList<>();
-    rows.forEach(
-        row -> ((row.fact.tag() == Tag.KEYLESS) == keyless ? fullestFirst : left).add(row));
+    rows.forEach(row -> (takers.test(row) ? fullestFirst : left).add(row));
     fullestFirst.sort(Comparator.comparingInt(row -> -row.link.props().size()));
     for (Listed row : fullestFirst) {
       Set<String> columns = row.link.props().keySet();
@@ -232,7 +273,7 @@ final class LinkPlanner {
     Deque<Stored> rest = new ArrayDeque<>(links);
     for (Listed row : disagreeing) {
       boolean adds = existing == Existing.ADD && staging.sheet(row.fact).file.kind() == Kind.LINKS;
-      if (adds || !claim(row, rest)) {
+      if (!corrects || adds || !claim(row, rest)) {
         left.add(row);
       }
     }
@@ -260,15 +301,7 @@ final class LinkPlanner {
     Sheet sheet = staging.sheet(row.fact);
     Map<String, Object> before = old.link.props();
     plan.checkNulls(row.fact, sheet.links, before);
-    // Under another key, it is an earlier release's link, with copies of the entity's props.
-    boolean copied =
-        sheet.joinsOthers()
-            && !row.link.key().equals(old.link.key())
-            && staging.hasMadeKey(old.link);
-    Predicate<String> cleared =
-        name ->
-            (existing.replaces() && sheet.links.covers(name))
-                || (copied && sheet.entities.covers(name));
+    Predicate<String> cleared = name -> existing.replaces() && sheet.links.covers(name);
     Map<String, Object> props =
         Edits.updated(before, row.link.props(), sheet.links::isOpen, cleared);
     boolean keyless = row.fact.tag() == Tag.KEYLESS;
@@ -278,8 +311,7 @@ final class LinkPlanner {
         && !props.entrySet().containsAll(before.entrySet())) {
       plan.refusals.offer(row.fact, mayCorrect(old.link));
     }
-    boolean retyped = !row.link.type().equals(old.link.type());
-    boolean changes = old.trimmed || retyped || !props.equals(before);
+    boolean changes = old.trimmed || !props.equals(before);
     if (changes) {
       plan.checkSize(row.fact, before, props);
       corrected = row.fact;
@@ -287,15 +319,29 @@ final class LinkPlanner {
       plan.restates = true;
     }
     String key = keyless ? old.link.key() : row.link.key();
-    if (keyless && changes && !LinkKeys.isCounted(key) && staging.hasMadeKey(old.link)) {
-      key = freeKey(); // A hash of other props would no longer show that it was imported.
+    if (keyless && changes && staging.hasHashedKey(old.link)) {
+      key = freeKey(); // A hash of other props would no longer show that it may be imported.
     }
-    Edit link = Edits.link(Edits.with(row.link, key, props));
-    if (retyped || !key.equals(old.link.key())) {
+    Set<Origin> origins = new HashSet<>(old.remaining());
+    if (!old.link.origins().isEmpty() || staging.options.adopt) {
+      origins.addAll(row.origins);
+    }
+    Edit link = write(row, Edits.with(row.link, key, props), origins);
+    if (!key.equals(old.link.key())) {
       plan.addForRow(row.fact, row.link, plan.linkChanges, Edits.unlink(old.link), link);
-    } else if (changes) {
+    } else if (changes || !origins.equals(Set.copyOf(old.link.origins()))) {
       plan.addForRow(row.fact, row.link, plan.linkChanges, link);
     }
+  }
+
+  private Edit write(Listed row, Link link, Set<Origin> origins) {
+    if (origins.size() > ORIGINS_MAX) {
+      plan.refusals.offer(
+          row.fact,
+          "over %s rows and tables share the link %s; give them keys of their own"
+              .formatted(ORIGINS_MAX, ends(link)));
+    }
+    return Edits.link(Edits.withOrigins(link, origins));
   }
 
   private void planNew(Listed row) {
@@ -304,9 +350,8 @@ final class LinkPlanner {
     if (row.fact.tag() == Tag.KEYLESS) {
       link = Edits.with(link, freeKey(), link.props());
     }
-    plan.addForRow(row.fact, link, plan.newLinks, Edits.link(link));
-    plan.strays.note(row.fact);
-    if (added.size() < KEYS_MAX) {
+    plan.addForRow(row.fact, link, plan.newLinks, write(row, link, row.origins));
+    if (added.size() < KEYS_MAX && !staging.sheet(row.fact).isRiver()) {
       added.merge(
           row.fact.tag() == Tag.KEYED ? link.key() : "",
           row.fact,
@@ -314,39 +359,82 @@ final class LinkPlanner {
     }
   }
 
-  private void planUnlisted(Stored old, boolean stillJoined) {
+  private void planUnlisted(Stored old) {
     Link link = old.link;
-    switch (old.fact.tag()) {
-      case OWN -> {
-        plan.releases.add(old.fact, link, stillJoined);
-        plan.strays.note(old.fact);
-        removedAny = true;
-      }
-      case GOES, UNLISTED -> {
-        unlisted = old.fact.tag() == Tag.UNLISTED ? link : unlisted;
-        plan.linkChanges.add(Fact.of(Fact.place(link), Edits.unlink(link)));
-        plan.removed.add(LinkKeys.attaches(link) ? 0 : 1);
-        removedAny = true;
-      }
-      case BLOCKS ->
-          throw staging.error(
-              "%s is no longer in the files, but %s still links to it; remove that link first"
-                  .formatted(quote(link.target()), quote(link.source())));
-      case AMBIGUOUS -> plan.refusals.offer(old.fact, Strays.cause(link));
-      case DOUBTFUL -> {
-        boolean made = staging.hasMadeKey(link);
-        if (made) {
-          plan.unlisted.offer(old.fact, "that " + ends(link));
-        }
-        if (doubtful.size() < KEYS_MAX) {
-          doubtful.putIfAbsent(made ? "" : link.key(), link);
-        }
-      }
-      default -> {}
+    Fact release = old.fates.getOrDefault(Tag.OWN, old.fates.get(Tag.UNLISTED));
+    Fact doubt =
+        release == null ? doubtAbout(old) : mayBeHeldByEarlierName(old, release) ? release : null;
+    if (old.fates.containsKey(Tag.GOES)) {
+      remove(requireNonNull(old.fates.get(Tag.GOES)), link);
+    } else if (release != null && old.isGivenUpByAll()) {
+      unlisted = release.tag() == Tag.UNLISTED ? link : unlisted;
+      remove(release, link);
+    } else if (doubt != null && named.contains(link.key())) {
+      remove(doubt, link);
+    } else if (doubt != null && !staging.options.decidesDoubts()) {
+      plan.linksInDoubt.add(doubt, link);
+    } else if (old.fates.containsKey(Tag.BLOCKS)) {
+      throw staging.error(
+          "%s is no longer in the files, but %s still links to it; remove that link first"
+              .formatted(quote(link.target()), quote(link.source())));
+    } else if (release != null) {
+      planForStored(release, link, Edits.link(Edits.withOrigins(link, old.remaining())));
+    } else if (doubt != null) {
+      plan.linksInDoubt.add(doubt, link);
+    } else if (old.fates.containsKey(Tag.RIVAL)) {
+      noteRival(requireNonNull(old.fates.get(Tag.RIVAL)), link);
     }
   }
 
-  /** A river's row that has replaced its own link corrects no other. */
+  /** A river whose column was renamed lists its links under two names, as two rivers would. */
+  private boolean mayBeHeldByEarlierName(Stored old, Fact release) {
+    return LinkTable.isRiversDefault(staging.table(release).name)
+        && old.remaining().stream()
+            .map(Origin::table)
+            .allMatch(
+                name ->
+                    LinkTable.isRiversDefault(name)
+                        && staging.tables.stream().noneMatch(table -> table.name.equals(name)));
+  }
+
+  private @Nullable Fact doubtAbout(Stored old) {
+    return old.fates.values().stream()
+        .filter(
+            fact ->
+                switch (fact.tag()) {
+                  case IN_DOUBT, FOREIGN -> true;
+                  case IN_DOUBT_IF_LINK_IS_LOST -> staging.table(fact).hasLostLink;
+                  case FOREIGN_IF_TABLE_IS_NEW -> !staging.table(fact).isOnBranch;
+                  default -> false;
+                })
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void remove(Fact fate, Link link) {
+    planForStored(fate, link, Edits.unlink(link));
+    plan.removed.add(LinkKeys.attaches(link) ? 0 : 1);
+    removedAny = true;
+  }
+
+  private void planForStored(Fact fate, Link link, Edit edit) {
+    if (fate.reach().isEmpty()) {
+      plan.linkRemovals.add(Fact.of(Fact.place(link), edit));
+    } else {
+      plan.reachChanges.add(Fact.ofReach(fate.reach(), edit));
+    }
+  }
+
+  private void noteRival(Fact fate, Link link) {
+    boolean made = staging.hasMadeKey(link);
+    if (made) {
+      plan.unlisted.offer(fate, "that " + ends(link));
+    }
+    if (doubtful.size() < KEYS_MAX) {
+      doubtful.putIfAbsent(made ? "" : link.key(), link);
+    }
+  }
+
   private void findRivals() {
     doubtful.forEach(
         (key, old) -> {

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
+import org.branchgraph.client.Link.Origin;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Row.Cell;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +49,9 @@ final class ParsedRow {
    * Reads a row.
    *
    * @param onBranch those of its {@link #doubtfulIds} that the branch has
-   * @param storedKeys the source, type and key of the links that have its {@link #doubtfulKeys}
+   * @param storedKeys has read its {@link #possibleSources}, if it has {@link #doubtfulKeys}
    */
-  ParsedRow(Sheet sheet, Row row, Set<String> onBranch, Set<List<String>> storedKeys) {
+  ParsedRow(Sheet sheet, Row row, Set<String> onBranch, StoredKeys storedKeys) {
     this.sheet = sheet;
     this.row = row;
     this.nulls = sheet.file.nulls();
@@ -109,7 +110,11 @@ final class ParsedRow {
 
   /** Its key is empty unless the row gives one. */
   Link link(String source, String target) {
-    return new Link(source, typeOfLink(), target, requireNonNullElse(key, ""), linkProps);
+    List<Origin> origins = requireNonNull(sheet.linkTable).origins(id);
+    if (row.origins != null) {
+      origins = Stream.concat(origins.stream(), row.origins.stream()).toList();
+    }
+    return new Link(source, typeOfLink(), target, requireNonNullElse(key, ""), linkProps, origins);
   }
 
   private String typeOfLink() {
@@ -151,10 +156,9 @@ final class ParsedRow {
   }
 
   /** In JSON the empty key is one, as an export may have it. In CSV it comes of a cell like NA. */
-  private void readKey(Cell cell, Set<List<String>> stored) {
+  private void readKey(Cell cell, StoredKeys stored) {
     Predicate<String> isStored =
-        each ->
-            sources.stream().anyMatch(from -> stored.contains(List.of(from, typeOfLink(), each)));
+        each -> sources.stream().anyMatch(from -> stored.contains(from, typeOfLink(), each));
     Object value = requireNonNull(cell.value());
     // A key that is also the row's id is spelled as that is.
     String text =

@@ -69,11 +69,6 @@ final class Partition {
     return PART.matcher(String.valueOf(path.getFileName())).matches();
   }
 
-  /** People name whole tables as DuckDB names its parts, such as data_2024.csv. */
-  static boolean isSurelyPart(Path path) {
-    return isNamedAsPart(path) && !String.valueOf(path.getFileName()).startsWith("data_");
-  }
-
   /** A folder's files in order, without the markers and checksums that lie beside the parts. */
   static List<Path> parts(Path folder) throws IOException {
     List<Path> parts = new ArrayList<>();

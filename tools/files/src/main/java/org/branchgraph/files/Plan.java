@@ -2,6 +2,7 @@ package org.branchgraph.files;
 
 import static org.branchgraph.files.BadValue.quote;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,8 +23,9 @@ final class Plan {
 
   final Staging staging;
   final Outline outline;
-  final Strays strays;
-  final Releases releases;
+  final JunctionLinks junctionLinks;
+  final LinksInDoubt linksInDoubt;
+  final JoinedEnds joinedEnds = new JoinedEnds();
 
   /** Those to create, and those only to keep. */
   final Sorter newEntities;
@@ -33,6 +35,9 @@ final class Plan {
 
   /** All that changes of a river's reach, so that its props always name its links. */
   final Sorter reachChanges;
+
+  /** Those that belong to no reach of the files. */
+  final Sorter linkRemovals;
 
   final Sorter entityChanges;
 
@@ -69,15 +74,18 @@ final class Plan {
    *
    * @param resumed whether the branch may have the files' links because this very import wrote them
    */
-  Plan(Staging staging, Graph graph, Scratch scratch, Progress progress, boolean resumed) {
+  Plan(Staging staging, Graph graph, Scratch scratch, Progress progress, boolean resumed)
+      throws IOException {
     this.staging = staging;
     this.linkChanges = new Sorter(scratch);
+    this.linkRemovals = new Sorter(scratch);
     this.newEntities = new Sorter(scratch);
     this.reachChanges = new Sorter(scratch);
     this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
-    this.strays = new Strays(this, graph, scratch);
-    this.releases = new Releases(this, graph, scratch);
+    this.junctionLinks = new JunctionLinks(staging, graph, scratch);
+    this.linksInDoubt = new LinksInDoubt(staging, scratch);
+    linksInDoubt.readNamed();
     this.ids = new Sorter(scratch);
     this.outline = new Outline(scratch, staging.byId.size(), staging.linkNumbers);
     if (staging.options.existing == Existing.REPLACE_ALL) {
@@ -90,6 +98,7 @@ final class Plan {
     }
     progress.begin("entities compared with the branch", 0);
     staging.byId.forEachRange(facts -> new EntityPlanner(this, graph, progress).run(facts));
+    joinedEnds.check(ids, graph, refusals);
     refusals.ifAny(this::refuse);
     if (staging.options.missing == ImportOptions.Missing.REFUSE) {
       missing.ifAny(
@@ -99,10 +108,8 @@ final class Plan {
                   "%s %s (%s missing in all); pass --null if it means no link, or --missing skip, or --missing create"
                       .formatted(quote(at.name()), lack, Progress.number(missing.count()))));
     }
-    strays.findFarOnes();
+    junctionLinks.findFar();
     staging.byEnds.forEachRange(facts -> new LinkPlanner(this).run(facts));
-    releases.settle();
-    strays.settle();
     refusals.ifAny(this::refuse);
     if (overlaps && !resumed) {
       rivals.ifAny(this::refuse);
@@ -110,6 +117,7 @@ final class Plan {
     if (!restates) {
       partial.ifAny(this::refuse);
     }
+    linksInDoubt.refuseIfAny(progress);
     unlisted.ifAny(
         (_, link) ->
             progress.note(
@@ -119,10 +127,10 @@ final class Plan {
 
   /**
    * In the order in which they are to be written. No link goes before its successor is there, and
-   * an entity's old props, which tell which links are its own, stay until those are gone.
+   * no entity before its links.
    */
   List<Sorter> steps() {
-    return List.of(newEntities, newLinks, linkChanges, reachChanges, entityChanges);
+    return List.of(newEntities, newLinks, linkChanges, reachChanges, linkRemovals, entityChanges);
   }
 
   /** Plans edits to a link of a row. A first import has no reach to keep consistent. */

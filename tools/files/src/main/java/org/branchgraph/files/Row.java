@@ -2,9 +2,12 @@ package org.branchgraph.files;
 
 import static org.branchgraph.files.BadValue.quote;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.client.Link.Origin;
 import org.jspecify.annotations.Nullable;
 
 /** One row of a file in any format, before its cells are given a meaning. */
@@ -34,6 +37,9 @@ final class Row {
 
   ByteString content = ByteString.EMPTY;
   boolean kept;
+
+  /** Those of a link as an export writes it, or null if the row has another form. */
+  @Nullable List<Origin> origins;
 
   private long bytes;
   private long links = 1;
@@ -71,7 +77,26 @@ final class Row {
     return links;
   }
 
-  private void add(Column column, @Nullable Object value, Form form) {
+  private void add(Column column, @Nullable Object cell, Form form) {
+    if (column.separator.isEmpty() || !(cell instanceof String text)) {
+      addCell(column, cell, form);
+      return;
+    }
+    List<String> ends = JoinedEnds.split(text, column.separator);
+    if (ends.size() <= 1) {
+      addCell(column, Iterables.getFirst(ends, null), form);
+      return;
+    }
+    boolean numbers =
+        column.type != CellType.TEXT
+            && ends.stream()
+                .allMatch(
+                    end ->
+                        end.equals(String.valueOf(Longs.tryParse(end))) && Numerals.isNumeric(end));
+    addCell(column, numbers ? ends.stream().map(Long::valueOf).toList() : ends, Form.TYPED);
+  }
+
+  private void addCell(Column column, @Nullable Object value, Form form) {
     if (!column.isIgnored()) {
       cells.add(new Cell(column, value, form));
       bytes += size(value);

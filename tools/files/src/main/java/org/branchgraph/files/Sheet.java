@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Row.Cell;
 import org.branchgraph.files.Row.Form;
 import org.branchgraph.files.Survey.Reading;
+import org.jspecify.annotations.Nullable;
 
 /** An input file, with what a first reading has shown of its columns. */
 final class Sheet {
@@ -91,11 +93,17 @@ final class Sheet {
   /** Whether an entity may span several rows, as a vertex does in Neptune's format. */
   boolean spansRows;
 
-  /** The name of the column of ids. */
-  String idColumn = "";
-
   boolean hasQuotes;
-  private boolean hasKeys;
+  boolean hasKeys;
+
+  /** Whether its rows are all links as an export writes them. */
+  boolean isExport;
+
+  /** The table that its links belong to, once all files have had their first reading. */
+  @Nullable LinkTable linkTable;
+
+  /** The folder in which the import found it, unless it was named by itself. */
+  final @Nullable Path folder;
 
   // Of the cells that are ids, ends, types or keys.
   private boolean hasQuotedNames;
@@ -109,9 +117,11 @@ final class Sheet {
   Sheet(InputFile file, Progress progress) throws IOException {
     this.file = file;
     this.table = file.open();
+    this.folder = file.folder();
     progress.begin("rows surveyed in " + file.path(), 0);
     table.read(
         row -> {
+          isExport = row.origins != null && (isExport || firstLine == 0);
           firstLine = firstLine == 0 ? row.line : firstLine;
           row.cells.forEach(cell -> survey(cell, row.line));
           (file.kind().hasEntities() ? entities : links).objects.addAll(row.objects);
@@ -136,17 +146,13 @@ final class Sheet {
     }
   }
 
-  /** Parts lie in one data set, and have the same columns, which JSON does not show. */
+  /** Parts lie in one folder, and have the same columns, which JSON need not show. */
   private Object tableIdentity() {
-    boolean named = Partition.isSurelyPart(file.path());
-    if (!file.wasFoundInFolder() || (!named && file.partition().isEmpty())) {
+    if (folder == null) {
       return this;
     }
-    Object jsonName = named ? "" : String.valueOf(file.path().getFileName());
-    return List.of(
-        Partition.dataSet(file.path()),
-        file.kind(),
-        table instanceof JsonLinesFile ? jsonName : entities.columns.keySet());
+    boolean sparse = table instanceof JsonLinesFile && Partition.isNamedAsPart(file.path());
+    return List.of(folder, file.kind(), sparse ? Set.of() : entities.columns.keySet());
   }
 
   Side sideOf(Column column) {
@@ -155,16 +161,6 @@ final class Sheet {
 
   boolean namesLinkTypes() {
     return linkColumns.containsKey(Role.TYPE) || linkColumns.containsKey(Role.LABEL);
-  }
-
-  boolean mayGiveLinksOf(String type) {
-    return namesLinkTypes() || type.equals(file.options().defaultLinkType());
-  }
-
-  /** Whether a river's rows can differ in more than the ends and types of their links. */
-  boolean allowsParallelLinks() {
-    return !links.columns.isEmpty()
-        || (linkColumns.containsKey(Role.KEY) && propNaming(Role.KEY).isEmpty());
   }
 
   /** Whether each row is an entity, and also its links. */
@@ -194,29 +190,10 @@ final class Sheet {
     return isRiver() && !isOwnEnd(Role.SOURCE) && !isOwnEnd(Role.TARGET);
   }
 
-  /** Whether a row's entity can be told from its link. */
-  boolean tiesLinksToRows() {
-    return isRiver() && !(joinsOthers() && linkColumns.containsKey(Role.KEY));
-  }
-
   String reachOf(Link link) {
     return isOwnEnd(Role.SOURCE)
         ? link.source()
         : isOwnEnd(Role.TARGET) ? link.target() : link.key();
-  }
-
-  /** Whether the entities' prop is one of its columns, or was when the header had another case. */
-  boolean hasColumnLike(String prop) {
-    return entities.covers(prop)
-        || entities.columns.keySet().stream().anyMatch(prop::equalsIgnoreCase);
-  }
-
-  boolean givesKeys() {
-    return hasKeys || takesIdsForKeys();
-  }
-
-  boolean takesIdsForKeys() {
-    return !hasKeys && !linkColumns.isEmpty() && joinsOthers();
   }
 
   /** R puts all text in quotes, and a missing value in none. */
@@ -260,7 +237,6 @@ final class Sheet {
     }
     if (column.entity != Role.NONE && column.entity != Role.PROP) {
       spansRows |= column.entity == Role.ID && column.title.equalsIgnoreCase("~id");
-      idColumn = column.entity == Role.ID ? column.name : idColumn;
       sample(entities, column.entity, cell);
     }
     if ((column.holdsIds() || column.link == Role.KEY) && text != null) {

@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 import static org.branchgraph.files.Graph.ROOT;
 
@@ -10,7 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,6 @@ import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
-import org.jspecify.annotations.Nullable;
 
 /** All the rows of an import, read, checked and sorted on disk, with nothing written yet. */
 final class Staging {
@@ -47,12 +47,10 @@ final class Staging {
   /** The links have numbers below this, in the order of their rows. */
   long linkNumbers;
 
-  /** The types of the links of the files that have no keys. */
-  private final Set<String> keylessTypes = ConcurrentHashMap.newKeySet();
+  /** Those that the files of links belong to. */
+  final List<LinkTable> tables = new ArrayList<>();
 
-  /** Those of the files that have a column of keys. */
-  private final Set<String> keyedTypes = ConcurrentHashMap.newKeySet();
-
+  private final StoredKeys storedKeys;
   private final Graph graph;
   private final Progress progress;
 
@@ -67,6 +65,7 @@ final class Staging {
     this.progress = progress;
     this.byId = new Sorter(scratch);
     this.byEnds = new Sorter(scratch);
+    this.storedKeys = new StoredKeys(graph, scratch);
     Set<String> unseenColumns = options.optionalColumns();
     for (InputFile file : InputFile.all(options, unseenColumns)) {
       try {
@@ -86,7 +85,7 @@ final class Staging {
               .formatted(quote(unseenColumns.iterator().next())));
     }
     Sheet.pool(sheets);
-    noteDefaultLinkType();
+    findTables();
     Typing.settle(sheets, graph, progress);
     try {
       for (int file = 0; file < sheets.size(); file++) {
@@ -104,27 +103,41 @@ final class Staging {
   }
 
   BadFileException error(Fact at, String cause) {
-    return sheet(at).file.error(at.line(), cause);
+    InputFile file = sheet(at).file;
+    return at.line() == 0 ? new BadFileException(file.path(), cause) : file.error(at.line(), cause);
   }
 
   BadFileException error(String cause) {
     return new BadFileException(sheets.getLast().file.path(), cause);
   }
 
-  /** Whether a link on the branch may have come from files like these. */
-  boolean isImported(Link link) {
-    boolean keyed = linkTypes.contains(link.type()) && !keylessTypes.contains(link.type());
-    return !LinkKeys.attaches(link) && (keyed || hasMadeKey(link));
+  LinkTable table(Fact fact) {
+    return requireNonNull(sheet(fact).linkTable);
   }
 
-  /** Whether a link that may be imported is so only if its key is the id of a reach. */
-  boolean needsReach(Link link) {
-    return !keyedTypes.contains(link.type()) && !hasMadeKey(link);
+  /** Whether a program wrote the link last, or a release before 0.4.0, and not for root's sake. */
+  static boolean lacksOrigin(Link link) {
+    return link.origins().isEmpty() && !LinkKeys.attaches(link);
   }
 
-  /** By its type. The first release gave a river's link the type of its reach. */
-  boolean mayBeOfRiver(Link link, Sheet sheet, Entity reach) {
-    return sheet.mayGiveLinksOf(link.type()) || link.type().equals(reach.type());
+  /** Whether the link lacks an origin, and has a type and a key that the table could give it. */
+  boolean mayHaveMade(Link link, LinkTable table) {
+    return lacksOrigin(link)
+        && table.speaksOf(link.type())
+        && (table.hasKeyColumn || hasMadeKey(link));
+  }
+
+  /** A default name changes with the columns, so another table may be this one as it was. */
+  boolean mayBeUnderAnotherName(Link link, LinkTable table) {
+    return !table.isNamed
+        && !options.keepsOtherLinks()
+        && !link.origins().isEmpty()
+        && table.types.contains(link.type())
+        && tables.stream().allMatch(each -> each.originsIn(link, "").isEmpty());
+  }
+
+  boolean isOfPlainTable(Link link) {
+    return link.origins().stream().allMatch(origin -> origin.table().equals(LinkTable.PLAIN));
   }
 
   /** Says what becomes of a stored link, unless a row takes it. */
@@ -132,21 +145,17 @@ final class Staging {
     byEnds.add(Fact.of(link, fate, sheets.size() - 1, 0, -1));
   }
 
-  /** An earlier form of the row made it. It goes, unless a row like the other link takes it. */
-  void passOwn(Link link, Fact row, Link beside) {
-    byEnds.add(Fact.of(link, beside, Tag.OWN, row.file(), row.line(), -1));
+  /** The same, for the sake of one table. */
+  void pass(Link link, Tag fate, LinkTable table) {
+    byEnds.add(Fact.of(link, fate, table.file, 0, -1));
   }
 
-  void passStray(Link link, Sheet sheet) {
-    if (mayBeStray(link, sheet)) {
-      byEnds.add(Fact.of(link, Tag.STRAY, sheets.indexOf(sheet), 0, -1));
-    }
+  /** The same, for the sake of a river's row. */
+  void passForReach(Link link, Tag fate, Fact row) {
+    byEnds.add(Fact.of(link, fate, row.file(), row.line(), -1).forReach(row.name()));
   }
 
-  boolean mayBeStray(Link link, Sheet sheet) {
-    return sheet.mayGiveLinksOf(link.type()) && linkTypes.contains(link.type()) && isImported(link);
-  }
-
+  /** Whether the key is one that some release gives to a row without one. */
   boolean hasMadeKey(Link link) {
     return LinkKeys.isCounted(link.key()) || hasHashedKey(link);
   }
@@ -157,28 +166,13 @@ final class Staging {
             link, prop -> sheets.stream().anyMatch(sheet -> sheet.mayHaveGivenLinks(prop)));
   }
 
-  /** The id of a reach between junctions, as earlier releases copied it onto the reach's link. */
-  @Nullable Object copiedId(Link link, Sheet sheet) {
-    return link.props().entrySet().stream()
-        .filter(prop -> prop.getKey().equalsIgnoreCase(sheet.idColumn) && hasMadeKey(link))
-        .map(Map.Entry::getValue)
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** The same as a text. */
-  @Nullable String copiedReach(Link link, Sheet sheet) {
-    Object copy = copiedId(link, sheet);
-    return copy instanceof String id ? id : copy == null ? null : IdProps.canonical(copy);
-  }
-
   /** The reach that a river's link belongs to. */
   String reachOf(Fact fact, Link link) {
     return fact.reach().isEmpty() ? sheet(fact).reachOf(link) : fact.reach();
   }
 
   /** Even a table with no links speaks of them. An empty part leaves that to the other parts. */
-  private void noteDefaultLinkType() {
+  private void findTables() {
     List<Sheet> all = sheets.stream().filter(sheet -> sheet.file.kind().hasLinks()).toList();
     List<Sheet> headed = all.stream().filter(sheet -> !sheet.linkColumns.isEmpty()).toList();
     if (headed.isEmpty()
@@ -186,22 +180,22 @@ final class Staging {
         && options.existing == Existing.REPLACE_ALL) {
       throw new BadFileException(
           all.getFirst().file.path(),
-          "it is empty, so --replace-all would remove every imported link; give it a header if that is meant");
+          "it is empty, so --replace-all would remove every link of its table; give it a header if that is meant");
     }
+    Map<Object, LinkTable> byIdentity = new LinkedHashMap<>();
     for (Sheet sheet : headed.isEmpty() ? all : headed) {
+      var table = new LinkTable(sheet, sheets.indexOf(sheet));
+      sheet.linkTable = byIdentity.computeIfAbsent(table.identity(), _ -> table);
       if (!sheet.namesLinkTypes()) {
         noteLinkType(sheet, options.defaultLinkType());
       }
     }
+    tables.addAll(byIdentity.values());
   }
 
   private void noteLinkType(Sheet sheet, String type) {
     linkTypes.add(type);
-    if (!sheet.givesKeys()) {
-      keylessTypes.add(type);
-    } else if (!sheet.takesIdsForKeys()) {
-      keyedTypes.add(type);
-    }
+    requireNonNull(sheet.linkTable).types.add(type);
   }
 
   private void read(int file) throws IOException {
@@ -247,7 +241,14 @@ final class Staging {
     Sheet sheet = sheets.get(file);
     Set<String> onBranch =
         graph.entities(chunk.stream().flatMap(ParsedRow::doubtfulIds).distinct().toList()).keySet();
-    Set<List<String>> storedKeys = storedKeys(chunk);
+    List<String> sources =
+        chunk.stream()
+            .filter(row -> ParsedRow.doubtfulKeys(row).findAny().isPresent())
+            .flatMap(ParsedRow::possibleSources)
+            .toList();
+    if (!sources.isEmpty()) {
+      storedKeys.read(sources);
+    }
     long link = firstLink;
     for (Row row : chunk) {
       try {
@@ -268,33 +269,8 @@ final class Staging {
     progress.add(chunk.size());
   }
 
-  /** The source, type and key of each stored link that a key with two spellings may mean. */
-  private Set<List<String>> storedKeys(List<Row> chunk) {
-    Set<String> keys = new HashSet<>();
-    Set<String> sources = new HashSet<>();
-    for (Row row : chunk) {
-      List<String> spellings = ParsedRow.doubtfulKeys(row).toList();
-      if (!spellings.isEmpty()) {
-        keys.addAll(spellings);
-        ParsedRow.possibleSources(row).forEach(sources::add);
-      }
-    }
-    Set<List<String>> stored = ConcurrentHashMap.newKeySet();
-    graph.linksFrom(
-        List.copyOf(sources),
-        link -> {
-          if (keys.contains(link.key())) {
-            stored.add(List.of(link.source(), link.type(), link.key()));
-          }
-        });
-    return stored;
-  }
-
   private void addLinks(ParsedRow row, int file, long line, long firstNumber) {
     Sheet sheet = sheets.get(file);
-    if (row.key != null && sheet.joinsOthers() && sheet.propNaming(Role.KEY).isEmpty()) {
-      byId.add(Fact.about(row.id, Tag.LINK_KEY, file, line, -1).naming(row.link("", "")));
-    }
     if (row.sources.isEmpty() || row.targets.isEmpty()) {
       // An outlet links to nothing, but is an entity.
       row.sources.forEach(id -> byId.add(Fact.about(id, Tag.SOURCE, file, line, -1)));

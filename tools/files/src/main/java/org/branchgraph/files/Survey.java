@@ -99,7 +99,9 @@ final class Survey {
       sign(Sign.UNQUOTED_TEXT, !quoted);
       sign(Sign.IDENTIFIER, !signs.contains(Sign.IDENTIFIER) && IDENTIFIER.matcher(cell).matches());
     }
-    sign(Sign.SPELLED_END, column.isEnd() && shape != Shape.INTEGER && IdProps.losesSpelling(cell));
+    sign(
+        Sign.SPELLED_END,
+        column.isEnd() && shape != Shape.INTEGER && IdSpelling.isRespelledByDouble(cell));
     sign(Sign.QUOTED_GAP, shape == Shape.GAP && quoted);
     sign(Sign.NON_FINITE, shape == Shape.NON_FINITE && !quoted && !cell.matches("INF|NAN"));
   }

@@ -15,7 +15,15 @@
  *   <li>Those are committed, and an {@code Attacher} links what {@code root} does not reach.
  * </ol>
  *
- * <p>So an interrupted import is finished by running it again, and memory does not grow with the
+ * <p>A corrected table must remove the links that it no longer lists, and no others. If the reach a
+ * now flows to c, its link to b goes, unless a table of canals has that link too. So each link
+ * stores the names of the tables that list it ({@code LinkTable}), and goes with the last of them.
+ * {@code ReachLinks} and {@code JunctionLinks} find a river's own. A link that stores no name is
+ * never taken for a table's: if the table may have made it, {@code LinksInDoubt} asks the user.
+ *
+ * <p>Each {@code Sorter} is read in ranges, each on a thread with a planner of its own.
+ *
+ * <p>An interrupted import is finished by running it again, and memory does not grow with the
  * number of rows.
  */
 @NullMarked

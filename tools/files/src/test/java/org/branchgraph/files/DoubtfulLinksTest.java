@@ -2,8 +2,11 @@ package org.branchgraph.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.client.Link;
@@ -12,115 +15,103 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Where the branch does not show that a link is a row's alone, the user decides. */
+/** A link that stores no table, or one that this may have been, goes only if the user names it. */
 class DoubtfulLinksTest extends RiverTables {
-  @ParameterizedTest
-  @ValueSource(strings = {"id,to\na,\n", "id,to\na,b\n"})
-  void aReachWhosePropIsGoneKeepsNoLinkThatItsRowsGaveUp(String table) throws IOException {
-    river("id,to\na,b\na,c\n");
-    forgetProps("a");
-    assertNeedsAnOption(table);
-    options.existing = Existing.REPLACE;
-    river(table);
+  @Test
+  void anEarlierReleasesRiverIsRepeatedFreelyAndCorrectedByAList() throws IOException {
+    river("id,to\na,b\nb,c\nc,d\n");
+    forgetOrigins();
+    assertThat(river("id,to\na,b\nb,c\nc,d\n")).isZero();
 
-    assertThat(links()).isSubsetOf("a link b 0").hasSize(table.contains("b") ? 1 : 0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"UPDATE,b", "ADD,d"})
-  void aFileOfOnlySomeRowsRemovesNoChannel(Existing existing, String far) throws IOException {
-    options.linkColumns = List.of("share");
-    river("id,to,share\na,b,1\na,c,2\n");
-    options.existing = existing;
-
-    assertThatThrownBy(() -> river("id,to,share\na," + far + ",3\n"))
-        .hasMessageContainingAll("line 2", "fewer rows than");
+    String corrected = "id,to\na,c\nb,\nc,d\n";
+    assertInDoubt(corrected, "a link b 0", "b link c 0");
+    riverRemovingDoubts(corrected);
+    river("id,to\na,d\n");
+    assertThat(links()).containsExactly("a link d 0", "c link d 0");
   }
 
   @Test
-  void aKeyedRowKnowsItsLinkThoughNoRowHasItsTypeAnyMore() throws IOException {
-    options.linkTypeColumn = "kind";
-    options.linkColumns = List.of("key");
-    river("id,to,kind,key\na,b,flows,k\n");
-    link("a", "monitors", "b", "by hand");
-    options.existing = Existing.UPDATE;
-    river("id,to,kind,key\na,b,pumps,k\n");
-    assertThat(links()).containsExactly("a monitors b by hand", "a pumps b k");
+  void onlyTheLinksInDoubtThatTheListNamesGo() throws IOException {
+    river("id,to\na,b\nb,c\nc,d\n");
+    forgetOrigins();
+    String corrected = "id,to\na,c\nb,\nc,d\n";
+    Path list = MemoryGraph.listInDoubt(catchThrowable(() -> river(corrected)));
+    String ofA =
+        Files.readAllLines(list).stream()
+            .filter(line -> line.contains("\"a\""))
+            .findFirst()
+            .orElseThrow();
+    String listed = "{\"source\":\"c\",\"type\":\"link\",\"target\":\"d\",\"key\":\"0\"}";
+    options.removeLinks = Files.write(list, List.of(ofA, "", listed));
+    river(corrected);
 
-    graph.links.remove(List.of("a", "pumps", "b", "k"));
-    assertThatThrownBy(() -> river("id,to,kind,key\na,c,pumps,k\n"))
-        .hasMessageContainingAll("line 2", "'monitors'", "which keep it");
-    options.existing = Existing.REPLACE;
-    river("id,to,kind,key\na,c,pumps,k\n");
-    assertThat(links()).containsExactly("a monitors b by hand", "a pumps c k");
+    assertThat(links()).containsExactly("a link c 0", "b link c 0", "c link d 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,link,b,0", "{\"source\":\"a\",\"target\":\"b\"}"})
+  void aListThatNamesNoLinksIsRefused(String line) throws IOException {
+    options.removeLinks = files("\n" + line).getFirst();
+
+    assertThatThrownBy(() -> river("id,to\na,b\n")).hasMessageContaining("line 2");
   }
 
   @Test
-  @ExpectedToFail("It may as well be a user's link")
-  void aKeyedOutletLosesItsLinkThoughNoRowHasItsTypeAnyMore() throws IOException {
-    options.linkTypeColumn = "kind";
-    options.linkColumns = List.of("key");
-    river("id,to,kind,key\na,b,pumps,k\n");
+  void aTableThatAdoptsItsOldLinksIsCorrectedWithoutAList() throws IOException {
+    river("id,to\na,b\n");
+    forgetOrigins();
+    options.adopt = true;
+    river("id,to\na,b\n");
+    options.adopt = false;
+    river("id,to\na,c\n");
+
+    assertThat(links()).containsExactly("a link c 0");
+  }
+
+  @Test
+  void aUsersLinkWithTheKeyZeroIsNotReplaced() throws IOException {
+    link("a", "link", "c", "0");
     options.existing = Existing.REPLACE;
-    river("id,to,kind,key\na,,,\n");
+    options.links = files("source,target\na,b\n");
+    assertThatThrownBy(() -> graph.load(options, Long.MAX_VALUE))
+        .hasMessageContainingAll("from 'a' to 'c'", "--remove-links");
+    options.keepLinksInDoubt = true;
+    graph.load(options, Long.MAX_VALUE);
+    options.links = files("source,target\na,d\n");
+    graph.load(options, Long.MAX_VALUE);
+
+    assertThat(links()).containsExactly("a link c 0", "a link d 0");
+  }
+
+  @Test
+  void aUsersLinkDoesNotBecomeATablesBecauseARowListsIt() throws IOException {
+    link("a", "link", "b", "0");
+    river("id,to\na,b\n");
+
+    assertInDoubt("id,to\na,c\n", "a link b 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLinkThatAUserGaveAPropIsLeftToTheUser(boolean propIsGone) throws IOException {
+    river("id,to\na,b\n");
+    graph.link(new Link("a", "link", "b", "0", Map.of("loss", 0.5)));
+    if (propIsGone) {
+      forgetProps("a");
+    }
+    assertInDoubt("id,to\na,\n", "a link b 0");
+    riverRemovingDoubts("id,to\na,\n");
 
     assertThat(links()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("Without its reach, the key may as well be a user's")
-  void replacingAllReachesRemovesTheLinkOfADeletedOne() throws IOException {
-    options.sourceColumn = "from";
-    options.type = "Reach";
-    river("id,from,to\nr,a,b\ns,b,c\n");
-    graph.entities.remove("s");
-    graph.links.values().removeIf(link -> link.target().equals("s"));
-    options.existing = Existing.REPLACE_ALL;
-    river("id,from,to\nr,a,b\n");
-
-    assertThat(links()).containsExactly("a link b r");
-  }
-
-  @Test
-  void aReachWithoutItsLinkTakesNoneOfAnotherType() throws IOException {
-    options.sourceColumn = "from";
-    options.linkTypeColumn = "kind";
-    graph.put("r", "", Map.of("from", "a", "to", "b"));
-    link("a", "monitors", "b", "by hand");
-    options.existing = Existing.REPLACE;
-    river("id,from,to,kind,key\nr,a,b,flows,k\n");
-
-    assertThat(links()).containsExactly("a flows b k", "a monitors b by hand");
-  }
-
-  @Test
-  void replacingAllReachesLeavesALinkThatBearsNoReachsId() throws IOException {
-    options.sourceColumn = "from";
-    options.type = "Reach";
-    river("id,from,to\nr,a,b\ns,b,c\n");
-    link("a", "link", "d", "by hand");
-    options.existing = Existing.REPLACE_ALL;
-    river("id,from,to\nr,a,b\n");
-
-    assertThat(links()).containsExactly("a link b r", "a link d by hand");
-  }
-
-  @Test
-  void aKeyedReachThatBecomesAnOutletIsKnownByItsKey() throws IOException {
-    river("id,to,key\na,b,k\n");
-    graph.put("a", "", Map.of("to", "c"));
-
-    assertNeedsAnOption("id,to,key\na,,k\n");
-  }
-
-  @Test
-  void anOutletWithAnotherTablesLinkNeedsTheSameOptionEachTime() throws IOException {
+  void anOutletWithALinkInDoubtNeedsTheSameOptionEachTime() throws IOException {
     river("id,to\na,b\n");
     link("a", "link", "c", "0");
     for (int run = 0; run < 2; run++) {
-      assertNeedsAnOption("id,to\na,\n");
+      assertInDoubt("id,to\na,\n", "a link c 0");
       options.existing = Existing.ADD;
       river("id,to\na,\n");
       assertThat(links()).containsExactly("a link c 0");
@@ -128,160 +119,192 @@ class DoubtfulLinksTest extends RiverTables {
   }
 
   @Test
-  @ExpectedToFail("This is also an unchanged outlet with a canal, which needs no option")
-  void aReachWhosePropIsGoneLosesTheLinkThatAUserGaveAProp() throws IOException {
-    river("id,to\na,b\n");
-    graph.link(new Link("a", "link", "b", "0", Map.of("loss", 0.5)));
-    forgetProps("a");
-
-    assertNeedsAnOption("id,to\na,\n");
-  }
-
-  @Test
-  void anOutletWithAUsersLinkNeedsNoOption() throws IOException {
+  void aLinkWhoseKeyOrTypeTheTableCouldNotGiveIsInNoDoubt() throws IOException {
     river("id,to\na,b\n");
     link("a", "link", "c", "by hand");
+    link("a", "link", "d", "9c1185a5c5e9fc54");
     link("a", "gauge", "c", "0");
     river("id,to\na,\n");
 
-    assertThat(links()).containsExactly("a gauge c 0", "a link c by hand");
+    assertThat(links())
+        .containsExactly("a gauge c 0", "a link c by hand", "a link d 9c1185a5c5e9fc54");
+  }
+
+  @Test
+  void anyKeyMayBeThatOfATableWithAColumnOfKeys() throws IOException {
+    options.linkTypeColumn = "kind";
+    options.linkColumns = List.of("key");
+    river("id,to,kind,key\na,b,flows,k\n");
+    link("a", "monitors", "b", "by hand");
+    assertInDoubt("id,to,kind,key\na,b,pumps,k\n", "a monitors b by hand");
+    options.existing = Existing.UPDATE;
+    options.keepLinksInDoubt = true;
+    river("id,to,kind,key\na,b,pumps,k\n");
+
+    assertThat(links()).containsExactly("a monitors b by hand", "a pumps b k");
   }
 
   @ParameterizedTest
-  @CsvSource({"true,to", "false,to", "true,'to,km'"})
-  void aRowThatMovesLeavesTheLinkThatATableOfLinksGaveProps(boolean riverFirst, String columns)
-      throws IOException {
-    String table = "id," + columns + "\na,%s" + (columns.contains("km") ? ",5\n" : "\n");
-    if (riverFirst) {
-      river(table.formatted("b"));
-    }
-    canals("source,target,km\na,b,2\n");
-    river(table.formatted("b"));
-    assertNeedsAnOption(table.formatted("c"));
+  @ValueSource(strings = {"id,to,key\na,,k\n", "id,to\na,c\n"})
+  void anEarlierReleasesKeyedLinkIsInDoubtWithOrWithoutTheColumn(String table) throws IOException {
+    river("id,to,key\na,b,k\n");
+    forgetOrigins();
+
+    assertInDoubt(table, "a link b k");
+  }
+
+  @Test
+  void aParallelLinkWithJustTheRiversColumnsIsNotTakenForAChannel() throws IOException {
+    options.linkColumns = List.of("q");
+    river("id,to,q\na,b,1\n");
+    graph.link(new Link("a", "link", "b", "0-1", Map.of("q", 7L)));
+    assertInDoubt("id,to,q\na,c,1\n", "a link b 0-1");
     options.existing = Existing.ADD;
-    river(table.formatted("c"));
+    river("id,to,q\na,c,1\n");
 
-    assertThat(graph.shownLinks()).containsExactly("a>b:0{km=2}", "a>c:0{}");
-  }
-
-  @Test
-  @ExpectedToFail("Without props a table of links leaves no trace on the link that a row has too")
-  void aRowThatMovesLeavesTheLinkThatATableOfLinksHasToo() throws IOException {
-    river("id,to\na,b\n");
-    canals("source,target\na,b\n");
-    river("id,to\na,c\n");
-
-    assertThat(links()).containsExactly("a link b 0", "a link c 0");
-  }
-
-  @Test
-  void anEarlierReleasesCopiesDoNotHoldALinkBack() throws IOException {
-    graph.put("a", "", Map.of("to", "b", "km", 2L, "name", "Aare"));
-    graph.link(new Link("a", "link", "b", "0", Map.of("km", 2.0, "name", "Aare")));
-    river("id,to\na,c\n");
-
-    assertThat(links()).containsExactly("a link c 0");
-  }
-
-  @Test
-  void aFileThatIsImportedForTwoColumnsKeepsTheLinkThatOneStillNames() throws IOException {
-    for (String column : List.of("down", "diversion")) {
-      options.targetColumn = column;
-      river("id,down,diversion\na,b,b\n");
-    }
-    options.targetColumn = "down";
-    assertNeedsAnOption("id,down,diversion\na,c,b\n");
-    options.existing = Existing.ADD;
-    river("id,down,diversion\na,c,b\n");
-
-    assertThat(links()).containsExactly("a link b 0", "a link c 0");
-  }
-
-  @Test
-  void aColumnOfUpstreamEndsHoldsALinkUntilItIsCorrectedToo() throws IOException {
-    river("id,to,up\na,b,\nb,,a\nc,,\n");
-    assertNeedsAnOption("id,to,up\na,c,\n");
-    river("id,to,up\na,c,\nb,,d\nc,,a\n");
-
-    assertThat(links()).containsExactly("a link c 0");
-  }
-
-  @Test
-  void aColumnThatNamesTheNextReachByChanceHoldsNoLink() throws IOException {
-    river("id,to,outlet,km\n1,2,3,2\n2,3,3,7\n3,,3,9\n");
-    river("id,to,outlet,km\n1,3,3,2\n2,1,3,7\n");
-
-    assertThat(links()).containsExactly("1 link 3 0", "2 link 1 0");
+    assertThat(graph.shownLinks()).containsExactly("a>b:0-1{q=7}", "a>c:0{q=1}");
   }
 
   @ParameterizedTest
   @CsvSource({"7,'c,d'", "0,'c,d'", "7,'c,'"})
-  void aReachWhosePropsAreGoneDoesNotLeaveItsLinkBetweenOtherJunctions(String key, String ends)
+  void anOldLinkBetweenJunctionsIsFoundThoughItsReachsPropsAreGone(String key, String ends)
       throws IOException {
     options.sourceColumn = "from";
     graph.put("7", "", Map.of());
-    graph.link(new Link("a", "link", "b", key, key.equals("0") ? Map.of("id", 7L) : Map.of()));
-    String table = "id,from,to\n7," + ends + "\n";
-    for (Existing existing : List.of(Existing.ASK, Existing.UPDATE, Existing.REPLACE)) {
-      options.existing = existing;
-      assertThatThrownBy(() -> river(table))
-          .hasMessageContainingAll("line 2", "from 'a' to 'b'", "link --remove", "--add");
-    }
-    graph.links.clear();
+    link("a", "link", "b", key);
     link("a", "link", "b", "8");
-    river(table);
 
-    assertThat(links())
-        .isEqualTo(
-            ends.endsWith("d") ? List.of("a link b 8", "c link d 7") : List.of("a link b 8"));
+    assertInDoubt("id,from,to\n7," + ends + "\n", "a link b " + key);
   }
 
   @Test
-  void aReachBetweenJunctionsThatLosesAnEndAndItsPropLosesItsLink() throws IOException {
-    options.sourceColumn = "from";
-    river("id,from,to\n7,a,b\n");
-    forgetProps("7");
-    assertNeedsAnOption("id,from,to\n7,a,\n");
-    options.existing = Existing.REPLACE;
-    river("id,from,to\n7,a,\n");
-
-    assertThat(links()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1,true", "0,false"})
-  void aKeyedReachWhosePropsAreGoneDoesNotLeaveItsLink(String key, boolean keyIsProp)
-      throws IOException {
-    options.sourceColumn = "from";
-    options.linkColumns = keyIsProp ? List.of() : List.of("key");
-    String table = "id,from,to,key\n7,%s," + key + "\n8,b,c," + key + "\n";
-    river(table.formatted("a,b"));
-    forgetProps("7");
-    assertThatThrownBy(() -> river(table.formatted("c,d")))
-        .hasMessageContainingAll("line 2", "from 'a' to 'b'", "link --remove", "--add");
-    graph.links.remove(List.of("a", "link", "b", key));
-    river(table.formatted("c,d"));
-
-    assertThat(links()).containsExactly("b link c " + key, "c link d " + key);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"k1", "0"})
-  void aReachWhoseKeyIsNoPropDoesNotDoubleItsLinkWhenThatChanges(String key) throws IOException {
+  void anOldLinkBetweenJunctionsMayHaveAnyKeyIfItsTableHasKeys() throws IOException {
     options.sourceColumn = "from";
     options.linkColumns = List.of("key");
-    String table = "id,from,to,key\nr,a,b,%s\ns,a,b,k2\n";
-    river(table.formatted(key));
-    assertNeedsAnOption(table.formatted("k9"));
-    options.existing = Existing.REPLACE;
-    river(table.formatted("k9"));
+    river("id,from,to,key\n7,a,b,1\n8,b,c,1\n");
+    forgetOrigins();
 
-    assertThat(links()).containsExactly("a link b k2", "a link b k9");
+    assertInDoubt("id,from,to,key\n7,c,d,2\n8,b,c,1\n", "a link b 1");
   }
 
-  private void canals(String table) throws IOException {
-    var canals = new ImportOptions();
-    canals.links = files(table);
-    graph.load(canals, Long.MAX_VALUE);
+  @Test
+  void ofTheFirstReleasesParallelReachesEachGetsALinkOfItsOwn() throws IOException {
+    options.sourceColumn = "from";
+    for (String reach : List.of("r", "s")) {
+      graph.put(reach, "", Map.of("from", "a", "to", "b"));
+      graph.link(new Link("a", "link", "b", reach.equals("r") ? "0" : "0-1", Map.of("id", reach)));
+    }
+    riverRemovingDoubts("id,from,to\nr,a,b\ns,a,c\n");
+
+    assertThat(links()).containsExactly("a link b r", "a link c s");
+  }
+
+  @Test
+  void replacingAllReachesLeavesALinkWithoutAnOriginToTheUser() throws IOException {
+    options.sourceColumn = "from";
+    options.type = "Reach";
+    river("id,from,to\nr,a,b\ns,b,c\n");
+    link("a", "link", "d", "by hand");
+    options.existing = Existing.REPLACE_ALL;
+    assertThatThrownBy(() -> river("id,from,to\nr,a,b\n"))
+        .hasMessageContainingAll("'by hand'", "1 in all");
+    options.keepLinksInDoubt = true;
+    river("id,from,to\nr,a,b\n");
+
+    assertThat(links()).containsExactly("a link b r", "a link d by hand");
+  }
+
+  @Test
+  void anEntityIsNotDeletedUnderALinkInDoubtThatStays() throws IOException {
+    options.type = "Reach";
+    river("id,to\nx,y\ny,\n");
+    forgetOrigins();
+    options.existing = Existing.REPLACE_ALL;
+    options.keepLinksInDoubt = true;
+    assertThatThrownBy(() -> river("id,to\nx,\n")).hasMessageContaining("still links");
+    options.keepLinksInDoubt = false;
+    riverRemovingDoubts("id,to\nx,\n");
+
+    assertThat(graph.entities).doesNotContainKey("y");
+  }
+
+  @Test
+  void aRowWhoseColumnIsRenamedDoesNotDoubleItsLink() throws IOException {
+    options.targetColumn = "down";
+    river("id,down\na,b\n");
+    options.targetColumn = "next";
+    assertInDoubt("id,next\na,c\n", "a link b 0");
+    assertInDoubt("id,next\na,\n", "a link b 0");
+    assertThatThrownBy(() -> river("id,next\na,c\n"))
+        .hasMessageContainingAll("'to:down'", "--table");
+    options.table = "to:down";
+    river("id,next\na,c\n");
+
+    assertThat(links()).containsExactly("a link c 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,c", "c,b"})
+  void aReachBetweenJunctionsWhoseColumnsAreRenamedDoesNotDoubleItsLink(String up, String down)
+      throws IOException {
+    options.sourceColumn = "from";
+    river("id,from,to\nr,a,b\ns,a,b\n");
+    options.sourceColumn = "up";
+    options.targetColumn = "down";
+    String table = "id,up,down\nr,%s,%s\n".formatted(up, down);
+    assertInDoubt(table, "a link b r");
+    riverRemovingDoubts(table);
+
+    assertThat(links()).containsExactlyInAnyOrder("a link b s", up + " link " + down + " r");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id,0", "from,a"})
+  void aSecondRiverWithTheSameLinkMayBeTheFirstWithARenamedColumn(String source, String key)
+      throws IOException {
+    options.sourceColumn = source;
+    river("id,from,to\na,a,b\n");
+    options.targetColumn = "spill";
+    river("id,from,spill\na,a,b\n");
+    assertInDoubt("id,from,spill\na,a,c\n", "a link b " + key);
+    options.existing = Existing.ADD;
+    river("id,from,spill\na,a,c\n");
+    assertThat(links()).containsExactly("a link b " + key, "a link c " + key);
+
+    options.existing = Existing.ASK;
+    options.targetColumn = "to";
+    river("id,from,to\na,a,\n");
+    assertThat(links()).containsExactly("a link c " + key);
+  }
+
+  @Test
+  void aTableOfLinksReplacesARiversLinkOnlyUnderItsName() throws IOException {
+    options.targetColumn = "down";
+    river("id,down\na,b\n");
+    var fix = new ImportOptions();
+    fix.links = files("source,target\na,c\n");
+    fix.existing = Existing.REPLACE;
+    assertThatThrownBy(() -> graph.load(fix, Long.MAX_VALUE))
+        .hasMessageContainingAll("'to:down'", "--table");
+    fix.table = "to:down";
+    graph.load(fix, Long.MAX_VALUE);
+
+    assertThat(links()).containsExactly("a link c 0");
+  }
+
+  @Test
+  void twoTypedRiversUnderOneNameLoseNoLinkToEachOther() throws IOException {
+    options.linkTypeColumn = "kind";
+    river("id,to,kind\na,b,gauge\n");
+    options.existing = Existing.ADD;
+    river("id,to,kind\na,b,flows\n");
+    options.existing = Existing.ASK;
+    assertThatThrownBy(() -> river("id,to,kind\na,b,flows\n"))
+        .hasMessageContainingAll("'gauge'", "--remove-links");
+    options.existing = Existing.REPLACE_ALL;
+    options.type = "Canal";
+    assertThatThrownBy(() -> river("id,to,kind\nc,d,canal\n")).hasMessageContaining("2 in all");
+
+    assertThat(links()).containsExactly("a flows b 0", "a gauge b 0");
   }
 }

@@ -48,9 +48,12 @@ class FoldersTest {
 
   @ParameterizedTest
   @CsvSource({"base.csv, fixes.csv", "a/part-0.csv, b/part-0.csv"})
-  void aLaterTableOverridesAnEarlierOne(String first, String second) throws IOException {
+  void aLaterTableOverridesAnEarlierOneThatIsNamedBeforeIt(String first, String second)
+      throws IOException {
     write(first, "id,peak\ng,310\n");
     write(second, "id,peak\ng,95\n");
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContaining("one by one");
+    options.entities = List.of(dir.resolve(first), dir.resolve(second));
 
     assertThat(Staged.of(options).shown()).isEqualTo("g{peak=95}");
   }
@@ -119,12 +122,27 @@ class FoldersTest {
     assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("part-1", "Delta Lake");
   }
 
-  @Test
-  void yearlyFilesOverrideEachOther() throws IOException {
-    write("data_2023.csv", "id,peak\ng,310\n");
-    write("data_2024.csv", "id,peak\ng,95\n");
+  @ParameterizedTest
+  @CsvSource({
+    "data_0.csv, data_1.csv, ''",
+    "data_2023.csv, data_2024.csv, ''",
+    "north.csv, south.csv, ',note'"
+  })
+  void twoFilesOfAFolderDoNotOverrideEachOther(String first, String last, String more)
+      throws IOException {
+    write(first, "id,peak\ng,310\n");
+    write(last, "id,peak" + more + "\ng,95" + more + "\n");
 
-    assertThat(Staged.of(options).shown()).isEqualTo("g{peak=95}");
+    assertThatThrownBy(() -> Staged.of(options))
+        .hasMessageContainingAll(first, last, "'g'", "one by one");
+  }
+
+  @Test
+  void filesOfAFolderMayEachAddColumns() throws IOException {
+    write("peaks.csv", "id,name,peak\ng,Elbe,310\n");
+    write("widths.csv", "id,name,width\ng,Elbe,95\n");
+
+    assertThat(Staged.of(options).shown()).isEqualTo("g{name='Elbe', peak=310, width=95}");
   }
 
   @ParameterizedTest

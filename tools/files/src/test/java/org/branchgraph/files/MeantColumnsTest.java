@@ -13,8 +13,8 @@ import org.branchgraph.files.ImportOptions.DecimalMark;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An option or a name means the column that its writer meant, and a cell the value. */
 class MeantColumnsTest extends RiverTables {
@@ -160,7 +160,6 @@ class MeantColumnsTest extends RiverTables {
   }
 
   @Test
-  @ExpectedToFail("it may as well be a row, as ID,Idaho is under id,name")
   void aSecondHeaderThatNamesItsIdsOtherwiseIsRefused() {
     assertThatThrownBy(() -> entities("id,name\na,Elbe\nID,Owner\nc,Ann\n"))
         .hasMessageContaining("line 3");
@@ -176,9 +175,7 @@ class MeantColumnsTest extends RiverTables {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,name\nIA,Iowa\nID,Idaho\n",
         "id,language\nx,de\ny,id\n",
-        "id,people\nde,84\nid,280\n",
         "id   name          state\nx  Elbe  SN\ny Oder BB\n",
         "id        name\nx Elbe\ny Oder\n",
         "id   name          state\nx    \"Rio Grande\"\ny    Mittellandkanal NI\n"
@@ -324,22 +321,25 @@ class MeantColumnsTest extends RiverTables {
     assertThat(links()).containsExactly("Aa link Ems 0", "Danube link Inn 0");
   }
 
-  @Test
-  void aRowOfTextMayHaveTheTitleOfTheIdsForItsId() throws IOException {
-    entities("ID,NAME\nIA,Iowa\nID,Idaho\n");
+  @ParameterizedTest
+  @CsvSource({"'ID,NAME',ID,Idaho", "'id,name',ID,Idaho", "'id,code',id,x280"})
+  void aRowWithTheTitleOfTheIdsForItsIdLoadsOnceAnOptionSaysSo(
+      String header, String id, String cell) throws IOException {
+    String table = "%s\nIA,Iowa\n%s,%s\n".formatted(header, id, cell);
+    assertThatThrownBy(() -> entities(table)).hasMessageContainingAll("line 3", "--one-header");
+    options.oneHeader = true;
+    entities(table);
 
-    assertThat(graph.props("ID")).containsValue("Idaho");
+    assertThat(graph.props(id)).containsValue(cell);
   }
 
   @Test
-  @ExpectedToFail("it may as well be a row, as id,Indonesian is")
   void aSecondHeaderThatSharesOnlyItsIdsWithATableOfTextIsRefused() {
     assertThatThrownBy(() -> entities("id,name\na,Elbe\nid,owner\nc,Ann\n"))
         .hasMessageContaining("line 3");
   }
 
   @Test
-  @ExpectedToFail("each chunk of rows reads all links of its sources")
   void aHubWithFractionalKeysHasItsLinksReadOnlyAFewTimes() throws IOException {
     int count = 12_000;
     var table = new StringBuilder("source,target,key\n");

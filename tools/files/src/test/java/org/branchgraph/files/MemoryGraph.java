@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
@@ -36,6 +38,12 @@ final class MemoryGraph implements Graph {
   /** Imports files, but stops after so many edits as a crash would. Returns how many it planned. */
   long load(ImportOptions options, long editsMax) throws IOException {
     var progress = new Progress(notes::add);
+    options.reportFolder =
+        Stream.concat(options.entities.stream(), options.links.stream())
+            .findFirst()
+            .orElseThrow()
+            .toAbsolutePath()
+            .resolveSibling("");
     try (var scratch = new Scratch()) {
       var staging = new Staging(options, this, scratch, progress);
       var planned = new AtomicLong();
@@ -49,6 +57,12 @@ final class MemoryGraph implements Graph {
       }
       return planned.get();
     }
+  }
+
+  /** The file in which a refused import has listed the links in doubt. */
+  static Path listInDoubt(Throwable refusal) {
+    assertThat(refusal).hasMessageContainingAll("--remove-links", "--add");
+    return Path.of(refusal.getMessage().replaceAll("(?s).*are listed in (.*?); pass.*", "$1"));
   }
 
   /** The smallest commits that the importer may make. */

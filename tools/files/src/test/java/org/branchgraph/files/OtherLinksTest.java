@@ -11,9 +11,7 @@ import org.branchgraph.client.Link;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import corrects its own links, and leaves those of other tables and of users. */
 class OtherLinksTest extends RiverTables {
@@ -22,13 +20,11 @@ class OtherLinksTest extends RiverTables {
     options.linkTypeColumn = "kind";
     String table = "id,to,kind\na,b,flows\nb,c,canal\n";
     river(table);
-    link("a", "gauged_by", "b", "0");
-    link("a", "flows", "b", "0-1");
+    canal("a", "gauged_by", "b", "0");
+    canal("a", "flows", "b", "0-1");
     assertThat(river(table)).isZero();
 
-    link("a", "canal", "b", "0");
-    assertNeedsAnOption(table);
-    options.existing = Existing.ADD;
+    canal("a", "canal", "b", "0");
     assertThat(river(table)).isZero();
   }
 
@@ -36,8 +32,8 @@ class OtherLinksTest extends RiverTables {
   void aRowThatMovesTakesOnlyItsOwnLinkAlong() throws IOException {
     options.linkTypeColumn = "kind";
     river("id,to,kind\na,b,flows\n");
-    link("a", "gauged_by", "b", "0");
-    link("a", "flows", "b", "0-1");
+    canal("a", "gauged_by", "b", "0");
+    canal("a", "flows", "b", "0-1");
     river("id,to,kind\na,c,flows\n");
 
     assertThat(links()).containsExactly("a flows b 0-1", "a flows c 0", "a gauged_by b 0");
@@ -53,9 +49,9 @@ class OtherLinksTest extends RiverTables {
     assertThat(river("id,to,kind\na,b,canal\n")).isOne();
     assertThat(links()).containsExactly("a canal b 0");
 
-    link("a", "gauged_by", "b", "0");
-    assertThatThrownBy(() -> river("id,to,kind\na,b,pipe\n"))
-        .hasMessageContainingAll("line 2", "several types");
+    canal("a", "gauged_by", "b", "0");
+    river("id,to,kind\na,b,pipe\n");
+    assertThat(links()).containsExactly("a gauged_by b 0", "a pipe b 0");
   }
 
   @ParameterizedTest
@@ -66,16 +62,6 @@ class OtherLinksTest extends RiverTables {
     graph.link(new Link("a", "link", "b", "0", Map.of("km", 3L)));
 
     assertThat(river("id,to,km\na,b,3\n")).isZero();
-  }
-
-  @Test
-  void aRowWhoseEarlierLinkCannotBeToldIsRefused() throws IOException {
-    river("id,to\na,b\n");
-    graph.put("a", "", Map.of("to", "c"));
-    assertThatThrownBy(() -> river("id,to\na,c\n")).hasMessageContaining("--replace");
-
-    options.ignoredColumns = List.of("to");
-    assertThatThrownBy(() -> river("id,to\na,d\n")).hasMessageContaining("--replace");
   }
 
   @Test
@@ -180,7 +166,7 @@ class OtherLinksTest extends RiverTables {
   void aTypedCorrectionThatIsRunAgainAfterEachCommitLeavesOtherLinks() throws IOException {
     options.linkTypeColumn = "kind";
     river("id,to,kind\na,b,flows\n");
-    link("a", "gauge", "b", "0");
+    canal("a", "gauge", "b", "0");
     options.entities = options.links = files("id,to,kind\na,c,flows\n");
     while (graph.load(options, 1) > 0) {
       assertThat(links()).contains("a gauge b 0");
@@ -205,18 +191,6 @@ class OtherLinksTest extends RiverTables {
   }
 
   @Test
-  void ofAnEarlierReleasesParallelReachesTheRightOneMoves() throws IOException {
-    for (String reach : List.of("r", "s")) {
-      graph.put(reach, "", Map.of("source", "a", "target", "b"));
-      graph.link(new Link("a", "link", "b", reach.equals("r") ? "0" : "0-1", Map.of("id", reach)));
-    }
-    options.entities = options.links = files("id,source,target\nr,a,b\ns,a,c\n");
-    graph.load(options, Long.MAX_VALUE);
-
-    assertThat(links()).containsExactly("a link b r", "a link c s");
-  }
-
-  @Test
   void aRowWithAKeyMovesJustTheLinkWithThatKey() throws IOException {
     options.linkTypeColumn = "kind";
     river("id,to,kind,key\na,b,flows,k\n");
@@ -231,8 +205,6 @@ class OtherLinksTest extends RiverTables {
   void aKeyedChannelGoesWhileItsSiblingMoves() throws IOException {
     options.linkColumns = List.of("key", "km");
     river("id,to,key,km\na,b,left,1\na,b,right,2\n");
-    assertNeedsAnOption("id,to,key,km\na,c,right,2\n");
-    options.existing = Existing.REPLACE;
     river("id,to,key,km\na,c,right,2\n");
 
     assertThat(links()).containsExactly("a link c right");
@@ -261,32 +233,15 @@ class OtherLinksTest extends RiverTables {
   void aRiverLosesOneOfTwoChannelsToTheSameReach() throws IOException {
     options.linkColumns = List.of("q");
     river("id,to,q\na,b,1\na,b,2\n");
-    assertNeedsAnOption("id,to,q\na,b,2\n");
-    options.existing = Existing.REPLACE;
     river("id,to,q\na,b,2\n");
 
     assertThat(graph.shownLinks()).containsExactly("a>b:0-1{q=2}");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"id,to,q\na,b,1\n", "id,to,q\na,c,1\n"})
-  void aParallelLinkWithJustTheRiversColumnsIsNotTakenForAChannel(String table) throws IOException {
-    options.linkColumns = List.of("q");
-    river("id,to,q\na,b,1\n");
-    graph.link(new Link("a", "link", "b", "0-1", Map.of("q", 7L)));
-    assertNeedsAnOption(table);
-    options.existing = Existing.ADD;
-    river(table);
-
-    assertThat(graph.shownLinks()).contains("a>b:0-1{q=7}");
   }
 
   @Test
   void aRiverLosesOneOfTwoChannelsThatDifferInType() throws IOException {
     options.linkTypeColumn = "kind";
     river("id,to,kind\na,b,flows\na,b,canal\nb,c,canal\n");
-    assertNeedsAnOption("id,to,kind\na,b,flows\nb,c,canal\n");
-    options.existing = Existing.REPLACE;
     river("id,to,kind\na,b,flows\nb,c,canal\n");
 
     assertThat(links()).containsExactly("a flows b 0", "b canal c 0");
@@ -296,7 +251,7 @@ class OtherLinksTest extends RiverTables {
   void aTypedRowLeavesAnotherTypesLinkWithItsKey() throws IOException {
     options.linkTypeColumn = "kind";
     river("id,to,kind,key\na,b,flows,0\n");
-    link("a", "gauge", "b", "0");
+    canal("a", "gauge", "b", "0");
     river("id,to,kind,key\na,c,flows,0\n");
 
     assertThat(links()).containsExactly("a flows c 0", "a gauge b 0");
@@ -307,36 +262,14 @@ class OtherLinksTest extends RiverTables {
     river("id,to,km,name\na,b,1,Aare\n");
     graph.link(new Link("a", "link", "b", "0", Map.of("km", 1L, "name", "Aare")));
     graph.link(new Link("a", "link", "b", "0-1", Map.of("km", 7L, "name", "Canal")));
+    options.keepLinksInDoubt = true;
 
     assertThat(river("id,to,km,name\na,b,1,Aare\n")).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"id,to,a link c 0", "to,id,c link a 0"})
-  void aRowWhosePropIsGoneDoesNotDoubleItsLink(String source, String target, String moved)
-      throws IOException {
-    options.sourceColumn = source;
-    options.targetColumn = target;
-    river("id,to\na,b\n");
-    forgetProps("a");
-    assertNeedsAnOption("id,to\na,c\n");
-    options.existing = Existing.REPLACE;
-    river("id,to\na,c\n");
-
-    assertThat(links()).containsExactly(moved);
-  }
-
-  @Test
-  void aRowWhoseColumnIsRenamedDoesNotDoubleItsLink() throws IOException {
-    river("id,to\na,b\n");
-    options.targetColumn = "next";
-
-    assertNeedsAnOption("id,next\na,c\n");
-  }
-
   @Test
   void aRiverComesBesideLinksThatTheSameCommandLists() throws IOException {
-    link("a", "link", "d", "0");
+    canal("a", "link", "d", "0");
     options.sourceColumn = "id";
     options.entities = files("id,to\na,b\n");
     options.links = List.of(options.entities.getFirst(), files("id,to\na,d\n").getFirst());
@@ -345,25 +278,9 @@ class OtherLinksTest extends RiverTables {
     assertThat(links()).containsExactly("a link b 0", "a link d 0");
   }
 
-  @ParameterizedTest
-  @CsvSource({"a,c", "c,b"})
-  void aReachBetweenJunctionsWhoseColumnsAreRenamedDoesNotDoubleItsLink(String up, String down)
-      throws IOException {
-    options.sourceColumn = "from";
-    river("id,from,to\nr,a,b\ns,a,b\n");
-    options.sourceColumn = "up";
-    options.targetColumn = "down";
-    String table = "id,up,down\nr,%s,%s\n".formatted(up, down);
-    assertNeedsAnOption(table);
-    options.existing = Existing.REPLACE;
-    river(table);
-
-    assertThat(links()).containsExactlyInAnyOrder("a link b s", up + " link " + down + " r");
-  }
-
   @Test
   void aNewReachBetweenJunctionsLeavesALinkThatHasItsIdForAKey() throws IOException {
-    link("a", "link", "b", "7");
+    canal("a", "link", "b", "7");
     options.sourceColumn = "from";
     options.existing = Existing.REPLACE;
     river("id,from,to\n7,a,c\n");
@@ -385,18 +302,21 @@ class OtherLinksTest extends RiverTables {
   }
 
   @Test
-  void theReachZeroDoesNotTakeACanalThatHasItsKey() {
-    link("a", "link", "b", "0");
+  void theReachZeroDoesNotTakeACanalThatHasItsKey() throws IOException {
+    canal("a", "link", "b", "0");
     options.sourceColumn = "from";
+    river("id,from,to\n0,a,b\n");
+    river("id,from,to\n0,a,c\n");
 
-    assertThatThrownBy(() -> river("id,from,to\n0,a,b\n"))
-        .hasMessageContainingAll("line 2", "key '0'", "--replace");
+    assertThat(links()).containsExactly("a link b 0", "a link c 0");
   }
 
   @Test
   void aReachThatMovesBesideAnEarlierReleasesReachLeavesItsLink() throws IOException {
     earlierReach("r", "c", Map.of("id", "r"));
     earlierReach("s", "b", Map.of("id", "s", "km", 2L));
+    options.removeLinks =
+        files("{\"source\":\"a\",\"type\":\"link\",\"target\":\"c\",\"key\":\"0\"}").getFirst();
     river("id,from,to,km\nr,a,b,1\n");
     river("id,from,to,km\nr,a,c,1\n");
 
@@ -404,18 +324,11 @@ class OtherLinksTest extends RiverTables {
   }
 
   @Test
-  void anEarlierReleasesLinkThatNamesNoReachIsLeftToAnOption() throws IOException {
-    earlierReach("r", "b", Map.of());
-    assertNeedsAnOption("id,from,to\nr,a,c\n");
-    options.existing = Existing.REPLACE;
-    river("id,from,to\nr,a,c\n");
-
-    assertThat(links()).containsExactly("a link c r");
-  }
-
-  @Test
   void aReachBetweenJunctionsKeepsItsLinkWhenItsKeyChanges() throws IOException {
-    earlierReach("r", "b", Map.of("id", "r", "loss", 0.5));
+    options.sourceColumn = "from";
+    options.linkColumns = List.of("loss");
+    river("id,from,to,loss\nr,a,b,0.5\n");
+    options.linkColumns = List.of();
     for (String table : List.of(",key\nr,a,b,k", ",key\nr,a,b,l", "\nr,a,b")) {
       river("id,from,to" + table);
       assertThat(graph.links.values())
@@ -430,8 +343,6 @@ class OtherLinksTest extends RiverTables {
     options.linkColumns = List.of("key");
     river("id,from,to,key\nr,a,b,2\ns,a,b,1\nt,b,c,1\n");
     river("id,from,to,key\nt,b,d,1\n");
-    assertNeedsAnOption("id,from,to,key\nr,a,c,1\n");
-    options.existing = Existing.REPLACE;
     river("id,from,to,key\nr,a,c,1\ns,a,b,1\n");
 
     assertThat(links()).containsExactly("a link b 1", "a link c 1", "b link d 1");
@@ -448,28 +359,6 @@ class OtherLinksTest extends RiverTables {
   }
 
   @Test
-  void aLinkThatTheRowsOfTwoRiversNameIsLeftToAnOption() throws IOException {
-    river("id,to\na,b\n");
-    options.targetColumn = "diversion";
-    river("id,diversion\na,b\n");
-    assertNeedsAnOption("id,diversion\na,c\n");
-    options.existing = Existing.ADD;
-    river("id,diversion\na,c\n");
-
-    assertThat(links()).containsExactly("a link b 0", "a link c 0");
-  }
-
-  @Test
-  void aLinkOfOneReachInTwoTablesOfJunctionsIsLeftToAnOption() throws IOException {
-    options.sourceColumn = "from";
-    river("id,from,to\nr,a,b\n");
-    options.targetColumn = "spill";
-    river("id,from,spill\nr,a,b\n");
-
-    assertNeedsAnOption("id,from,spill\nr,a,c\n");
-  }
-
-  @Test
   void anEndThatANumberWouldRespellIsText() throws IOException {
     options.sourceColumn = "from";
     options.missing = ImportOptions.Missing.CREATE;
@@ -478,17 +367,6 @@ class OtherLinksTest extends RiverTables {
     river("id,from,to\nr,2.1,2.11\n");
 
     assertThat(links()).containsExactly("2.1 link 2.11 r");
-  }
-
-  @Test
-  @ExpectedToFail("Only its key shows that an import made a link, and a user may choose that key")
-  void aUsersLinkWithTheKeyZeroIsNotReplaced() throws IOException {
-    link("a", "link", "c", "0");
-    options.existing = Existing.REPLACE;
-    options.links = files("source,target\na,b\n");
-    graph.load(options, Long.MAX_VALUE);
-
-    assertThat(links()).contains("a link c 0");
   }
 
   private void earlierReach(String id, String to, Map<String, Object> copies) {

@@ -24,7 +24,7 @@ import org.branchgraph.files.ImportOptions.Existing;
 /**
  * Several tables link the same few places with one type, and are corrected at random, in part or
  * whole and with crashes. A refusal is answered with --add. No table may lose a link, and no link
- * may stay that no table has, unless --add kept it.
+ * may stay that no table has, unless --add kept it. Tables with names are never refused.
  */
 class SeveralTablesTest {
   private static final int ROUNDS = 14;
@@ -54,6 +54,8 @@ class SeveralTablesTest {
   enum Start {
     PLAIN,
     WITH_KEYS,
+    /** All tables have names, and the canals are one of them. */
+    NAMED,
     BY_AN_EARLIER_RELEASE
   }
 
@@ -76,7 +78,7 @@ class SeveralTablesTest {
   private List<String> places = List.of();
   private Start start = Start.PLAIN;
 
-  @Property(tries = 60, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 120, shrinking = ShrinkingMode.OFF)
   void noTableLosesALinkToAnother(@ForAll long seed, @ForAll Start start) throws IOException {
     var run = new SeveralTablesTest();
     run.random = new Random(seed);
@@ -95,7 +97,9 @@ class SeveralTablesTest {
     for (int i = random.nextInt(4); i > 0; i--) {
       canals.add(new Link(any(places), "link", any(places), "0", Map.of("capacity", 50L)));
     }
-    canals.forEach(graph::link);
+    var origins =
+        start == Start.NAMED ? List.of(new Link.Origin("canals", "")) : List.<Link.Origin>of();
+    canals.forEach(canal -> graph.link(Edits.withOrigins(canal, origins)));
     history.add("canals " + graph.shownLinks());
     if (start == Start.BY_AN_EARLIER_RELEASE) {
       loadAsAnEarlierRelease();
@@ -160,6 +164,7 @@ class SeveralTablesTest {
     options.entities = options.links = List.of(Files.write(file, lines));
     options.sourceColumn = table.source;
     options.targetColumn = table.target;
+    options.table = start == Start.NAMED ? table.name() : null;
     history.add(lines.toString());
     load(options, random.nextInt(6));
     load(options, Long.MAX_VALUE);
@@ -172,9 +177,12 @@ class SeveralTablesTest {
       return graph.load(options, editsMax);
     } catch (BadFileException e) {
       history.add(e.getMessage());
+      assertThat(start).as("%s", history).isNotEqualTo(Start.NAMED);
       assertThat(e).as("%s", history).hasMessageContaining("--add");
-      assertThat(tables.size() + canals.size()).as("%s", history).isGreaterThan(1);
-      keptByAdd.addAll(graph.links.values());
+      // A lone table is refused only over the links of an earlier release.
+      int earlier = start == Start.BY_AN_EARLIER_RELEASE ? 1 : 0;
+      assertThat(tables.size() + canals.size() + earlier).as("%s", history).isGreaterThan(1);
+      keptByAdd.addAll(visibleLinks());
       options.existing = Existing.ADD;
       return graph.load(options, editsMax);
     }
@@ -187,7 +195,7 @@ class SeveralTablesTest {
             rows.forEach(
                 (id, ends) -> {
                   List<Link> links =
-                      graph.links.values().stream()
+                      visibleLinks().stream()
                           .filter(link -> Ends.of(link).equals(ends))
                           .filter(link -> table != Table.JUNCTIONS || isOfReach(link, id))
                           .toList();
@@ -196,9 +204,13 @@ class SeveralTablesTest {
                       .isEqualTo(ends.areLinked());
                   wanted.addAll(links);
                 }));
-    assertThat(graph.links.values()).as("%s", history).containsAll(canals);
+    assertThat(visibleLinks()).as("%s", history).containsAll(canals);
     wanted.addAll(canals);
-    assertThat(wanted).as("%s", history).containsAll(graph.links.values());
+    assertThat(wanted).as("%s", history).containsAll(visibleLinks());
+  }
+
+  private List<Link> visibleLinks() {
+    return graph.links.values().stream().map(link -> Edits.withOrigins(link, List.of())).toList();
   }
 
   private static boolean isOfReach(Link link, String id) {

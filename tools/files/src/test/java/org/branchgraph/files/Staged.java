@@ -27,7 +27,7 @@ record Staged(Map<String, Entity> entities, List<Link> links, List<String> notes
           MemoryGraph.all(staging.byEnds).stream().map(Fact::name).distinct().toList()) {
         graph.links.values().stream()
             .filter(link -> ends.equals(Fact.sourceAndType(link) + link.target()))
-            .forEach(staged.links::add);
+            .forEach(link -> staged.links.add(Edits.withOrigins(link, List.of())));
       }
     }
     return staged;

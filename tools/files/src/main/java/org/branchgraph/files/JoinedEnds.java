@@ -1,0 +1,97 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Cells that name several ends, as {@code 31 21} or {@code [31, 21]} do. An id may look the same,
+ * so only an option splits them. Without it, an end that is no entity's id, though its parts are,
+ * stops the import: creating or skipping it would cut the river.
+ */
+final class JoinedEnds {
+  private static final int ENDS_EXAMINED = 100_000;
+  private static final int BATCH_IDS = 1_000;
+
+  /** The likeliest first, since ids that are parted by a mark may hold spaces. */
+  private static final String SEPARATORS = ";|, ";
+
+  private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.anyOf("'\""));
+
+  private final List<Fact> missing = new ArrayList<>();
+
+  /** The ids in a cell. */
+  static List<String> split(String cell, String separator) {
+    String text = cell.strip();
+    boolean enclosed =
+        (text.startsWith("[") && text.endsWith("]"))
+            || (text.startsWith("{") && text.endsWith("}"));
+    return Splitter.on(separator)
+        .trimResults(PADDING)
+        .omitEmptyStrings()
+        .splitToList(enclosed ? text.substring(1, text.length() - 1) : text);
+  }
+
+  /** Takes the first mention of an end that is neither in the files nor on the branch. */
+  synchronized void addMissing(Fact end) {
+    if (missing.size() < ENDS_EXAMINED && parts(end).size() > 1) {
+      missing.add(end);
+    }
+  }
+
+  /**
+   * Offers a refusal for each that seems to be several ids.
+   *
+   * @param ids all that the files name
+   */
+  synchronized void check(Sorter ids, Graph graph, Earliest refusals) {
+    if (missing.isEmpty()) {
+      return;
+    }
+    Set<String> parts = new HashSet<>();
+    missing.forEach(end -> parts.addAll(parts(end)));
+    Set<String> known = ConcurrentHashMap.newKeySet();
+    ids.forEachRange(
+        range ->
+            range.forEachRemaining(
+                id -> {
+                  if (parts.contains(id.name())) {
+                    known.add(id.name());
+                  }
+                }));
+    Iterables.partition(parts, BATCH_IDS)
+        .forEach(some -> known.addAll(graph.entities(some).keySet()));
+    for (Fact end : missing) {
+      if (areIds(parts(end), known)) {
+        String separator = separator(end.name());
+        refusals.offer(
+            end,
+            "%s is no entity's id, and may be a list of several; pass --split-ends %s if it is, or --split-ends none if it is one id"
+                .formatted(quote(end.name()), separator.equals(" ") ? "space" : quote(separator)));
+      }
+    }
+  }
+
+  /** Some may lie outside a table that is an excerpt, if they look like those that do not. */
+  private static boolean areIds(List<String> parts, Set<String> known) {
+    boolean alike =
+        parts.stream().map(part -> part.replaceAll("\\d+", "0")).distinct().count() == 1;
+    return alike ? parts.stream().anyMatch(known::contains) : known.containsAll(parts);
+  }
+
+  private static List<String> parts(Fact end) {
+    return split(end.name(), separator(end.name()));
+  }
+
+  private static String separator(String cell) {
+    return Character.toString(
+        SEPARATORS.chars().filter(mark -> cell.indexOf(mark) >= 0).findFirst().orElse(' '));
+  }
+}

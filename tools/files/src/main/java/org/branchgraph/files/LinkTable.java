@@ -1,0 +1,145 @@
+package org.branchgraph.files;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.branchgraph.client.Link;
+import org.branchgraph.client.Link.Origin;
+import org.branchgraph.files.Column.Role;
+
+/**
+ * A table whose rows give links, under the name that those links store as their origin.
+ *
+ * <p>A corrected table often comes in a file with another name, format or columns, so the default
+ * name rests on none of those. A river is named after the columns of its far ends, such as {@code
+ * to:downstream}, and every table of links is {@code links}. Tables that share a default name are
+ * told apart by the types of their links.
+ */
+final class LinkTable {
+  static final String PLAIN = "links";
+
+  private static final String FROM = "from:";
+  private static final String TO = "to:";
+
+  /** How a row's entity stands to its link. */
+  enum Shape {
+    /** The rows have no entities. */
+    LINKS,
+    /** It is the source. */
+    DOWNSTREAM,
+    /** It is the target. */
+    UPSTREAM,
+    /** It is neither end. */
+    JUNCTIONS
+  }
+
+  /** Empty for an export, whose rows bring the origins that they had. */
+  final String name;
+
+  final Shape shape;
+
+  /** Whether the user gave the name. */
+  final boolean isNamed;
+
+  final boolean hasTypeColumn;
+  final boolean hasKeyColumn;
+
+  /** The number of its first file. */
+  final int file;
+
+  /** Those of its rows' links. */
+  final Set<String> types = ConcurrentHashMap.newKeySet();
+
+  /** Whether any link that the import has read is its own. */
+  volatile boolean isOnBranch;
+
+  /** Whether it has a stored reach between junctions whose link is not known. */
+  volatile boolean hasLostLink;
+
+  LinkTable(Sheet sheet, int file) {
+    String given = sheet.file.options().table;
+    this.shape = shapeOf(sheet);
+    this.name = given != null ? given : defaultName(sheet, shape);
+    this.isNamed = given != null;
+    this.hasTypeColumn = sheet.namesLinkTypes();
+    this.hasKeyColumn = sheet.hasKeys;
+    this.file = file;
+  }
+
+  static boolean isRiversDefault(String name) {
+    return name.startsWith(FROM) || name.startsWith(TO);
+  }
+
+  /** Equal for the files of one table. */
+  Object identity() {
+    return List.of(name, shape, hasTypeColumn, hasKeyColumn);
+  }
+
+  /** What a row's link stores. */
+  List<Origin> origins(String id) {
+    return name.isEmpty()
+        ? List.of()
+        : List.of(new Origin(Names.checked(name), shape == Shape.JUNCTIONS ? id : ""));
+  }
+
+  /** Whether a link of this type that the rows leave out is one that they may have given up. */
+  boolean speaksOf(String type) {
+    return types.contains(type) || (hasTypeColumn && (isNamed || shape != Shape.LINKS));
+  }
+
+  /**
+   * The link's origins in this table.
+   *
+   * @param reach between junctions, the one row that is meant, or an empty text for all
+   */
+  List<Origin> originsIn(Link link, String reach) {
+    if (link.origins().isEmpty() || !(isNamed || speaksOf(link.type()))) {
+      return List.of();
+    }
+    boolean anyRow = shape != Shape.JUNCTIONS || reach.isEmpty();
+    return link.origins().stream()
+        .filter(origin -> origin.table().equals(name) && (anyRow || origin.row().equals(reach)))
+        .toList();
+  }
+
+  /** The same as a test, which also notes that the branch knows the table. */
+  boolean owns(Link link, String reach) {
+    boolean owns = !originsIn(link, reach).isEmpty();
+    if (owns && !isOnBranch) {
+      isOnBranch = true;
+    }
+    return owns;
+  }
+
+  private static Shape shapeOf(Sheet sheet) {
+    if (!sheet.isRiver() || sheet.linkColumns.isEmpty()) {
+      return Shape.LINKS;
+    } else if (sheet.isOwnEnd(Role.SOURCE)) {
+      return Shape.DOWNSTREAM;
+    }
+    return sheet.isOwnEnd(Role.TARGET) ? Shape.UPSTREAM : Shape.JUNCTIONS;
+  }
+
+  private static String defaultName(Sheet sheet, Shape shape) {
+    if (shape == Shape.LINKS) {
+      return sheet.isExport ? "" : PLAIN;
+    }
+    List<String> ends = new ArrayList<>();
+    if (shape != Shape.DOWNSTREAM) {
+      ends.add(FROM + title(sheet, Role.SOURCE, "from", "source"));
+    }
+    if (shape != Shape.UPSTREAM) {
+      ends.add(TO + title(sheet, Role.TARGET, "to", "target"));
+    }
+    return String.join(",", ends);
+  }
+
+  /** An end's two usual titles are one, since a row of JSON that lacks the end shows neither. */
+  private static String title(Sheet sheet, Role end, String usual, String preferred) {
+    Column column = sheet.linkColumns.get(end);
+    String title = column == null ? usual : column.name.isEmpty() ? column.title : column.name;
+    return title.equalsIgnoreCase(usual) ? preferred : title.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,116 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.branchgraph.client.Link;
+import org.branchgraph.files.Fact.Tag;
+
+/**
+ * The stored links that no row lists, and that the table may or may not have made. The import
+ * writes them to a file and stops. The user then names those to remove by passing that file back.
+ */
+final class LinksInDoubt {
+  private final Staging staging;
+  private final Sorter links;
+  private final Earliest first = new Earliest();
+
+  LinksInDoubt(Staging staging, Scratch scratch) {
+    this.staging = staging;
+    this.links = new Sorter(scratch);
+  }
+
+  /** Passes on the links that the user has named. */
+  void readNamed() throws IOException {
+    Path file = staging.options.removeLinks;
+    if (file == null) {
+      return;
+    }
+    try (BufferedReader lines = Files.newBufferedReader(file)) {
+      long number = 0;
+      for (String line; (line = lines.readLine()) != null; ) {
+        number++;
+        if (!line.isBlank()) {
+          staging.pass(parse(line, file, number), Tag.NAMED);
+        }
+      }
+    }
+  }
+
+  /** Takes a link that is in doubt, and that the user has not named. */
+  void add(Fact at, Link link) {
+    String subject =
+        "no row lists the %s link %s with the key %s"
+            .formatted(quote(link.type()), LinkPlanner.ends(link), quote(link.key()));
+    String name = staging.table(at).name;
+    String other =
+        link.origins().stream()
+            .map(Link.Origin::table)
+            .filter(each -> !each.equals(name))
+            .findFirst()
+            .orElse(null);
+    String cause;
+    if (other == null) {
+      cause = "and the branch does not show whether this table made it";
+    } else if (at.tag() == Tag.OWN) {
+      cause =
+          "which the table %s has too, and the branch does not show whether that is this one with other columns"
+              .formatted(quote(other));
+    } else {
+      cause =
+          "which came from the table %s; pass --table with that name if the files correct that table, or with a new one if they are another"
+              .formatted(quote(other));
+    }
+    first.offer(at, subject + ", " + cause);
+    links.add(at);
+  }
+
+  void refuseIfAny(Progress progress) throws IOException {
+    if (first.count() == 0) {
+      return;
+    } else if (staging.options.decidesDoubts()) {
+      progress.note(
+          "links that no row lists, and that this table is not known to have made, stay (%s in all)"
+              .formatted(Progress.number(first.count())));
+      return;
+    }
+    Path file = Files.createTempFile(staging.options.reportFolder, "links-in-doubt-", ".jsonl");
+    try (var out = new JsonLinesWriter(file)) {
+      links.forEachRange(range -> range.forEachRemaining(fact -> out.write(Link.of(fact.link()))));
+      out.publish();
+    }
+    first.ifAny(
+        (at, cause) -> {
+          throw staging.error(
+              at,
+              ("%s. The links in doubt (%s in all) are listed in %s; pass that file to --remove-links,"
+                      + " without the lines of those that are to stay, or pass --add to keep them all")
+                  .formatted(cause, Progress.number(first.count()), file));
+        });
+  }
+
+  private static Link parse(String line, Path file, long number) {
+    try {
+      if (JsonValues.parse(line) instanceof Map<?, ?> row
+          && row.get("source") instanceof String source
+          && row.get("type") instanceof String type
+          && row.get("target") instanceof String target
+          && row.get("key") instanceof String key) {
+        return new Link(source, type, target, key, Map.of());
+      }
+    } catch (IOException e) {
+      String cause =
+          e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();
+      throw new BadFileException(file, number, "this is not valid JSON: " + cause);
+    }
+    throw new BadFileException(
+        file,
+        number,
+        "a link needs its source, type, target and key as text, as export writes them");
+  }
+}
