@@ -7,6 +7,12 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class AcceptBranchesRequest(_message.Message):
+    __slots__ = ["branches"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, branches: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class Accepted(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
@@ -139,6 +145,14 @@ class NodeStatus(_message.Message):
     zone: str
     def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., disk: _Optional[int] = ..., disk_use: _Optional[_Union[DiskUse, _Mapping]] = ..., refusals: _Optional[int] = ..., overloaded: bool = ...) -> None: ...
 
+class QuarantinedBranch(_message.Message):
+    __slots__ = ["kept_stamp", "name"]
+    KEPT_STAMP_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    kept_stamp: int
+    name: str
+    def __init__(self, name: _Optional[str] = ..., kept_stamp: _Optional[int] = ...) -> None: ...
+
 class RetireRequest(_message.Message):
     __slots__ = ["cancel", "node", "request_id", "ticket"]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
@@ -168,10 +182,12 @@ class Revival(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., survivor: _Optional[str] = ..., obstacle: _Optional[str] = ..., kept_stamp: _Optional[int] = ..., kept_unix_millis: _Optional[int] = ..., branches: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RevivalList(_message.Message):
-    __slots__ = ["revivals"]
+    __slots__ = ["quarantined", "revivals"]
+    QUARANTINED_FIELD_NUMBER: _ClassVar[int]
     REVIVALS_FIELD_NUMBER: _ClassVar[int]
+    quarantined: _containers.RepeatedCompositeFieldContainer[QuarantinedBranch]
     revivals: _containers.RepeatedCompositeFieldContainer[Revival]
-    def __init__(self, revivals: _Optional[_Iterable[_Union[Revival, _Mapping]]] = ...) -> None: ...
+    def __init__(self, revivals: _Optional[_Iterable[_Union[Revival, _Mapping]]] = ..., quarantined: _Optional[_Iterable[_Union[QuarantinedBranch, _Mapping]]] = ...) -> None: ...
 
 class ReviveRequest(_message.Message):
     __slots__ = ["accept_loss", "lost", "spared"]

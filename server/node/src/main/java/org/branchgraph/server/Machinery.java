@@ -66,13 +66,14 @@ record Machinery(
   /** Makes the node, whose peers are accepted from now on. */
   Node newNode(NodeSettings settings) {
     Node node = new Node(host(), settings);
-    transport.open(node::clusterId);
+    transport.open(node.identity());
     return node;
   }
 
   private Host host() {
     return new Host(
         transport.network(),
+        transport.network(Traffic.REJOIN),
         lanes.all(),
         heap,
         store,

@@ -53,6 +53,16 @@ record SetAsideFolders(DataFolder folder, RocksStore store) implements SetAside 
     }
   }
 
+  @Override
+  public void startAfresh(String reason) {
+    try {
+      folder.distrust(reason);
+      Restart.now();
+    } catch (Throwable e) {
+      throw new IOError(e);
+    }
+  }
+
   /** Null if it cannot be read. */
   private static @Nullable History historyIn(Path data) {
     try {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.log.Member;
@@ -209,6 +210,20 @@ public final class RaftReplication implements Replication, Closeable {
       Applier applier = new Applier(entries, machine);
       while (applier.applyUpTo(entries.lastIndex(), false)) {
         member.driver().lane().sleep(0);
+      }
+    }
+  }
+
+  @Override
+  public void forEachUnapplied(int group, StateMachine machine, Consumer<byte[]> reader) {
+    EntryLog entries = log(group);
+    if (machine.appliedIndex() < entries.baseIndex()) {
+      return;
+    }
+    Fragments fragments = new Fragments();
+    for (long index = machine.appliedIndex() + 1; index <= entries.lastIndex(); index++) {
+      if (fragments.add(entries.entry(index)) instanceof byte[] proposal) {
+        reader.accept(proposal);
       }
     }
   }

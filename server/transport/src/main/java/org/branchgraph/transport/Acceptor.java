@@ -14,7 +14,8 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +35,7 @@ final class Acceptor implements EpollIoHandle {
   private final IoEventLoop loop;
   private final Certificates certificates;
   private final Lobby<TlsSocket> lobby;
-  private final LongSupplier cluster;
+  private final Supplier<Identity> identity;
   private final Function<Hello, Links> destinations;
 
   /** Netty puts an accepted socket's address here. */
@@ -45,12 +46,12 @@ final class Acceptor implements EpollIoHandle {
       IoEventLoop loop,
       Certificates certificates,
       Lobby<TlsSocket> lobby,
-      LongSupplier cluster,
+      Supplier<Identity> identity,
       Function<Hello, Links> destinations) {
     this.listener = listener;
     this.loop = loop;
     this.certificates = certificates;
-    this.cluster = cluster;
+    this.identity = identity;
     this.destinations = destinations;
     this.lobby = lobby;
   }
@@ -101,10 +102,18 @@ final class Acceptor implements EpollIoHandle {
     @Override
     public void received(ByteBuffer bytes) throws ProtocolException {
       Hello hello = Hello.read(bytes);
-      hello.requireCluster(cluster.getAsLong());
+      Identity own = identity.get();
+      long cluster = own.cluster();
+      long revival = own.revival();
+      hello.requireCluster(cluster);
+      if (hello.isOfOtherRevival(cluster, revival)) {
+        own.turnedAway(hello.node());
+        Invariants.present(socket, "a socket").close();
+        return;
+      }
       Links links = destinations.apply(hello);
       Invariants.present(socket, "a socket")
-          .handOver(links.loop(), () -> links.accept(hello.node()));
+          .handOver(links.loop(), () -> links.accept(hello.node(), revival));
       closed();
     }
 

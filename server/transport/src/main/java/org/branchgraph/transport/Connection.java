@@ -9,11 +9,13 @@ final class Connection implements TlsSocket.User {
   private final Links links;
   private final String node;
   private final Outbox outbox;
+  private final long revival;
   private final FrameReader reader = new FrameReader();
   private final long bornNanos = System.nanoTime();
   private @Nullable TlsSocket socket;
 
-  Connection(Links links, String node, Outbox outbox) {
+  Connection(Links links, String node, Outbox outbox, long revival) {
+    this.revival = revival;
     this.links = links;
     this.node = node;
     this.outbox = outbox;
@@ -21,6 +23,17 @@ final class Connection implements TlsSocket.User {
 
   String node() {
     return node;
+  }
+
+  /** This node's, when the connection was made. */
+  long revival() {
+    return revival;
+  }
+
+  void close() {
+    if (socket != null) {
+      socket.close();
+    }
   }
 
   long ageMillis() {
@@ -45,8 +58,8 @@ final class Connection implements TlsSocket.User {
   @Override
   public void received(ByteBuffer bytes) throws ProtocolException {
     for (byte[] frame = reader.next(bytes); frame != null; frame = reader.next(bytes)) {
-      if (!links.deliver(node, frame) && socket != null) {
-        // This node is still starting. The close tells the peer so, sooner than a timeout would.
+      if (!links.deliver(this, frame) && socket != null) {
+        // The close tells the peer sooner than a timeout would.
         socket.close();
         return;
       }

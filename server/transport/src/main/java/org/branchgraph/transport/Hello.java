@@ -7,13 +7,13 @@ import java.nio.ByteBuffer;
 import java.util.Locale;
 
 /**
- * The first frame of a connection: {@code version(2) traffic(1) lane(1) cluster(8) node}. The
- * cluster is 0 while the node has none.
+ * The first frame of a connection: {@code version(2) traffic(1) lane(1) cluster(8) revival(8)
+ * node}. See {@link Identity}.
  */
-record Hello(Traffic traffic, int lane, long cluster, String node) {
+record Hello(Traffic traffic, int lane, long cluster, long revival, String node) {
   static final short WIRE_VERSION = 6;
   static final int LANES_MAX = 256;
-  private static final int FIXED_BYTES = 12;
+  private static final int FIXED_BYTES = 20;
 
   /** Reads a TLS record that holds nothing else. */
   static Hello read(ByteBuffer record) throws ProtocolException {
@@ -34,7 +34,8 @@ record Hello(Traffic traffic, int lane, long cluster, String node) {
       throw new ProtocolException("the peer did not name itself");
     }
     String node = new String(frame, FIXED_BYTES, frame.length - FIXED_BYTES, UTF_8);
-    return new Hello(Traffic.values()[traffic], Byte.toUnsignedInt(in.get()), in.getLong(), node);
+    return new Hello(
+        Traffic.values()[traffic], Byte.toUnsignedInt(in.get()), in.getLong(), in.getLong(), node);
   }
 
   /** Credentials do not tell: a folder may have been put beside another cluster's. */
@@ -50,10 +51,15 @@ record Hello(Traffic traffic, int lane, long cluster, String node) {
     }
   }
 
+  /** Whether a revival has come between its sender and a node with this cluster and revival. */
+  boolean isOfOtherRevival(long ownCluster, long ownRevival) {
+    return traffic != Traffic.REJOIN && ownCluster != 0 && cluster != 0 && revival != ownRevival;
+  }
+
   @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the wire format.
   void write(ByteBuffer out) {
     byte[] name = node.getBytes(UTF_8);
     out.putInt(FIXED_BYTES + name.length).putShort(WIRE_VERSION);
-    out.put((byte) traffic.ordinal()).put((byte) lane).putLong(cluster).put(name);
+    out.put((byte) traffic.ordinal()).put((byte) lane).putLong(cluster).putLong(revival).put(name);
   }
 }

@@ -51,9 +51,14 @@ final class Links {
   void send(String node, byte[] frame) {
     Connection connection = connections.get(node);
     if (connection == null) {
-      connection = new Connection(this, node, transport.newOutbox());
+      connection =
+          new Connection(this, node, transport.newOutbox(), transport.identity().revival());
       connections.put(node, connection);
       transport.dial(this, connection, failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0);
+    }
+    if (network.hasLeft(connection.revival())) {
+      loop.execute(connection::close);
+      return;
     }
     if (!connection.hasBytes()) {
       if (unflushed.isEmpty()) {
@@ -84,9 +89,9 @@ final class Links {
    * A peer dials only when it has no connection, so an older one of ours may be dead at its end. It
    * is left open all the same: after slow handshakes, the peer may be sending on it.
    */
-  Connection accept(String node) {
+  Connection accept(String node, long revival) {
     network.noteReach(node, true);
-    Connection connection = new Connection(this, node, transport.newOutbox());
+    Connection connection = new Connection(this, node, transport.newOutbox(), revival);
     Connection earlier = connections.get(node);
     if (earlier == null || earlier.ageMillis() > CROSSED_DIALS_MILLIS) {
       connections.put(node, connection);
@@ -94,9 +99,9 @@ final class Links {
     return connection;
   }
 
-  /** Returns false if nobody listens yet. */
-  boolean deliver(String node, byte[] frame) {
-    return network.deliver(node, frame);
+  /** Returns false if nobody listens yet, or this node has gone on to another revival. */
+  boolean deliver(Connection connection, byte[] frame) {
+    return !network.hasLeft(connection.revival()) && network.deliver(connection.node(), frame);
   }
 
   /** The end of one that has been replaced says nothing about the peer. */

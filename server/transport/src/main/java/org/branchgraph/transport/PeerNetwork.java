@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -79,12 +80,18 @@ final class PeerNetwork implements Network {
     int others = loops.size() - 1;
     IoEventLoop loop =
         (IoEventLoop) loops.get(lane == 0 || others == 0 ? 0 : 1 + (lane - 1) % others);
-    byLane.compareAndSet(
-        lane,
-        null,
-        new Links(
-            transport, this, () -> new Hello(traffic, lane, transport.cluster(), self()), loop));
+    byLane.compareAndSet(lane, null, new Links(transport, this, () -> hello(lane), loop));
     return links(lane);
+  }
+
+  private Hello hello(int lane) {
+    Identity own = transport.identity();
+    return new Hello(traffic, lane, own.cluster(), own.revival(), self());
+  }
+
+  /** Whether a connection that was made in that revival may carry no more frames. */
+  boolean hasLeft(long revival) {
+    return traffic != Traffic.REJOIN && revival != transport.identity().revival();
   }
 
   void noteReach(String node, boolean reached) {

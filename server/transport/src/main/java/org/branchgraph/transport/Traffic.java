@@ -12,5 +12,7 @@ public enum Traffic {
   /** Log entries and their acknowledgements. */
   LOG,
   /** Snapshots. */
-  BULK
+  BULK,
+  /** The only kind that passes between nodes of different revivals. */
+  REJOIN
 }

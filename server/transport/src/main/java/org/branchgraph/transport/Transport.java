@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.LongSupplier;
+import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Invariants;
@@ -52,7 +52,7 @@ public final class Transport implements AutoCloseable {
   private final Map<String, Approach> approaches = new HashMap<>();
 
   private final List<Runnable> startsOfAccepting = new ArrayList<>();
-  private volatile LongSupplier cluster = () -> 0;
+  private volatile Identity identity = new Unattached();
 
   /**
    * Listens on the node's peer address, {@code host:port}. Peers wait until it is {@linkplain #open
@@ -69,7 +69,7 @@ public final class Transport implements AutoCloseable {
   public Transport(String self, Certificates certificates, List<EventLoop> loops)
       throws IOException {
     this(self, certificates, loops, new HeapBudget(Runtime.getRuntime().maxMemory()));
-    open(() -> 0);
+    open(identity);
   }
 
   Transport(
@@ -103,24 +103,20 @@ public final class Transport implements AutoCloseable {
                   handshakes,
                   certificates,
                   lobby,
-                  this::cluster,
+                  this::identity,
                   hello -> peers(hello.traffic()).links(hello.lane()))
               .register());
     }
   }
 
-  /**
-   * Begins to accept peers, but for those of other clusters.
-   *
-   * @param clusterId gives 0 while this node has none; any thread may ask
-   */
-  public void open(LongSupplier clusterId) {
-    cluster = clusterId;
+  /** Begins to accept peers, but for those of other clusters and other revivals. */
+  public void open(Identity own) {
+    identity = own;
     startsOfAccepting.forEach(Runnable::run);
   }
 
-  long cluster() {
-    return cluster.getAsLong();
+  Identity identity() {
+    return identity;
   }
 
   /** Stops listening. Call it before the loops end. */
@@ -183,6 +179,23 @@ public final class Transport implements AutoCloseable {
     }
     Socket socket = Sockets.connecting(address, remote);
     return new TlsSocket(socket, certificates.newClientEngine(), remote.toString(), dial);
+  }
+
+  private record Unattached() implements Identity {
+    @Override
+    public long cluster() {
+      return 0;
+    }
+
+    @Override
+    public long revival() {
+      return 0;
+    }
+
+    @Override
+    public void turnedAway(String node) {
+      throw new IllegalStateException("a node without a cluster turns nobody away");
+    }
   }
 
   private static InetSocketAddress resolve(String node) {

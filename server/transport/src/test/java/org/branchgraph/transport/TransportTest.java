@@ -32,6 +32,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
+import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +48,7 @@ class TransportTest {
   @TempDir Path folder;
   private final List<Peer> peers = new ArrayList<>();
 
-  private static final class Peer implements Network.Listener {
+  private static final class Peer implements Identity, Network.Listener {
     final EventLoopGroup group;
     final List<EventLoop> loops;
     final HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
@@ -56,7 +57,9 @@ class TransportTest {
     final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
     volatile String lastSender = "";
     volatile int lastLane;
+    final BlockingQueue<String> turnedAway = new LinkedBlockingQueue<>();
     volatile long cluster;
+    volatile long revival;
 
     Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
       group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
@@ -67,7 +70,22 @@ class TransportTest {
     }
 
     void open() {
-      transport.open(() -> cluster);
+      transport.open(this);
+    }
+
+    @Override
+    public long cluster() {
+      return cluster;
+    }
+
+    @Override
+    public long revival() {
+      return revival;
+    }
+
+    @Override
+    public void turnedAway(String node) {
+      turnedAway.add(node);
     }
 
     void close() {
@@ -361,6 +379,26 @@ class TransportTest {
   }
 
   @Test
+  void aRevivalEndsOpenConnectionsAndLetsOnlyRejoiningPass() throws Exception {
+    Peer revived = start("one", freeAddress("127.0.0.1"));
+    Peer lost = start("one", freeAddress("127.0.0.1"));
+    revived.cluster = 1;
+    lost.cluster = 1;
+    lost.send(revived.address(), (byte) 1);
+    assertThat(revived.frames.take()).containsExactly(1);
+
+    revived.revival = 7;
+    lost.send(revived.address(), (byte) 2);
+    assertThat(lost.losses.take()).isEqualTo(revived.address());
+    lost.send(revived.address(), (byte) 3);
+    assertThat(revived.turnedAway.take()).isEqualTo(lost.address());
+
+    revived.transport.network(Traffic.REJOIN).listen(revived);
+    lost.transport.network(Traffic.REJOIN).send(revived.address(), new byte[] {4});
+    assertThat(revived.frames.take()).containsExactly(4);
+  }
+
+  @Test
   void aNodeThatTrustsUsButHasAForeignCertificateIsRefused() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     Path foreign = issue("two");
@@ -453,7 +491,7 @@ class TransportTest {
   @Test
   void anUnknownWireVersionIsRefused() {
     ByteBuffer hello = ByteBuffer.allocate(100);
-    new Hello(Traffic.LOG, 0, 0, "a:1").write(hello);
+    new Hello(Traffic.LOG, 0, 0, 0, "a:1").write(hello);
     hello.array()[Integer.BYTES + 1]++;
     assertThatThrownBy(() -> Hello.read(hello.flip()))
         .isInstanceOf(ProtocolException.class)

@@ -1,12 +1,15 @@
 package org.branchgraph.cli;
 
+import com.google.common.collect.Iterables;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.branchgraph.api.AcceptBranchesRequest;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.QuarantinedBranch;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
@@ -19,33 +22,84 @@ import picocli.CommandLine.Parameters;
     name = "revive",
     description =
         "Start shards that have lost their majority for good again, from a replica that is left."
-            + " Without --accept-loss it only says what may be lost.")
+            + " Without --accept-loss it only says what may be lost. Without nodes it lists the"
+            + " branches that a revival has quarantined.")
 final class ReviveCommand extends ClientCommand {
   private static final int BRANCHES_NAMED_MAX = 8;
   private static final String WARNING =
       """
-      Acknowledged commits may be lost, and one that spanned shards may be left in part.
-      Make sure that the lost nodes are off. If they return, their replicas of these shards are erased.
+      Acknowledged commits may be lost. The branches named will be quarantined until you accept what is left of them.
+      Switch the lost nodes off first: if they are only cut off, they go on taking commits that the cluster never gets.
       Nothing has been changed. To go ahead, add --accept-loss.""";
   private static final String AFTERWARDS =
       """
-      Revived. Now run `check`, add nodes until `status` is healthy, and retire the lost ones.
-      Start a lost node only on an empty folder: two old ones could outvote the revival for a while.""";
+      Revived. Add nodes until `status` is healthy, and retire the lost ones.
+      If a lost node starts again, it moves what the cluster has given up to set-aside-* in its folder.""";
+  private static final String CHOICE =
+      """
+      A quarantined branch takes no commits, and is read only up to its stamp. Later commits may be left in part.
+      To go on from a whole state:       branchgraph branch fork NEW --from BRANCH --at STAMP
+      To go on with all that is left:    branchgraph revive --accept-branch BRANCH, and then `check`""";
 
   @Parameters(
       paramLabel = "NODE",
-      arity = "1..*",
+      arity = "0..*",
       description = "The nodes whose data is gone for good, by name or address.")
-  private List<String> lost;
+  private List<String> lost = List.of();
 
-  @Option(names = "--accept-loss", description = "Give up what only those nodes held.")
+  @Option(names = "--accept-loss", description = "Give up what only those nodes quarantined.")
   private boolean acceptLoss;
+
+  @Option(
+      names = "--accept-branch",
+      paramLabel = "GLOB",
+      description = "Put a quarantined branch back into use as it is. May be repeated.")
+  private List<String> accepted = List.of();
 
   private boolean done;
 
   @Override
   void run(Database db) {
-    run(request -> db.call(ClusterGrpc.getReviveShardsMethod(), request));
+    if (lost.isEmpty() && acceptLoss) {
+      throw new Failure("name the nodes that are lost");
+    } else if (!lost.isEmpty() && !accepted.isEmpty()) {
+      throw new Failure("revive first, and accept branches in a command of its own");
+    } else if (lost.isEmpty()) {
+      acceptAndList(db);
+    } else {
+      run(request -> db.call(ClusterGrpc.getReviveShardsMethod(), request));
+    }
+  }
+
+  private void acceptAndList(Database db) {
+    if (!accepted.isEmpty()) {
+      db.call(
+          ClusterGrpc.getAcceptBranchesMethod(),
+          AcceptBranchesRequest.newBuilder().addAllBranches(accepted).build());
+    }
+    RevivalList list =
+        db.call(ClusterGrpc.getReviveShardsMethod(), ReviveRequest.getDefaultInstance());
+    output.result(ProtoJson.of(list), quarantine(list, Integer.MAX_VALUE));
+    done = true;
+  }
+
+  private static String quarantine(RevivalList list, int namedMax) {
+    if (list.getQuarantinedCount() == 0) {
+      return "No branch is quarantined.";
+    }
+    StringBuilder text = new StringBuilder();
+    for (QuarantinedBranch branch : Iterables.limit(list.getQuarantinedList(), namedMax)) {
+      long kept = branch.getKeptStamp();
+      text.append(
+          "Quarantined: %s, %s\n"
+              .formatted(
+                  branch.getName(),
+                  kept == 0 ? "with no whole stamp" : "whole up to stamp " + kept));
+    }
+    if (list.getQuarantinedCount() > namedMax) {
+      text.append("`branchgraph revive` lists all %s.\n".formatted(list.getQuarantinedCount()));
+    }
+    return text + CHOICE;
   }
 
   void run(Function<ReviveRequest, RevivalList> node) {
@@ -66,7 +120,8 @@ final class ReviveCommand extends ClientCommand {
         report.getRevivalsList().stream()
             .map(ReviveCommand::line)
             .collect(Collectors.joining("\n"));
-    String advice = acceptLoss ? AFTERWARDS : WARNING;
+    String advice =
+        acceptLoss ? AFTERWARDS + "\n\n" + quarantine(report, BRANCHES_NAMED_MAX) : WARNING;
     output.result(ProtoJson.of(report), anyPossible(report) ? lines + "\n\n" + advice : lines);
   }
 
@@ -82,7 +137,7 @@ final class ReviveCommand extends ClientCommand {
     Map<Integer, Revival> byShard = new LinkedHashMap<>();
     plan.getRevivalsList().forEach(each -> byShard.put(each.getShard(), each));
     reply.getRevivalsList().forEach(each -> byShard.put(each.getShard(), each));
-    return RevivalList.newBuilder().addAllRevivals(byShard.values()).build();
+    return reply.toBuilder().clearRevivals().addAllRevivals(byShard.values()).build();
   }
 
   @Override

@@ -81,7 +81,7 @@ class DenialTest {
               + " Release ResolveChange",
           ADMIN,
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
-              + " PurgeBranch DeclareLost ReviveShards",
+              + " PurgeBranch DeclareLost ReviveShards AcceptBranches",
           PARTNER,
           "GetHoldings ApplyChunks Settle");
 

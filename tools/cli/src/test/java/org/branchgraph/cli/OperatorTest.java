@@ -84,6 +84,9 @@ class OperatorTest {
             "The catalog, from node-0", "may lose the commits after", "main", "--accept-loss");
 
     succeed("revive", "node-1", "node-2", "--accept-loss");
+    assertThat(run("put", "weir", "--type", "Dam").err()).contains("'main' is quarantined");
+    assertThat(run("revive").out()).contains("Quarantined: main, whole up to stamp");
+    assertThat(run("revive", "--accept-branch", "*").out()).contains("No branch is quarantined");
     await(() -> run("put", "weir", "--type", "Dam").exitCode() == 0);
     cluster.node(1).start();
     cluster.node(2).wipe();

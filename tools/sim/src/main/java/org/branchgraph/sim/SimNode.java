@@ -91,6 +91,7 @@ public final class SimNode implements Server {
         new Node(
             new org.branchgraph.core.node.Host(
                 process.network(Traffic.CALLS),
+                process.network(Traffic.REJOIN),
                 lanes,
                 new HeapBudget(heapBytes),
                 host.store(),
@@ -99,6 +100,8 @@ public final class SimNode implements Server {
                 host::wallMicros,
                 secrets),
             settings);
+    process.identify(node.identity());
+    host.setAside().startAfreshBy(() -> process.newLane().execute(this::startAfresh));
     if (warmUp != null) {
       node.warmUpWith(warmUp);
     }

@@ -13,12 +13,14 @@ import org.branchgraph.core.store.Store;
 /**
  * All that a node takes from the world around it.
  *
+ * @param rejoinNetwork the only one that connects nodes whose {@link Identity#revival} differs
  * @param lanes at least one; the first is the control lane
  * @param wallMicros the machine's time since 1970, which may be wrong
  * @param secrets the source of new tokens; must be thread-safe, and unpredictable outside tests
  */
 public record Host(
     Network network,
+    Network rejoinNetwork,
     List<Lane> lanes,
     HeapBudget heap,
     Store store,

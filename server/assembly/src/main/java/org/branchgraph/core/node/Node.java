@@ -15,7 +15,6 @@ import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
-import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
@@ -27,6 +26,7 @@ import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.collector.Collector;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -66,7 +66,14 @@ public final class Node {
     membership =
         new Membership(
             new NodeParts(
-                rpc, settings, host.store(), host.setAside(), host.replication(), catalog, clock),
+                rpc,
+                host.rejoinNetwork(),
+                settings,
+                host.store(),
+                host.setAside(),
+                host.replication(),
+                catalog,
+                clock),
             exchange,
             update -> Tokens.addFirst(update, settings.adminTokenHash(), clock.now()));
     InheritedCache cache = new InheritedCache(settings.inheritedBytes());
@@ -163,9 +170,9 @@ public final class Node {
     return membership.hasJoined() && !membership.isDraining();
   }
 
-  /** 0 until it belongs to a cluster. */
-  public long clusterId() {
-    return Figure.CLUSTER_ID.in(catalog.view());
+  /** For the host to show to peers, and to check theirs against. */
+  public Identity identity() {
+    return membership.identity();
   }
 
   /** Whether no peer could give it all its replicas back. Ask once it has joined. */

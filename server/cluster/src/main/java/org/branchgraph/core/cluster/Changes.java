@@ -11,7 +11,6 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
@@ -81,25 +80,15 @@ public final class Changes {
 
   /**
    * Makes a new member on the survivor's node the group's only one. The lost members cannot reach
-   * it, since they know only the survivor. A split goes on, as the survivor may have applied it.
+   * it, since they know only the survivor.
    */
-  public static void revive(Catalog.Update update, int id, Member survivor, long revival) {
+  public static void revive(Catalog.Update update, Shard row, Member survivor, long revival) {
     Shard.Builder group =
-        Groups.require(update, id).toBuilder()
-            .setRevivedFrom(survivor)
-            .setRevival(revival)
-            .clearUnconfirmed();
+        row.toBuilder().setRevivedFrom(survivor).setRevival(revival).clearUnconfirmed();
     Groups.put(
         update, group.clearMembers().addMembers(newMember(update, survivor.getNode(), revival)));
     Figure.REVIVALS.set(update, revival);
-    dropMove(update, id);
-  }
-
-  public static void dropMove(Catalog.Update update, int group) {
-    Change change = of(update, group);
-    if (change != null && change.getChild() == 0) {
-      drop(update, group);
-    }
+    drop(update, row.getId());
   }
 
   public static void drop(Catalog.Update update, int group) {
@@ -149,10 +138,7 @@ public final class Changes {
     Shard group = Groups.require(update, change.getGroup());
     if (change.getChild() != 0) {
       Groups.put(update, group.toBuilder().setTo(change.getSplitAt()));
-      // Begun before the catalog's revival, the split may be long over and its child have moved.
-      long begun = update.versionOf(TABLE, Integer.toString(change.getGroup()));
-      Shard.Builder child = childOf(group, change).toBuilder().setBornAt(now);
-      Groups.put(update, child.setUnconfirmed(Epochs.isOfLater(update.version(), begun)));
+      Groups.put(update, childOf(group, change).toBuilder().setBornAt(now));
     } else if (change.hasJoining()) {
       int place = group.getMembersList().indexOf(change.getLeaving());
       Member joined = change.getJoining();

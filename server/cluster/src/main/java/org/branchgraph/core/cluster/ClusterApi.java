@@ -6,12 +6,14 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.util.List;
+import org.branchgraph.api.AcceptBranchesRequest;
 import org.branchgraph.api.Accepted;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.LostNode;
 import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.api.LostNodesGrpc;
+import org.branchgraph.api.Glob;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.RevivalList;
@@ -19,15 +21,20 @@ import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.placement.SplitPoints;
 import org.branchgraph.core.cluster.placement.Spread;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -39,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterApi {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterApi.class);
   private static final long REFRESH_MILLIS = 300;
+  private static final int PATTERNS_MAX = 100;
 
   private interface Order<Q> {
     void carryOut(ClientChange change, Catalog.Update update, Q request);
@@ -66,6 +74,7 @@ public final class ClusterApi {
     serveChange(api, ClusterGrpc.getMoveReplicaMethod(), ClusterApi::move);
     api.serve(ClusterGrpc.getReviveShardsMethod(), Caller.Role.ADMIN, this::revive);
     api.serve(LostNodesGrpc.getDeclareLostMethod(), Caller.Role.ADMIN, this::declareLost);
+    api.serve(ClusterGrpc.getAcceptBranchesMethod(), Caller.Role.ADMIN, this::accept);
   }
 
   private <Q extends Message> void serveChange(
@@ -100,6 +109,34 @@ public final class ClusterApi {
     LostNodeReply reply = membership.declareLost(lane, request.getNode());
     LOG.warn("User '{}' has declared {} lost", caller.user(), request.getNode());
     return reply;
+  }
+
+  private Accepted accept(Caller caller, AcceptBranchesRequest request, Deadline deadline) {
+    if (request.getBranchesCount() == 0 || request.getBranchesCount() > PATTERNS_MAX) {
+      throw INVALID_ARGUMENT.because("name from 1 to 100 branches, or use a glob such as '*'");
+    }
+    request.getBranchesList().forEach(pattern -> Limits.checkName("branch name", pattern));
+    catalog.change(
+        deadline,
+        update ->
+            request.getBranchesList().stream()
+                .flatMap(pattern -> matching(update, pattern).stream())
+                .filter(Quarantine::covers)
+                .forEach(branch -> Quarantine.accept(update, branch)));
+    LOG.warn("User '{}' accepts what is left of {}", caller.user(), request.getBranchesList());
+    return Accepted.getDefaultInstance();
+  }
+
+  private static List<Branch> matching(CatalogView view, String pattern) {
+    Glob glob = new Glob(pattern);
+    List<Branch> found =
+        view.branchNamed(pattern) instanceof Branch exact
+            ? List.of(exact)
+            : view.branchesAfter("").filter(each -> glob.matches(each.getName())).toList();
+    if (found.isEmpty()) {
+      throw NoBranch.named(pattern);
+    }
+    return found;
   }
 
   private static void retire(ClientChange change, Catalog.Update update, RetireRequest request) {

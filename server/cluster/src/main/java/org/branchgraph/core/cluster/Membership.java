@@ -28,6 +28,8 @@ import org.branchgraph.core.cluster.hosting.ShardSite;
 import org.branchgraph.core.cluster.hosting.Site;
 import org.branchgraph.core.cluster.hosting.SiteReports;
 import org.branchgraph.core.cluster.placement.Steward;
+import org.branchgraph.core.cluster.recovery.Inventories;
+import org.branchgraph.core.cluster.recovery.Rejoining;
 import org.branchgraph.core.cluster.recovery.Reviver;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.cluster.status.StatusReport;
@@ -37,6 +39,7 @@ import org.branchgraph.core.cluster.status.Waits;
 import org.branchgraph.core.cluster.time.Heartbeat;
 import org.branchgraph.core.cluster.time.TimeKeeper;
 import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -80,6 +83,7 @@ public final class Membership {
   private final Survey survey;
   private final Reviver reviver;
   private final LostNodes lostNodes;
+  private final Rejoining rejoining;
   private final Vitals vitals;
   private final Waits waits;
   private final Duties duties;
@@ -110,8 +114,9 @@ public final class Membership {
     roomWatch = new RoomWatch(parts, headroom);
     survey = new Survey(rpc, parts.catalog());
     vitals = new Vitals(parts.clock());
-    reviver = new Reviver(parts, survey, hosting);
     lostNodes = new LostNodes(rpc, parts.catalog(), survey, parts.replication());
+    rejoining = new Rejoining(parts, self.getDisk());
+    reviver = new Reviver(parts, new Inventories(parts, survey, hosting, this::siteOf), rejoining);
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
@@ -147,21 +152,8 @@ public final class Membership {
   }
 
   private void attend(Site site) {
-    movers.add(
-        new Mover(
-            site,
-            parts.catalog(),
-            parts.clock(),
-            group -> site.lane().on(lane, () -> tenancyOf(group))));
+    movers.add(new Mover(site, parts.catalog(), parts.clock()));
     reports.add(new SiteReports(lane, site));
-  }
-
-  private Tenancy tenancyOf(int group) {
-    Tenancy tenancy = hosting.tenancy(group);
-    if (tenancy == null) {
-      throw UNAVAILABLE.because("this node no longer holds " + Groups.name(group));
-    }
-    return tenancy;
   }
 
   private Site siteOf(int group) {
@@ -185,6 +177,10 @@ public final class Membership {
     warming.use(warmUp);
   }
 
+  public Identity identity() {
+    return rejoining;
+  }
+
   public Vitals vitals() {
     return vitals;
   }
@@ -195,6 +191,7 @@ public final class Membership {
 
   /** Runs in a fiber of the control lane. A node in service needs no catalog to start again. */
   public void join() {
+    rejoining.start();
     Delta charter = admission.findCluster();
     if (charter != null) {
       hosting.found(charter);
@@ -314,7 +311,6 @@ public final class Membership {
       throw UNAVAILABLE.because("node " + self.getName() + " is starting");
     }
     long began = lane.nanos();
-    parts.catalog().successions().follow(request.getAsker(), request.getCatalogVersion());
     NodeReport.Builder report = ownReport();
     if (request.getTimings()) {
       report.setTimings(timings.get());
@@ -335,6 +331,7 @@ public final class Membership {
             .setDraining(draining)
             .setCatalogVersion(parts.catalog().view().version())
             .setDiskUse(diskUse())
+            .addAllRivals(rejoining.rivals())
             .addAllUnderRepair(hosting.underRepair())
             .addAllDoubted(parts.replication().doubted())
             .addAllWithoutRoom(parts.replication().withoutRoom(lane.nanos()))

@@ -4,6 +4,7 @@ import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.net.Network;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.store.Store;
 
@@ -14,6 +15,7 @@ import org.branchgraph.core.store.Store;
  */
 public record NodeParts(
     Rpc rpc,
+    Network rejoinNetwork,
     NodeSettings settings,
     Store store,
     SetAside setAside,

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.store.KeyRange;
 
@@ -38,7 +39,11 @@ public final class ShardIds {
   /** Passes over those that the lost members, or a revival that was missed, may have dealt out. */
   public static void skipLost(Catalog.Update update, RandomGenerator random) {
     int skipped = random.nextInt(SKIPPED_MIN, SKIPPED_MAX);
-    Figure.LAST_SHARD_ID.set(update, Figure.LAST_SHARD_ID.in(update) + skipped);
+    long last =
+        update.shards().stream()
+            .mapToLong(Shard::getId)
+            .reduce(Figure.LAST_SHARD_ID.in(update), Math::max);
+    Figure.LAST_SHARD_ID.set(update, last + skipped);
   }
 
   /** 0 if the cluster has as many shards as it can have. */

@@ -15,6 +15,7 @@ import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.AllClear;
@@ -267,7 +268,12 @@ final class PassRun {
 
   private @Nullable Branch liveBranch(int id) {
     Branch branch = gateway.catalog().view().branch(id);
-    return branch == null || branch.getDeletedAt() != 0 || branch.getMirror() ? null : branch;
+    return branch == null
+            || branch.getDeletedAt() != 0
+            || branch.getMirror()
+            || Quarantine.covers(branch)
+        ? null
+        : branch;
   }
 
   /**

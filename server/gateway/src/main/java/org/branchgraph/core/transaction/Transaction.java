@@ -16,6 +16,7 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -284,6 +285,7 @@ public final class Transaction extends Bag.Member {
     } else if (rescues != null) {
       rescues.requireUsable(steps);
     }
+    Quarantine.requireInUse(layers.branch());
     dropPreview();
     Committer committer = transactions.committer(deadline());
     boolean nearLimit = false;

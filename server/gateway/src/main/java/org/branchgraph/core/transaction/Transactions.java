@@ -186,6 +186,7 @@ public final class Transactions {
             ? new BranchRef(begin.getBranch(), 0)
             : BranchRef.requested(begin.getBranch(), begin.getGeneration());
     Branch branch = views.branch(ref, deadline);
+    views.requireWhole(branch, begin.getAt() == 0 ? Long.MAX_VALUE : begin.getAt(), deadline);
     long mirrorAgeMillis = 0;
     if (branch.getMirror() && begin.getAt() == 0) {
       // A sync may have moved it on, or a restore have made an ordinary branch of it.

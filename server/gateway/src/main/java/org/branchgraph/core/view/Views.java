@@ -14,6 +14,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -28,6 +29,8 @@ public final class Views {
 
   /** A stamp this near may be a real one, from before the nodes' clocks came to agree. */
   private static final long SOON = 8 * Stamps.SECOND;
+
+  private static final long QUARANTINE_REFRESH_MILLIS = 1000;
 
   private final Catalog catalog;
   private final Clock clock;
@@ -95,6 +98,14 @@ public final class Views {
     return branch;
   }
 
+  /** See {@link Quarantine}. Asks the catalog only if this node's copy says no. */
+  public void requireWhole(Branch branch, long stamp, Deadline deadline) {
+    if (Quarantine.covers(branch) && stamp > branch.getQuarantinedAbove()) {
+      catalog.refreshIfReachable(deadline.within(QUARANTINE_REFRESH_MILLIS));
+      Quarantine.requireWhole(branch(BranchRef.of(branch), deadline), stamp);
+    }
+  }
+
   /** See {@link Liveness#isInDoubt}. */
   public boolean isInDoubt(Branch branch, Deadline deadline) {
     return liveness.isInDoubt(branch, deadline);
@@ -141,6 +152,7 @@ public final class Views {
       }
       return View.of(catalog.view(), branch(BranchRef.of(branch), deadline), stamp);
     }
+    requireWhole(branch, stamp, deadline);
     awaitPast(stamp, deadline);
     boolean pinned =
         stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);

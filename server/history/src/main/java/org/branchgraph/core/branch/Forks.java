@@ -18,6 +18,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
@@ -157,6 +158,7 @@ record Forks(Gateway gateway) {
     if (branch == null || branch.getDeletedAt() != 0) {
       throw NoBranch.anyMore();
     }
+    Quarantine.requireWhole(branch, stamp);
     boolean kept =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)

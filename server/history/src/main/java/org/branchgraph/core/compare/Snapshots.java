@@ -14,6 +14,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
@@ -128,6 +129,7 @@ public final class Snapshots {
   /** One stamp for all but mirrors, with every commit acknowledged before the call. */
   public List<NamedSnapshot> latest(List<Branch> branches, Deadline deadline) {
     List<Branch> writable = branches.stream().filter(branch -> !branch.getMirror()).toList();
+    writable.forEach(branch -> gateway.views().requireWhole(branch, Long.MAX_VALUE, deadline));
     long stamp = writable.isEmpty() ? 0 : gateway.views().barrier(writable, deadline);
     return branches.stream()
         .map(branch -> named(branch, branch.getMirror() ? lastPublished(branch) : stamp))
@@ -176,6 +178,8 @@ public final class Snapshots {
           describe(branch(catalog, lost.getBranch()), lost.getStamp())
               + " is past retention; a tag keeps a stamp for longer");
     }
+    read.forEach(
+        each -> Quarantine.requireWhole(branch(catalog, each.getBranch()), each.getStamp()));
     return catalog;
   }
 

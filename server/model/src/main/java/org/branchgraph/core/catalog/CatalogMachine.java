@@ -6,8 +6,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import com.google.common.primitives.Longs;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
@@ -162,31 +164,63 @@ public final class CatalogMachine implements StateMachine {
   }
 
   private void judge(Amendment amendment) {
-    if (verdicts.containsKey(amendment.getId()) || amendment.getBase() < progress.getForgotten()) {
+    if (!isNew(amendment)) {
       return;
     }
-    long version = ledger.current().version() + 1;
-    Delta.Builder delta = Delta.newBuilder().setBase(version - 1).setVersion(version);
-    boolean holds = amendment.getGuardsList().stream().allMatch(guard -> holds(guard, amendment));
-    if (holds) {
-      amendment
-          .getChangesList()
-          .forEach(row -> delta.addChanges(row.toBuilder().setVersion(version)));
-    }
+    boolean holds = holds(amendment, ledger.current());
+    Delta delta = deltaOf(amendment, holds, ledger.current());
     Batch batch = new Batch();
     remember(
         StoredVerdict.newBuilder()
             .setId(amendment.getId())
             .setVerdict(holds ? Verdict.APPLIED : Verdict.OUTDATED)
-            .setVersion(version)
+            .setVersion(delta.getVersion())
             .build(),
         batch);
-    ledger.apply(delta.build(), batch);
+    ledger.apply(delta, batch);
     bulletin.announce();
   }
 
-  private boolean holds(Guard guard, Amendment amendment) {
-    Collection<Row> rows = ledger.current().covered(guard.getPath(), guard.getPrefix());
+  /** See {@link Successions#foresee}. */
+  Delta foresee(List<byte[]> entries, Delta committed) {
+    Edition edition = ledger.current();
+    Set<Long> judged = new HashSet<>();
+    for (byte[] entry : entries) {
+      for (Amendment amendment : Protos.parse(CatalogEntry.parser(), entry).getAmendmentsList()) {
+        if (isNew(amendment) && judged.add(amendment.getId())) {
+          Delta delta = deltaOf(amendment, holds(amendment, edition), edition);
+          edition = edition.with(delta.getVersion(), delta.getChangesList());
+          if (edition.version() == committed.getVersion() && !edition.whole().equals(committed)) {
+            return committed;
+          }
+        }
+      }
+    }
+    return edition.version() > committed.getVersion() ? edition.whole() : committed;
+  }
+
+  private boolean isNew(Amendment amendment) {
+    return !verdicts.containsKey(amendment.getId())
+        && amendment.getBase() >= progress.getForgotten();
+  }
+
+  private static Delta deltaOf(Amendment amendment, boolean holds, Edition before) {
+    long version = before.version() + 1;
+    Delta.Builder delta = Delta.newBuilder().setBase(version - 1).setVersion(version);
+    if (holds) {
+      amendment
+          .getChangesList()
+          .forEach(row -> delta.addChanges(row.toBuilder().setVersion(version)));
+    }
+    return delta.build();
+  }
+
+  private static boolean holds(Amendment amendment, Edition edition) {
+    return amendment.getGuardsList().stream().allMatch(guard -> holds(guard, amendment, edition));
+  }
+
+  private static boolean holds(Guard guard, Amendment amendment, Edition edition) {
+    Collection<Row> rows = edition.covered(guard.getPath(), guard.getPrefix());
     return rows.size() == guard.getRows()
         && rows.stream().allMatch(row -> row.version <= amendment.getBase());
   }

@@ -34,7 +34,11 @@ public final class Draft implements Catalog.Update {
   }
 
   /** All of the catalog after an update that no group has agreed on. */
-  static Delta whole(Edition base, long version, Consumer<Catalog.Update> body) {
+  public static Delta after(Delta whole, long version, Consumer<Catalog.Update> body) {
+    return whole(Edition.EMPTY.with(whole.getVersion(), whole.getChangesList()), version, body);
+  }
+
+  private static Delta whole(Edition base, long version, Consumer<Catalog.Update> body) {
     Draft draft = new Draft(base);
     body.accept(draft);
     List<RowChange> changes =

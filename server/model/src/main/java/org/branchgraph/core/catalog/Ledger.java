@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
@@ -119,8 +118,6 @@ final class Ledger {
     if (question.getCluster() != 0 && question.getCluster() != Figure.CLUSTER_ID.in(current)) {
       throw UNAVAILABLE.because(
           "this node's data is from another cluster; give it an empty folder to join this one");
-    } else if (Epochs.isOfLater(question.getVersion(), current.version())) {
-      throw UNAVAILABLE.because("the catalog has been revived without this node");
     }
   }
 }

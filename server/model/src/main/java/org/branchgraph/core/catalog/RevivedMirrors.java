@@ -11,7 +11,7 @@ public final class RevivedMirrors {
   private final CatalogView catalog;
   private final Map<Shard, Long> kept;
 
-  private RevivedMirrors(CatalogView catalog, Map<Shard, Long> kept) {
+  RevivedMirrors(CatalogView catalog, Map<Shard, Long> kept) {
     this.catalog = catalog;
     this.kept = kept;
   }
@@ -67,7 +67,7 @@ public final class RevivedMirrors {
   /**
    * Whether it may lack what was written to it by that stamp of this cluster, or to its parents.
    */
-  private boolean mayLack(Branch copy, long settledAt) {
+  boolean mayLack(Branch copy, long settledAt) {
     long written = settledAt;
     for (Branch layer = copy; layer != null; layer = catalog.branch(layer.getParent())) {
       if (written > keptOf(layer.getId())) {
@@ -78,7 +78,7 @@ public final class RevivedMirrors {
     return false;
   }
 
-  private long keptOf(int layer) {
+  long keptOf(int layer) {
     return kept.entrySet().stream()
         .filter(shard -> Keys.firstPosition(layer) < shard.getKey().getTo())
         .filter(shard -> Keys.firstPosition(layer + 1) > shard.getKey().getFrom())

@@ -1,13 +1,10 @@
 package org.branchgraph.core.catalog;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
-import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
@@ -36,32 +33,23 @@ public final class Successions {
         });
   }
 
-  /** Brings this node's copy up to the newest of theirs. Throws unless all of them answer. */
-  public void gather(List<String> nodes) {
-    Promise.awaitAll(nodes.stream().map(this::fetch).toList());
+  /** Brings this node's copy up to that node's. */
+  public void fetch(String node) {
+    service.ask(node, COPY, null, lane.deadline(COPY_MILLIS));
+  }
+
+  /** All of this node's copy. */
+  public Delta whole() {
+    return copy.current().whole();
   }
 
   /**
-   * A lost majority that returns has a leader of its own, and so hears of the new one only here.
+   * The catalog that this node's member would have with these further entries of its log. The lost
+   * members may have committed them. If it is older than the committed one, or has gone another
+   * way, that is returned.
    */
-  public void follow(String node, long itsVersion) {
-    if (Epochs.isOfLater(itsVersion, copy.current().version())) {
-      fetch(node);
-    }
-  }
-
-  private Promise<Done> fetch(String node) {
-    return lane.start(() -> service.ask(node, COPY, null, lane.deadline(COPY_MILLIS)));
-  }
-
-  /**
-   * Begins the epoch in this node's copy, from that or from its member's state, whichever is newer.
-   * The update must make this node the group's only member.
-   */
-  public void begin(long now, Consumer<Catalog.Update> update) {
-    Edition members = new Ledger(store, CatalogMachine.GROUP).current();
-    Edition last = members.version() > copy.current().version() ? members : copy.current();
-    service.adopt(Draft.whole(last, Epochs.firstVersionAfter(last.version(), now), update));
+  public Delta foresee(List<byte[]> entries, Delta committed) {
+    return service.requireMember().foresee(entries, committed);
   }
 
   /** Makes the copy the first state of the group, whose member here must be closed. */

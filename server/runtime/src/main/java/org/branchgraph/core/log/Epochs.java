@@ -1,6 +1,6 @@
 package org.branchgraph.core.log;
 
-import org.branchgraph.core.runtime.Stamps;
+import java.util.random.RandomGenerator;
 
 /**
  * A group that is revived from one replica goes on in a new epoch. Its indexes and terms, and the
@@ -9,11 +9,8 @@ import org.branchgraph.core.runtime.Stamps;
 public final class Epochs {
   private static final int COUNTER_BITS = 40;
 
-  /** Above these, a revived catalog's version has the second of its revival. */
   private static final int VERSION_BITS = 32;
-
-  /** In 2088. It leaves room for later epochs, whatever a clock says. */
-  private static final long SECOND_MAX = 2_000_000_000;
+  private static final int VERSION_LEAP_MAX = 1 << 12;
 
   private Epochs() {}
 
@@ -25,10 +22,9 @@ public final class Epochs {
     return counter > 0 && counter == startOfNext(counter - 1);
   }
 
-  /** Two revivals that know nothing of each other get different epochs, in the order of time. */
-  public static long firstVersionAfter(long version, long now) {
-    long second = Math.min(now / Stamps.SECOND, SECOND_MAX);
-    return Math.max((version >> VERSION_BITS) + 1, second) << VERSION_BITS;
+  /** Leaps at random, since clients keep versions and may meet two rival revivals. */
+  public static long firstVersionAfter(long version, RandomGenerator random) {
+    return ((version >> VERSION_BITS) + random.nextInt(1, VERSION_LEAP_MAX)) << VERSION_BITS;
   }
 
   /** Of two versions of the catalog. */

@@ -2,6 +2,7 @@ package org.branchgraph.core.log;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.branchgraph.core.runtime.Lane;
 
 /** A node's replicated logs. Thread-safe. */
@@ -23,6 +24,12 @@ public interface Replication {
    * of its log, since the lost members may have committed that. Waits, on the member's lane.
    */
   void applyWholeLog(int group, StateMachine machine);
+
+  /**
+   * Shows the entries of this node's log that the machine has not applied, committed or not, and
+   * changes nothing. Call it on the member's lane.
+   */
+  void forEachUnapplied(int group, StateMachine machine, Consumer<byte[]> reader);
 
   /** Every member that a current catalog expects here is open, so no other log will be used. */
   void noteAllOpen();

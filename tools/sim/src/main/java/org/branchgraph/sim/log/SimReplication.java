@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Replication;
@@ -92,6 +93,11 @@ public final class SimReplication {
       @Override
       public void applyWholeLog(int group, StateMachine machine) {
         replication.applyWholeLog(group, machine);
+      }
+
+      @Override
+      public void forEachUnapplied(int group, StateMachine machine, Consumer<byte[]> reader) {
+        replication.forEachUnapplied(group, machine, reader);
       }
 
       @Override

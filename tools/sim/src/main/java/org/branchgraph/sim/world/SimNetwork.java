@@ -119,7 +119,9 @@ public final class SimNetwork {
       return;
     }
     if (!world.chance(lossChance)) {
-      world.after(heldMillis * MILLISECOND + travelNanos(), () -> deliver(sender, to, frame));
+      Long revival = sender.revival();
+      world.after(
+          heldMillis * MILLISECOND + travelNanos(), () -> deliver(sender, revival, to, frame));
     } else if (world.chance(0.5)) {
       reportLoss(sender, to);
     }
@@ -132,11 +134,11 @@ public final class SimNetwork {
     }
   }
 
-  private void deliver(SimPort sender, String to, byte[] frame) {
+  private void deliver(SimPort sender, @Nullable Long revival, String to, byte[] frame) {
     SimProcess receiver = processAt(to);
     Network.Listener listener =
         receiver == null ? null : receiver.port(sender.traffic()).listener();
-    if (receiver == null || listener == null) {
+    if (receiver == null || listener == null || receiver.turnsAway(sender.self(), revival)) {
       reportLoss(sender, to);
     } else {
       connections.computeIfAbsent(to, unused -> new LinkedHashSet<>()).add(sender);

@@ -35,6 +35,11 @@ final class SimPort implements Network {
     listener = newListener;
   }
 
+  /** Null if its frames pass whatever their receiver's revival is. */
+  @Nullable Long revival() {
+    return traffic == Traffic.REJOIN ? null : process.revival();
+  }
+
   Traffic traffic() {
     return traffic;
   }

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.raft.Background;
+import org.jspecify.annotations.Nullable;
 
 /** One life of a node, from boot to crash: its lanes, its threads and its end of the network. */
 public final class SimProcess {
@@ -21,6 +23,7 @@ public final class SimProcess {
   private final Map<Traffic, SimPort> ports = new EnumMap<>(Traffic.class);
   private final SimBackground background;
   private UnaryOperator<byte[]> filter = frame -> frame;
+  private @Nullable Identity identity;
   private boolean paused;
   private long workerMillis;
 
@@ -81,6 +84,25 @@ public final class SimProcess {
     return port(traffic);
   }
 
+  /** From now on it turns away the nodes of other revivals, as the real transport does. */
+  public void identify(Identity own) {
+    identity = own;
+  }
+
+  /** Null while it belongs to no cluster. */
+  @Nullable Long revival() {
+    return identity == null || identity.cluster() == 0 ? null : identity.revival();
+  }
+
+  /** Whether it refuses a frame that was sent in that revival. */
+  boolean turnsAway(String node, @Nullable Long revival) {
+    if (identity == null || revival == null || revival() == null || revival == identity.revival()) {
+      return false;
+    }
+    identity.turnedAway(node);
+    return true;
+  }
+
   public Background background() {
     return background;
   }
@@ -100,7 +122,7 @@ public final class SimProcess {
   }
 
   byte[] filtered(Traffic traffic, byte[] frame) {
-    return traffic == Traffic.CALLS ? frame : filter.apply(frame);
+    return traffic == Traffic.CALLS || traffic == Traffic.REJOIN ? frame : filter.apply(frame);
   }
 
   long nanos() {

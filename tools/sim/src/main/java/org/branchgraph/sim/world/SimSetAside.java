@@ -11,6 +11,7 @@ public final class SimSetAside implements SetAside {
   private final SimStore store;
   private final List<Store> kept = new ArrayList<>();
   private boolean distrusted;
+  private Runnable restart = () -> {};
   private @Nullable History history;
 
   SimSetAside(SimStore store) {
@@ -44,5 +45,15 @@ public final class SimSetAside implements SetAside {
   @Override
   public void keepStore(String reason) {
     kept.add(store.copy());
+  }
+
+  /** Takes what restarts the node that now runs on this disk. */
+  public void startAfreshBy(Runnable action) {
+    restart = action;
+  }
+
+  @Override
+  public void startAfresh(String reason) {
+    restart.run();
   }
 }

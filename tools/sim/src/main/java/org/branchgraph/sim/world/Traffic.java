@@ -5,5 +5,6 @@ public enum Traffic {
   CALLS,
   LOG,
   PULSE,
-  BULK
+  BULK,
+  REJOIN
 }

@@ -16,6 +16,7 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.Revival;
+import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.Tag;
@@ -32,9 +33,8 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Shards were split, moved or revived, and the catalog is revived from a node that missed it. */
+/** Shards were split, moved or revived, and `revive` is asked of a node that missed it. */
 class MissedByRevivalTest {
   private static final int ENTITIES = 200;
 
@@ -70,7 +70,7 @@ class MissedByRevivalTest {
   }
 
   @Test
-  void aSecondRevivalKeepsTheShardsThatTheFirstOnesCatalogMovedAndSplit() {
+  void aFolderThatMissedARevivalCannotGiveUpTheShardsThatWereMovedAndSplitSince() {
     Seeds.run(
         12,
         world -> {
@@ -87,7 +87,10 @@ class MissedByRevivalTest {
           }
           world.sleep(world.random().nextLong(world.pick(List.of(5000L, 90_000L))));
 
-          reviveAgain(cluster, members.get(1), List.of(members.get(0), members.get(2)));
+          List<SimNode> lost = List.of(members.get(0), members.get(2));
+          startOnly(cluster, members.get(1));
+          assertRefused(cluster, members.get(1), lost, "do not answer");
+          assertRefused(cluster, members.get(1), concat(lost, others), "no replica with its data");
           world.sleep(world.random().nextLong(90_000));
           cluster.nodes().forEach(SimNode::start);
 
@@ -96,132 +99,9 @@ class MissedByRevivalTest {
   }
 
   @Test
-  void aSecondRevivalKeepsAShardThatOnlyTheFirstCouldRevive() {
-    Seeds.run(
-        4,
-        world -> {
-          SimCluster cluster = filled(world, SimSpec.of(6));
-          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
-          List<SimNode> gone = allBut(cluster.nodes(), members).subList(1, 3);
-          lose(cluster, members.get(0), concat(members.subList(1, 3), gone));
-
-          List<SimNode> lost = concat(List.of(members.get(0), members.get(2)), gone);
-          assertThat(reviveAgain(cluster, members.get(1), lost))
-              .anyMatch(revival -> revival.getObstacle().contains("does not answer"));
-          allBut(cluster.nodes(), gone).forEach(SimNode::start);
-          world.sleep(15_000);
-          gone.forEach(SimNode::start);
-
-          assertWholeAndWritable(cluster);
-        });
-  }
-
-  @Test
-  void gatewaysFollowWhicheverHistoryOfAShardIsConfirmed() {
+  void commitsAfterAnAttemptAtASecondRevivalAreKept() {
     Seeds.run(
         8,
-        world -> {
-          SimCluster cluster = filled(world, SimSpec.of(6));
-          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
-          List<SimNode> others = allBut(cluster.nodes(), members);
-          List<SimNode> gone = others.subList(1, 3);
-          lose(cluster, members.get(0), concat(members.subList(1, 3), gone));
-          reviveAgain(cluster, members.get(1), List.of(members.get(0), members.get(2)));
-
-          // The first history serves, and is down again before the catalog has confirmed it.
-          List<SimNode> first = List.of(others.getFirst(), members.getFirst());
-          List<Runnable> feeds = first.stream().map(cluster::starveOfCatalog).toList();
-          first.forEach(SimNode::start);
-          SimBranch main = cluster.client(members.get(1)).branch("main");
-          assertThat(Checks.entities(main)).isEqualTo(ENTITIES + 1);
-          first.forEach(SimNode::crash);
-          feeds.forEach(Runnable::run);
-          gone.forEach(SimNode::start);
-          world.sleep(20_000);
-          cluster.nodes().forEach(SimNode::start);
-
-          assertWholeAndWritable(cluster);
-        });
-  }
-
-  @Test
-  void newForksDoNotGetTheRecordsOfThoseThatTheCatalogLost() {
-    Seeds.run(
-        3,
-        world -> {
-          // With so many shards for forks, ids are dealt out from the low end of each.
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(6).withShards(1, 12));
-          world.sleep(15_000);
-          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
-          List<String> names = IntStream.range(0, 200).mapToObj(i -> "f" + i).toList();
-          lose(cluster, members.getFirst(), members.subList(1, 3));
-          List<SimBranch> lost = cluster.client().branch("main").forkMany(names, 0);
-          lost.forEach(fork -> Checks.create(fork, "lost", 1));
-
-          reviveAgain(cluster, members.get(1), List.of(members.get(0), members.get(2)));
-          cluster.nodes().forEach(SimNode::start);
-          world.sleep(20_000);
-
-          List<SimBranch> forks = cluster.client().branch("main").forkMany(names, 0);
-          assertThat(forks).allMatch(fork -> Checks.entities(fork) == 1);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      "shards take the revived catalog's higher version for one that knows of the deletion")
-  void aTagThatComesBackAfterItWasPrunedIsReadRightOrRefused() {
-    Seeds.run(
-        2,
-        world -> {
-          SimCluster cluster = linked(world);
-          SimBranch main = cluster.client().branch("main");
-          Tag tag =
-              Tag.newBuilder().setBranch("main").setName("t").setStamp(setAll(main, 1)).build();
-          cluster.client().call(BranchesGrpc.getCreateTagMethod(), tag);
-          setAll(main, 2);
-          world.sleep(30_000);
-
-          missAndPrune(
-              cluster, () -> cluster.client().call(BranchesGrpc.getDeleteTagMethod(), tag));
-
-          assertAllOnesOrExpired(() -> main.at(tag.getStamp()));
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      "shards forget an erased layer, and the revived catalog's version passes their guard")
-  void aBranchThatComesBackAfterItWasErasedIsReadRightOrRefused() {
-    Seeds.run(
-        2,
-        world -> {
-          SimCluster cluster = linked(world);
-          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
-          SimBranch main = cluster.client().branch("main");
-          setAll(main, 2);
-          List<String> names = IntStream.range(0, 12).mapToObj(i -> "f" + i).toList();
-          Predicate<ShardStatus> isElsewhere =
-              shard -> !holders(cluster, shard.getId()).equals(members);
-          SimBranch fork =
-              main.forkMany(names, 0).stream()
-                  .filter(each -> isElsewhere.test(cluster.shardOf(each, "e0")))
-                  .findFirst()
-                  .orElseThrow();
-          setAll(fork, 1);
-          world.sleep(30_000);
-
-          missAndPrune(cluster, () -> cluster.client().deleteBranch(fork.name()));
-
-          assertAllOnesOrExpired(fork::strong);
-        });
-  }
-
-  @Test
-  @ExpectedToFail("the leader of an unconfirmed shard takes commits")
-  void commitsAfterASecondRevivalAreKeptWhicheverHistoryOfTheShardTookThem() {
-    Seeds.run(
-        4,
         world -> {
           SimCluster cluster = filled(world, SimSpec.of(6));
           List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
@@ -236,7 +116,9 @@ class MissedByRevivalTest {
                   .limit(2)
                   .toList();
           lose(cluster, members.get(0), concat(members.subList(1, 3), gone));
-          reviveAgain(cluster, members.get(1), List.of(members.get(0), members.get(2)));
+          startOnly(cluster, members.get(1));
+          assertRefused(
+              cluster, members.get(1), List.of(members.get(0), members.get(2)), "do not answer");
 
           // Each history has a gateway of its own, and neither leader reaches the catalog.
           List<SimNode> first = List.of(others.getFirst(), members.getFirst());
@@ -263,12 +145,107 @@ class MissedByRevivalTest {
 
           Checks.awaitSettled(cluster, status -> true);
           assertThat(acknowledged).allMatch(id -> main.read(tx -> tx.get(id) != null));
+          assertThat(Checks.entities(main)).isGreaterThan(ENTITIES);
         });
   }
 
   @Test
-  @ExpectedToFail("the survivor's replicas no longer cover the shard's old row")
-  void aShardIsRevivedAlthoughTheCatalogMissedThatItsChildCameAndWent() {
+  void newForksDoNotGetTheRecordsOfThoseThatTheCatalogLost() {
+    Seeds.run(
+        3,
+        world -> {
+          // With so many shards for forks, ids are dealt out from the low end of each.
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 12));
+          world.sleep(15_000);
+          List<String> names = IntStream.range(0, 200).mapToObj(i -> "f" + i).toList();
+          SimNode survivor = withoutLead(cluster);
+          List<SimNode> lost = allBut(cluster.nodes(), List.of(survivor));
+          missCatalog(
+              cluster,
+              survivor,
+              lost,
+              () ->
+                  cluster
+                      .client(lost.getFirst())
+                      .branch("main")
+                      .forkMany(names, 0)
+                      .forEach(fork -> Checks.create(fork, "lost", 1)));
+
+          Admin.at(cluster, survivor).reviveAndAccept(lost);
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(20_000);
+
+          List<SimBranch> forks = cluster.client().branch("main").forkMany(names, 0);
+          assertThat(forks).allMatch(fork -> Checks.entities(fork) == 1);
+        });
+  }
+
+  @Test
+  void aTagThatWasDeletedAndPrunedDoesNotComeBack() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = linked(world, 6);
+          Tag tag = tagOnes(cluster);
+
+          missAndPrune(
+              cluster, () -> cluster.client().call(BranchesGrpc.getDeleteTagMethod(), tag));
+
+          assertAllOnesOrExpired(() -> cluster.client().branch("main").at(tag.getStamp()));
+        });
+  }
+
+  @Test
+  void aBranchThatWasDeletedAndErasedDoesNotComeBack() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = linked(world, 6);
+          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
+          SimBranch main = cluster.client().branch("main");
+          setAll(main, 2);
+          List<String> names = IntStream.range(0, 12).mapToObj(i -> "f" + i).toList();
+          Predicate<ShardStatus> isElsewhere =
+              shard -> !holders(cluster, shard.getId()).equals(members);
+          SimBranch fork =
+              main.forkMany(names, 0).stream()
+                  .filter(each -> isElsewhere.test(cluster.shardOf(each, "e0")))
+                  .findFirst()
+                  .orElseThrow();
+          setAll(fork, 1);
+          world.sleep(30_000);
+
+          missAndPrune(cluster, () -> cluster.client().deleteBranch(fork.name()));
+
+          assertAllOnesOrExpired(fork::strong);
+        });
+  }
+
+  @Test
+  void aCatalogThatIsOlderThanAReplicasPruningIsNotRevived() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = linked(world, 3);
+          Tag tag = tagOnes(cluster);
+          SimNode survivor = withoutLead(cluster);
+          List<SimNode> lost = allBut(cluster.nodes(), List.of(survivor));
+
+          missCatalog(
+              cluster,
+              survivor,
+              lost,
+              () -> {
+                cluster.client(lost.getFirst()).call(BranchesGrpc.getDeleteTagMethod(), tag);
+                world.sleep(480_000);
+              });
+
+          assertRefused(cluster, survivor, lost, "pruned by a newer catalog");
+        });
+  }
+
+  @Test
+  void aShardIsRevivedAlthoughAMemberOfTheCatalogMissedThatItsChildCameAndWent() {
     Seeds.run(
         4,
         world -> {
@@ -283,12 +260,13 @@ class MissedByRevivalTest {
           world.sleep(20_000);
           assertThat(cluster.status().getShardsList())
               .noneMatch(shard -> shard.getTo() == parent.getTo());
-          reviveAgain(cluster, members.getFirst(), members.subList(1, 3));
+          startOnly(cluster, members.getFirst());
+          assertRefused(cluster, members.getFirst(), members.subList(1, 3), "do not answer");
           others.getFirst().start();
           world.sleep(20_000);
 
-          assertThat(
-                  revive(cluster, new SimNode[] {members.getFirst()}, others.subList(1, 3), true))
+          List<SimNode> lost = concat(members.subList(1, 3), others.subList(1, 3));
+          assertThat(revive(cluster, new SimNode[] {members.getFirst()}, lost, true))
               .filteredOn(revival -> revival.getShard() == parent.getId())
               .extracting(Revival::getObstacle)
               .containsExactly("");
@@ -296,8 +274,7 @@ class MissedByRevivalTest {
   }
 
   @Test
-  @ExpectedToFail("the parent takes the new split for done, and its child gets a row but no state")
-  void aSplitWhereAnUnlistedChildBeginsLeavesThatChildReadable() {
+  void aChildThatAMemberOfTheCatalogMissedIsListedWhereItHasMoved() {
     Seeds.run(
         4,
         world -> {
@@ -308,17 +285,25 @@ class MissedByRevivalTest {
           long middle = (parent.getFrom() + parent.getTo()) / 2;
           members.getLast().crash();
           cluster.splitAt(middle);
+          List<SimNode> added = new ArrayList<>();
           for (SimNode from : others) {
             SimNode to = cluster.addNode();
+            added.add(to);
             world.await("the new node", 30_000, to::isReady);
             world.sleep(2000);
             Checks.move(cluster, cluster.shardAt(middle).getId(), from.name(), to.name());
           }
-          // Or the crash may bring back an erased replica of the child, whose node would list it.
           others.forEach(node -> node.host().store().flush());
-          reviveAgain(cluster, members.getLast(), members.subList(0, 2));
+          List<SimNode> lost = members.subList(0, 2);
+          startOnly(cluster, members.getLast());
           others.forEach(SimNode::start);
           world.sleep(20_000);
+          assertRefused(cluster, members.getLast(), lost, "do not answer");
+          assertRefused(
+              cluster, members.getLast(), concat(lost, added), "no replica with its data");
+          added.forEach(SimNode::start);
+          world.sleep(20_000);
+          Admin.at(cluster, members.getLast()).reviveAndAccept(lost);
 
           ClientError.codeOf(() -> split(cluster.client(), parent.getId(), middle));
           world.sleep(10_000);
@@ -328,9 +313,98 @@ class MissedByRevivalTest {
         });
   }
 
+  @Test
+  void splitsOfAShardThatKeptItsMajorityAreListed() {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(6));
+          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
+          List<SimNode> others = allBut(cluster.nodes(), members);
+          ShardStatus parent = firstOn(cluster, others, 0);
+          SimNode leader = cluster.leaderOf(parent.getId());
+          SimNode steward = cluster.leaderOf(CatalogMachine.GROUP);
+          List<SimNode> lost =
+              List.of(leader, steward, allBut(members, List.of(steward)).getFirst());
+          List<SimNode> left = allBut(cluster.nodes(), lost);
+          List<Runnable> feeds = left.stream().map(cluster::starveOfCatalog).toList();
+          left.forEach(node -> cluster.replication().hold(CatalogMachine.GROUP, node.address()));
+          world.sleep(5000);
+          split(cluster.client(steward), parent.getId(), (parent.getFrom() + parent.getTo()) / 2);
+          world.sleep(3000);
+          lost.forEach(SimNode::crash);
+          feeds.forEach(Runnable::run);
+          cluster.replication().releaseAll();
+          world.sleep(15_000);
+          assertThat(left)
+              .allMatch(
+                  node ->
+                      node.gateway().catalog().view().shard(parent.getId()).getTo()
+                          == parent.getTo());
+
+          RevivalList report = Admin.at(cluster, left.getFirst()).reviveAndAccept(lost);
+          lost.forEach(SimNode::start);
+
+          assertThat(report.getRevivalsList()).noneMatch(each -> each.getShard() == parent.getId());
+          assertWholeAndWritable(cluster);
+        });
+  }
+
+  @Test
+  void theCatalogIsRevivedFromACopyIfAllItsMembersAreLost() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = filled(world, SimSpec.of(6));
+          List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
+          List<SimNode> others = allBut(cluster.nodes(), members);
+          for (ShardStatus shard : cluster.status().getShardsList()) {
+            if (shard.getId() != CatalogMachine.GROUP
+                && holders(cluster, shard.getId()).equals(members)) {
+              Checks.move(
+                  cluster, shard.getId(), members.getFirst().name(), others.getFirst().name());
+            }
+          }
+          world.sleep(3000);
+
+          lose(cluster, others.getLast(), members);
+          members.forEach(SimNode::start);
+
+          assertWholeAndWritable(cluster);
+        });
+  }
+
+  /** The survivor's shards follow what happens, and its catalog does not. Then the others stop. */
+  private static void missCatalog(
+      SimCluster cluster, SimNode survivor, List<SimNode> lost, Runnable events) {
+    for (ShardStatus shard : cluster.status().getShardsList()) {
+      if (shard.getLeader().equals(survivor.name())) {
+        cluster.replication().usurp(shard.getId(), lost.getFirst().address());
+      }
+    }
+    cluster.replication().hold(CatalogMachine.GROUP, survivor.address());
+    Runnable feed = cluster.starveOfCatalog(survivor);
+    cluster.world().sleep(5000);
+    events.run();
+    cluster.world().sleep(1000);
+    lost.forEach(SimNode::crash);
+    feed.run();
+    cluster.replication().releaseAll();
+    cluster.world().sleep(15_000);
+  }
+
+  private static Tag tagOnes(SimCluster cluster) {
+    SimBranch main = cluster.client().branch("main");
+    Tag tag = Tag.newBuilder().setBranch("main").setName("t").setStamp(setAll(main, 1)).build();
+    cluster.client().call(BranchesGrpc.getCreateTagMethod(), tag);
+    setAll(main, 2);
+    cluster.world().sleep(30_000);
+    return tag;
+  }
+
   /** With a short retention, and no garbage. */
-  private static SimCluster linked(World world) {
-    SimCluster cluster = filled(world, SimSpec.of(6).withRetention(10_000));
+  private static SimCluster linked(World world, int nodes) {
+    SimCluster cluster = filled(world, SimSpec.of(nodes).withRetention(10_000));
     cluster
         .client()
         .branch("main")
@@ -357,7 +431,7 @@ class MissedByRevivalTest {
     assertThat(refusal).isIn(null, ErrorCode.EXPIRED, ErrorCode.NOT_FOUND);
   }
 
-  /** The catalog goes on from a node that was down for the deletion, while all others are down. */
+  /** Revives through a node that was down for the deletion, which needs the others' copies. */
   private static void missAndPrune(SimCluster cluster, Runnable deletion) {
     List<SimNode> members = holders(cluster, CatalogMachine.GROUP);
     members.getFirst().crash();
@@ -365,9 +439,14 @@ class MissedByRevivalTest {
     cluster.retire(members.getFirst());
     deletion.run();
     cluster.world().sleep(480_000);
-    reviveAgain(cluster, members.getFirst(), members.subList(1, 3));
+    List<SimNode> lost =
+        holders(cluster, CatalogMachine.GROUP).stream().filter(members::contains).toList();
+    startOnly(cluster, members.getFirst());
+    assertRefused(cluster, members.getFirst(), lost, "do not answer");
     allBut(cluster.nodes(), members).forEach(SimNode::start);
     cluster.world().sleep(30_000);
+    Admin.at(cluster, members.getFirst()).reviveAndAccept(lost);
+    cluster.world().sleep(15_000);
   }
 
   /** The first shard from that position on that is on just these nodes. */
@@ -418,13 +497,20 @@ class MissedByRevivalTest {
     cluster.world().sleep(15_000);
   }
 
-  private static List<Revival> reviveAgain(
-      SimCluster cluster, SimNode survivor, List<SimNode> lost) {
+  private static void startOnly(SimCluster cluster, SimNode survivor) {
     cluster.nodes().stream().filter(SimNode::isUp).forEach(SimNode::crash);
-    cluster.replication().forkHistory();
     survivor.start();
     cluster.world().sleep(15_000);
-    return revive(cluster, new SimNode[] {survivor}, lost, true);
+  }
+
+  private static void assertRefused(
+      SimCluster cluster, SimNode through, List<SimNode> lost, String reason) {
+    Admin operator = Admin.at(cluster, through);
+    assertThat(operator.plan(lost).getRevivalsList())
+        .singleElement()
+        .satisfies(catalog -> assertThat(catalog.getObstacle()).contains(reason));
+    assertThat(ClientError.codeOf(() -> operator.revive(lost)))
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
   }
 
   private static void assertWholeAndWritable(SimCluster cluster) {

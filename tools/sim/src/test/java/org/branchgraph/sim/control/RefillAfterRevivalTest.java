@@ -2,8 +2,6 @@ package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
@@ -23,10 +21,8 @@ class RefillAfterRevivalTest {
           world.sleep(world.random().nextLong(20_000));
           cluster.node(1).crash();
           world.sleep(world.random().nextLong(5000, 30_000));
-          var request = ReviveRequest.newBuilder().setAcceptLoss(true);
-          request.addLost(cluster.node(1).name()).addLost(cluster.node(2).name());
+          Admin.at(cluster, cluster.node(0)).reviveAndAccept(cluster.nodes().subList(1, 3));
           var survivor = cluster.client(cluster.node(0));
-          survivor.call(ClusterGrpc.getReviveShardsMethod(), request.build());
           while (ClientError.codeOf(() -> Checks.create(survivor.branch("main"), "new", 1))
               != null) {
             world.sleep(100);

@@ -1,9 +1,7 @@
 package org.branchgraph.sim.control;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -17,13 +15,12 @@ import org.branchgraph.api.Entity;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Revival;
 import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -32,9 +29,8 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An operator brings back the groups whose majority is gone, and the lost nodes may return. */
+/** An operator brings back the groups whose majority is gone. */
 class RevivalOfShardsTest {
   private enum Fate {
     REPLACED,
@@ -204,28 +200,35 @@ class RevivalOfShardsTest {
     Seeds.run(
         3,
         world -> {
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
-          SimNode[] left = {cluster.node(0)};
-          List<SimNode> lost = cluster.nodes().subList(1, 3);
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(6).withShards(2, 2));
+          ShardStatus catalog = cluster.status().getShards(0);
+          List<SimNode> lost =
+              cluster.nodes().stream()
+                  .filter(node -> !catalog.getReplicasList().contains(node.name()))
+                  .limit(2)
+                  .toList();
           world.sleep(2000);
           lost.forEach(SimNode::crash);
           world.sleep(5000);
+          Admin operator = Admin.at(cluster);
+          int spared = operator.plan(lost).getRevivals(0).getShard();
           ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(true);
           lost.forEach(node -> request.addLost(node.name()));
 
           var reply =
               cluster
-                  .client(left)
-                  .call(ClusterGrpc.getReviveShardsMethod(), request.addSpared(1).build());
+                  .client()
+                  .call(ClusterGrpc.getReviveShardsMethod(), request.addSpared(spared).build());
           world.sleep(15_000);
 
           assertThat(reply.getRevivalsList())
+              .hasSizeGreaterThan(1)
               .filteredOn(revival -> !revival.getObstacle().isEmpty())
               .extracting(Revival::getShard)
-              .containsExactly(1);
-          assertThat(revive(cluster, left, lost, true))
+              .containsExactly(spared);
+          assertThat(operator.revive(lost).getRevivalsList())
               .singleElement()
-              .matches(revival -> revival.getShard() == 1 && revival.getObstacle().isEmpty());
+              .matches(revival -> revival.getShard() == spared && revival.getObstacle().isEmpty());
         });
   }
 
@@ -247,112 +250,6 @@ class RevivalOfShardsTest {
           Checks.awaitSettled(cluster, status -> true);
           assertThat(Roster.holdsOnlyCopy(survivor.gateway().catalog().view(), survivor.address()))
               .isFalse();
-        });
-  }
-
-  @Test
-  void lostNodesThatStartWhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased() {
-    Seeds.run(
-        4,
-        world -> {
-          SimCluster cluster = revivedOnFirstNode(world);
-          SimBranch main = cluster.client().branch("main");
-          cluster.nodes().subList(1, 3).forEach(SimNode::cutPower);
-          cluster.node(0).pause();
-          cluster.nodes().forEach(SimNode::start);
-          world.sleep(5000);
-          world.start(
-              () -> {
-                world.sleep(20_000);
-                cluster.node(0).resume();
-              });
-
-          SimBranch old = cluster.client(cluster.node(1)).branch(main);
-          ErrorCode refusal =
-              ClientError.codeOf(() -> old.write(tx -> tx.create("new0", "T", Map.of())));
-          world.sleep(20_000);
-
-          Checks.awaitSettled(cluster, status -> true);
-          assertThat(refusal != null || ids(cluster.client().branch("main")).contains("new0"))
-              .isTrue();
-        });
-  }
-
-  @Test
-  @ExpectedToFail("two lost nodes cannot tell this from a restart with the third node down")
-  void lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld() {
-    Seeds.run(
-        1,
-        world -> {
-          SimCluster cluster = revivedOnFirstNode(world);
-          Checks.create(cluster.client().branch("main"), "new", 1);
-          cluster.node(0).pause();
-
-          cluster.nodes().forEach(SimNode::start);
-          world.sleep(15_000);
-
-          SimBranch old = cluster.client(cluster.node(1)).branch("main");
-          ClientError.codeOf(() -> assertThat(ids(old)).contains("new0"));
-        });
-  }
-
-  @Test
-  void whatLostNodesAcknowledgeBeforeTheyHearOfTheRevivalIsSetAside() {
-    Seeds.run(
-        12,
-        world -> {
-          SimCluster cluster = revivedOnFirstNode(world);
-          List<SimNode> lost = cluster.nodes().subList(1, 3);
-          cluster.node(0).crash();
-          lost.forEach(SimNode::start);
-          world.sleep(15_000);
-          createWithText(cluster.client(cluster.node(1)).branch("main"), "acknowledged");
-          if (world.seed() % 2 == 0) {
-            lost.forEach(SimNode::crash);
-          }
-
-          cluster.nodes().forEach(SimNode::start);
-
-          world.sleep(10_000);
-          Checks.awaitSettled(cluster, status -> true);
-          assertThat(isSetAside(lost, "acknowledged")).isTrue();
-          assertThat(cluster.node(0).host().setAside().keptStores()).isEmpty();
-        });
-  }
-
-  @Test
-  void lostNodesWithASplitThatTheSurvivorMissedSetItsChildAsideAndGetTheShardBack() {
-    Seeds.run(
-        8,
-        world -> {
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
-          List<SimNode> lost = cluster.nodes().subList(1, 3);
-          Checks.create(cluster.client().branch("main"), "e", 200);
-          world.sleep(3000);
-          cluster.node(0).crash();
-          world.sleep(5000);
-          var split = SplitRequest.newBuilder().setShard(1);
-          cluster.client().call(ClusterGrpc.getSplitShardMethod(), split.build());
-          world.sleep(5000);
-          SimBranch old = cluster.client(cluster.node(1)).branch("main");
-          List<String> late = IntStream.range(10, 30).mapToObj(i -> "late" + i).toList();
-          late.forEach(id -> createWithText(old, id));
-          lost.forEach(SimNode::crash);
-          cluster.node(0).start();
-          world.sleep(15_000);
-          revive(cluster, new SimNode[] {cluster.node(0)}, lost, true);
-          world.sleep(15_000);
-          if (world.seed() % 2 == 0) {
-            // This child must not get the id of the lost one.
-            cluster.client().call(ClusterGrpc.getSplitShardMethod(), split.setShard(2).build());
-            world.sleep(5000);
-          }
-
-          lost.forEach(SimNode::start);
-
-          Checks.awaitSettled(cluster, status -> true);
-          assertThat(late).allMatch(id -> isSetAside(lost, id));
-          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(201);
         });
   }
 
@@ -390,100 +287,7 @@ class RevivalOfShardsTest {
         });
   }
 
-  @Test
-  void aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside() {
-    Seeds.run(
-        12,
-        world -> {
-          SimCluster cluster = revivedOnFirstNode(world);
-          SimNode first = cluster.node(0);
-          // Either history may be the longer, and the first may have nodes that the second lacks.
-          List<SimNode> followers = new ArrayList<>();
-          if (world.seed() % 3 == 0) {
-            followers.addAll(List.of(cluster.addNode(), cluster.addNode()));
-          }
-          world.sleep(world.random().nextLong(30_000, 90_000));
-          createWithText(cluster.client(first).branch("main"), "given up");
-          world.sleep(1000);
-          first.crash();
-          followers.forEach(SimNode::crash);
-          cluster.replication().forkHistory();
-          SimNode second = cluster.node(1);
-          second.start();
-          world.sleep(15_000);
-          revive(cluster, new SimNode[] {second}, List.of(first, cluster.node(2)), true);
-          world.sleep(world.random().nextLong(15_000, 120_000));
-          createWithText(cluster.client(second).branch("main"), "kept");
-
-          first.start();
-          followers.forEach(SimNode::start);
-
-          world.await("the copy", 60_000, () -> isSetAside(List.of(first), "given up"));
-          cluster.node(2).start();
-          world.sleep(15_000);
-          Checks.awaitSettled(cluster, status -> true);
-          assertThat(second.host().setAside().keptStores()).isEmpty();
-          for (SimNode node : cluster.nodes()) {
-            assertThat(ids(cluster.client(node).branch("main")))
-                .contains("kept")
-                .doesNotContain("given up");
-          }
-        });
-  }
-
-  @Test
-  void aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder() {
-    Seeds.run(
-        4,
-        world -> {
-          SimCluster cluster = revivedOnFirstNode(world);
-          cluster.nodes().forEach(SimNode::start);
-          world.sleep(10_000);
-          Checks.awaitSettled(cluster, status -> true);
-          List<SimNode> lost = List.of(cluster.node(0), cluster.node(2));
-          lost.forEach(SimNode::crash);
-          world.sleep(5000);
-          revive(cluster, new SimNode[] {cluster.node(1)}, lost, true);
-          world.sleep(15_000);
-
-          lost.forEach(SimNode::start);
-
-          Checks.awaitSettled(cluster, status -> true);
-          assertThat(lost).noneMatch(node -> node.host().setAside().holdsDistrustedData());
-        });
-  }
-
-  @Test
-  void oneLostNodeReturnsOnItsOldFolderAndTheOtherOnAnEmptyOne() {
-    Seeds.run(
-        6,
-        world -> {
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
-          world.sleep(2000);
-          cluster.node(2).crash();
-          world.sleep(world.random().nextLong(40_000));
-          cluster.node(1).crash();
-          world.sleep(5000 + world.random().nextLong(40_000));
-          revive(cluster, new SimNode[] {cluster.node(0)}, cluster.nodes().subList(1, 3), true);
-          world.sleep(world.random().nextLong(8000));
-
-          cluster.node(2).wipe();
-          for (SimNode node : cluster.nodes().subList(1, 3)) {
-            world.start(
-                () -> {
-                  world.sleep(world.random().nextLong(8000));
-                  node.start();
-                });
-          }
-          world.sleep(10_000);
-
-          Checks.awaitSettled(
-              cluster,
-              status -> status.getShardsList().stream().allMatch(s -> s.getReplicasCount() == 3));
-        });
-  }
-
-  private static SimCluster revivedOnFirstNode(World world) {
+  static SimCluster revivedOnFirstNode(World world) {
     SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
     List<SimNode> lost = cluster.nodes().subList(1, 3);
     world.sleep(2000);
@@ -492,19 +296,6 @@ class RevivalOfShardsTest {
     revive(cluster, new SimNode[] {cluster.node(0)}, lost, true);
     world.sleep(15_000);
     return cluster;
-  }
-
-  private static void createWithText(SimBranch branch, String text) {
-    branch.write(tx -> tx.create(text, "T", Map.of("text", text)));
-  }
-
-  private static boolean isSetAside(List<SimNode> nodes, String text) {
-    List<byte[]> values = new ArrayList<>();
-    KeyRange records = KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE);
-    for (SimNode node : nodes) {
-      node.host().setAside().keptStores().forEach(kept -> kept.forEachValue(records, values::add));
-    }
-    return values.stream().anyMatch(value -> Bytes.indexOf(value, text.getBytes(UTF_8)) >= 0);
   }
 
   private static void startEmpty(SimNode node) {
@@ -521,17 +312,13 @@ class RevivalOfShardsTest {
     }
   }
 
-  private static Set<String> ids(SimBranch branch) {
+  static Set<String> ids(SimBranch branch) {
     return branch.read(tx -> tx.scan()).stream().map(Entity::getId).collect(Collectors.toSet());
   }
 
   static List<Revival> revive(
       SimCluster cluster, SimNode[] through, List<SimNode> lost, boolean acceptLoss) {
-    ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(acceptLoss);
-    lost.forEach(node -> request.addLost(node.name()));
-    return cluster
-        .client(through)
-        .call(ClusterGrpc.getReviveShardsMethod(), request.build())
-        .getRevivalsList();
+    Admin operator = Admin.at(cluster, through);
+    return (acceptLoss ? operator.reviveAndAccept(lost) : operator.plan(lost)).getRevivalsList();
   }
 }

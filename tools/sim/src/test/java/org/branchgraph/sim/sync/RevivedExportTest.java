@@ -3,11 +3,10 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.control.Admin;
 import org.junit.jupiter.api.Test;
 
 /** After a revival that lost nothing, only a fork's own changes travel. */
@@ -39,17 +38,14 @@ class RevivedExportTest {
           pair.world.sleep(idleMillis);
 
           SimNode survivor = cluster.node(0);
-          ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
-          for (SimNode lost : cluster.nodes().subList(1, 3)) {
-            lost.crash();
-            revive.addLost(lost.name());
-          }
+          List<SimNode> lost = cluster.nodes().subList(1, 3);
+          lost.forEach(SimNode::crash);
           if (restarts) {
             survivor.crash();
             survivor.start();
           }
           pair.world.sleep(downMillis);
-          cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+          Admin.at(cluster, survivor).reviveAndAccept(lost);
           pair.world.sleep(15_000);
 
           assertThat(recordsOfAWholeExport(pair)).isEqualTo(before);

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
-import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
@@ -17,6 +15,7 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -365,9 +364,7 @@ class RevivedPartnerTest {
     pair.world.sleep(1000);
     feed.run();
     pair.world.sleep(10_000);
-    ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
-    lost.forEach(node -> revive.addLost(node.name()));
-    cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+    Admin.at(cluster, survivor).reviveAndAccept(lost);
     pair.world.sleep(15_000);
   }
 }

@@ -7,14 +7,13 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
-import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Revivals;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -361,9 +360,7 @@ class TwoHistoriesTest {
       home.cluster.replication().releaseAll();
       pair.world.network().heal();
       pair.world.sleep(10_000);
-      ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
-      lost.forEach(node -> revive.addLost(node.name()));
-      home.cluster.client(survivor).call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+      Admin.at(home.cluster, survivor).reviveAndAccept(lost);
       pair.world.sleep(15_000);
     };
   }

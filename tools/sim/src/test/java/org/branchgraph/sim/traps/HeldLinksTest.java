@@ -8,14 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.Inheritance;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.ReadFrame;
 import org.branchgraph.api.Request;
-import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Merger;
@@ -26,6 +24,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
@@ -111,16 +110,10 @@ class HeldLinksTest {
           Holder held = Holder.nothing(stage.right).read(most.weak());
           long revivals = inheritanceOf(most.fork("before")).getRevivals();
 
-          ReviveRequest.Builder revive = ReviveRequest.newBuilder().setAcceptLoss(true);
-          for (SimNode lost : List.of(stage.node(1), stage.node(2))) {
-            lost.crash();
-            revive.addLost(lost.name());
-          }
+          List<SimNode> lost = List.of(stage.node(1), stage.node(2));
+          lost.forEach(SimNode::crash);
           stage.world.sleep(20_000);
-          stage
-              .cluster
-              .client(stage.node(0))
-              .call(ClusterGrpc.getReviveShardsMethod(), revive.build());
+          Admin.at(stage.cluster, stage.node(0)).reviveAndAccept(lost);
           stage.world.sleep(15_000);
 
           assertThat(held.read(stage.via(0).weak()).links()).isEmpty();

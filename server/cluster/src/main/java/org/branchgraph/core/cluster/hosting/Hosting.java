@@ -2,6 +2,7 @@ package org.branchgraph.core.cluster.hosting;
 
 import static java.util.stream.Collectors.joining;
 import static org.branchgraph.core.runtime.Done.DONE;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import java.util.ArrayList;
@@ -27,11 +28,8 @@ import org.branchgraph.core.cluster.Groups;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.cluster.Tenancy;
-import org.branchgraph.core.cluster.TenancyList;
-import org.branchgraph.core.cluster.recovery.Relisting;
 import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.cluster.recovery.SetAside.History;
-import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.log.Member;
@@ -52,13 +50,8 @@ public final class Hosting {
   static final Method<Empty, Empty> FLUSH =
       new Method<>("cluster.flush", Empty.parser(), Empty.parser());
 
-  /** The replicas that begin within a shard's positions, once they are open. */
-  public static final Method<Shard, TenancyList> WITHIN =
-      new Method<>("cluster.replicas-within", Shard.parser(), TenancyList.parser());
-
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long RETRY_MILLIS = 500;
-  private static final long LIST_MILLIS = 5000;
 
   private final Lane lane;
   private final String self;
@@ -67,7 +60,6 @@ public final class Hosting {
   private final SetAside setAside;
   private final Replication replication;
   private final CatalogService catalog;
-  private final ClusterClock clock;
   private final IntFunction<Site> sites;
   private final Tenancies tenancies;
   private final Vacancies vacancies;
@@ -81,7 +73,6 @@ public final class Hosting {
 
   private long birthsFlushed;
   private @Nullable History history;
-  private Promise<Done> listing = Promise.of(DONE);
   private boolean started;
   private boolean unfinished;
   private boolean catalogIsCurrent;
@@ -95,7 +86,6 @@ public final class Hosting {
     history = setAside.history();
     replication = parts.replication();
     catalog = parts.catalog();
-    clock = parts.clock();
     this.sites = sites;
     farewells = new Farewells(lane, sites, this::reconcileSoon);
     vacancies = new Vacancies(lane, store);
@@ -110,7 +100,6 @@ public final class Hosting {
               flush(lane, store);
               return request;
             });
-    parts.rpc().serve(WITHIN, (slot, shard) -> within(shard));
     catalog.watch(List.of(Table.SHARDS, Table.CATALOG_GROUP, Changes.TABLE), this::reconcileSoon);
   }
 
@@ -187,11 +176,13 @@ public final class Hosting {
     return tenancies.of(group);
   }
 
-  private TenancyList within(Shard shard) {
+  /** Waits until they have followed this node's copy of the catalog, and are open. */
+  public List<Tenancy> openTenancies() {
+    if (!started) {
+      throw UNAVAILABLE.because("node " + self + " is starting");
+    }
     rounds.submit(DONE).await();
-    TenancyList.Builder list = TenancyList.newBuilder();
-    tenancies.all().stream().filter(each -> beginsIn(shard, each)).forEach(list::addTenancies);
-    return list.build();
+    return tenancies.all().stream().filter(each -> open.contains(each.getGroup())).toList();
   }
 
   /** The groups whose replicas here gave up damaged state before the start, and still lack it. */
@@ -229,17 +220,17 @@ public final class Hosting {
         }
       } else if (open.contains(tenancy.getGroup())) {
         behind |= !followSplits(view, tenancy);
-        if (coverToSplit(view, tenancy) != null) {
-          listSoon(tenancy);
-          behind = true;
-        }
       }
     }
     dismiss(view, unwanted);
     for (Shard group : Groups.all(view)) {
       Member wanted = wanted(view, group);
       if (registered && wanted != null && tenancies.of(group.getId()) == null) {
-        if (tenancies.isVacant(group)) {
+        if (group.getId() == CatalogMachine.GROUP && isRevivedHere(group)) {
+          // It starts from this node's copy, and so needs no earlier replica.
+          tenancies.add(group, group.getRevivedFrom());
+          behind = true;
+        } else if (tenancies.isVacant(group)) {
           tenancies.add(group, wanted);
         } else {
           behind = true;
@@ -252,38 +243,6 @@ public final class Hosting {
       replication.noteAllOpen();
     }
     return DONE;
-  }
-
-  /** The shard whose row still has the positions of a child that a revived catalog has missed. */
-  private static @Nullable Shard coverToSplit(CatalogView view, Tenancy tenancy) {
-    if (Groups.get(view, tenancy.getGroup()) != null
-        || !Groups.require(view, CatalogMachine.GROUP).hasRevivedFrom()
-        || Changes.makes(view, tenancy.getGroup())
-        || isUnwanted(view, tenancy)) {
-      return null;
-    }
-    Shard cover = shardOver(view, tenancy);
-    // Until it is confirmed or revived, it is open which history the cover goes on from.
-    return cover == null || cover.getUnconfirmed() || cover.getFrom() == tenancy.getFrom()
-        ? null
-        : cover;
-  }
-
-  private void listSoon(Tenancy child) {
-    if (listing.isDone()) {
-      listing =
-          lane.start(
-              () ->
-                  catalog
-                      .on(lane)
-                      .change(
-                          lane.deadline(LIST_MILLIS),
-                          update -> {
-                            if (coverToSplit(update, child) instanceof Shard cover) {
-                              Relisting.listChild(update, cover, child, clock.now());
-                            }
-                          }));
-    }
   }
 
   /** Returns the replicas of which it has set a copy aside. */
@@ -306,9 +265,9 @@ public final class Hosting {
 
   /**
    * Whether the replica is to go because of a revival after the known one, and not because its
-   * group has done without it. A revived catalog may have missed any split or move.
+   * group has done without it.
    */
-  private static boolean isOutlived(CatalogView view, Tenancy tenancy, long known) {
+  private boolean isOutlived(CatalogView view, Tenancy tenancy, long known) {
     Shard row = Groups.get(view, tenancy.getGroup());
     if (!isUnwanted(view, tenancy) || (row != null && isRevivedFrom(row, tenancy))) {
       return false;
@@ -375,10 +334,14 @@ public final class Hosting {
   }
 
   /** Once the group has other members again, an old disk's replica must not found it twice. */
-  private static boolean isRevivedFrom(Shard group, Tenancy tenancy) {
-    return group.getRevivedFrom().equals(tenancy.getMember())
+  private boolean isRevivedFrom(Shard group, Tenancy tenancy) {
+    return group.getRevivedFrom().equals(tenancy.getMember()) && isRevivedHere(group);
+  }
+
+  private boolean isRevivedHere(Shard group) {
+    return group.getRevivedFrom().getNode().equals(self)
         && group.getMembersCount() == 1
-        && group.getMembers(0).getNode().equals(tenancy.getMember().getNode());
+        && group.getMembers(0).getNode().equals(self);
   }
 
   /** After a crash at any step, all are done again. */
@@ -386,13 +349,13 @@ public final class Hosting {
     applyWholeLog(group.getId());
     flush(lane, store);
     close(group.getId());
-    sites.apply(group.getId()).refound(group);
+    sites.apply(group.getId()).refound(group, catalog.view().version());
     tenancies.handTo(tenancy, group);
     births++;
     LOG.warn("Revived {} from this node's replica alone", Groups.name(group.getId()));
   }
 
-  public void applyWholeLog(int group) {
+  private void applyWholeLog(int group) {
     Site site = sites.apply(group);
     lane.on(
             site.lane(),
@@ -482,7 +445,7 @@ public final class Hosting {
     Member member = tenancy.getMember();
     Shard group = Groups.get(view, tenancy.getGroup());
     if (group != null) {
-      return !isRunning(view, group, member) && !Relisting.mayCorrect(group, tenancy);
+      return !isRunning(view, group, member) && !group.getUnconfirmed();
     }
     Shard parent = shardOver(view, tenancy);
     if (parent == null) {
@@ -490,7 +453,7 @@ public final class Hosting {
     }
     // A child of a split is here before its row is, unless its parent went on from another replica.
     return (tenancy.hasRevival() ? isOfOtherRevival(parent, tenancy) : parent.hasRevivedFrom())
-        && !Relisting.mayCorrect(parent, tenancy)
+        && !parent.getUnconfirmed()
         && !parent.getRevivedFrom().equals(member)
         && !isRunning(view, parent, member);
   }

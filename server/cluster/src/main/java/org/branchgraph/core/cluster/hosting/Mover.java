@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
@@ -22,9 +21,7 @@ import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Groups;
 import org.branchgraph.core.cluster.Roster;
-import org.branchgraph.core.cluster.Tenancy;
 import org.branchgraph.core.cluster.Willingness;
-import org.branchgraph.core.cluster.recovery.Relisting;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.net.Exchange;
@@ -65,7 +62,6 @@ public final class Mover {
   private final Lane lane;
   private final Catalog catalog;
   private final Clock clock;
-  private final IntFunction<Promise<Tenancy>> tenancies;
 
   /** The change that each group had, if any, when its present step began. */
   private final Map<Integer, Optional<Change>> stepsUnder = new HashMap<>();
@@ -77,9 +73,7 @@ public final class Mover {
 
   private boolean draining;
 
-  public Mover(
-      Site site, CatalogService service, Clock clock, IntFunction<Promise<Tenancy>> tenancies) {
-    this.tenancies = tenancies;
+  public Mover(Site site, CatalogService service, Clock clock) {
     this.clock = clock;
     this.site = site;
     lane = site.lane();
@@ -158,6 +152,7 @@ public final class Mover {
         return;
       } else if (group.getUnconfirmed()) {
         confirm(group);
+        return;
       } else if (stray(id) != null) {
         removeStray(id);
       } else if (change != null) {
@@ -171,15 +166,19 @@ public final class Mover {
     }
   }
 
+  /** A row that 0.3.2 left in doubt stays as it is, unless it proves right. */
   private void confirm(Shard group) {
-    Tenancy own = tenancies.apply(group.getId()).await();
     ReplicatedLog log = site.log(group.getId());
     log.confirmLead().await();
-    List<Member> voters = log.members();
-    List<Member> lagging = log.lagging();
-    catalog.change(
-        lane.deadline(STEP_MILLIS),
-        update -> Relisting.confirm(update, group, own, voters, lagging, clock.now()));
+    if (Set.copyOf(log.members()).equals(Set.copyOf(group.getMembersList()))) {
+      catalog.change(
+          lane.deadline(STEP_MILLIS),
+          update -> {
+            if (Objects.equals(group, update.shard(group.getId()))) {
+              Groups.put(update, group.toBuilder().clearUnconfirmed());
+            }
+          });
+    }
   }
 
   /** A voter that the catalog does not list: one whose joining was cancelled too late. */
@@ -236,7 +235,9 @@ public final class Mover {
     flushAhead(group);
     // The child cannot be reached until the catalog has its row, so make sure that it is up.
     Deadline deadline = lane.deadline(STEP_MILLIS);
-    catalog.refresh(deadline);
+    if (!Objects.equals(change, Changes.of(catalog.refresh(deadline), group.getId()))) {
+      throw UNAVAILABLE.because("the split is done, or a revival has called it off");
+    }
     Split.Builder split = Split.newBuilder().setChild(Changes.childOf(group, change));
     Upkeep upkeep = Upkeep.newBuilder().setSplit(split).build();
     site.rpc().call(site.rpc().self(), group.getId(), ShardCalls.UPKEEP, upkeep, deadline).await();

@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster.hosting;
 
-import com.google.protobuf.Empty;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import org.branchgraph.core.cluster.placement.SplitPoints;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
 import org.branchgraph.core.log.StateMachine;
-import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Stamps;
@@ -27,11 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards' replicas on one lane, and how busy and large they are. */
 public final class ShardSite implements Site {
-  /** The status of a replica without a leader, once it has applied what its log allows. */
-  public static final Method<Empty, ReplicaStatus> REPLAYED =
-      new Method<>("cluster.replayed", Empty.parser(), ReplicaStatus.parser());
-
-  private static final long REPLAY_POLL_MILLIS = 50;
   private static final long SAMPLE_NANOS = 900_000_000;
 
   /** The store is asked so seldom for the size of a replica that leads no commits. */
@@ -64,14 +57,6 @@ public final class ShardSite implements Site {
     this.replicas = replicas;
     this.store = store;
     this.clock = clock;
-    rpc.serve(REPLAYED, (shard, request) -> replayed(replicas.get(shard)));
-  }
-
-  private ReplicaStatus replayed(Replica replica) {
-    for (long applied = 0; applied < replica.appliedIndex(); lane().sleep(REPLAY_POLL_MILLIS)) {
-      applied = replica.appliedIndex();
-    }
-    return replica.status(0);
   }
 
   @Override
@@ -101,8 +86,8 @@ public final class ShardSite implements Site {
   }
 
   @Override
-  public void refound(Shard group) {
-    Refounding.prepare(store, group);
+  public void refound(Shard group, long catalogVersion) {
+    Refounding.prepare(store, group, catalogVersion);
   }
 
   @Override

@@ -21,4 +21,7 @@ public interface SetAside {
 
   /** Durably sets a copy of the store aside. Slow. */
   void keepStore(String reason);
+
+  /** Sets the store and the logs aside, and starts the node again on an empty folder. */
+  void startAfresh(String reason);
 }

@@ -14,8 +14,10 @@ import java.util.stream.Stream;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.ShardStatus;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.cluster.AwaitedVoter;
 import org.branchgraph.core.cluster.Change;
@@ -172,6 +174,15 @@ public final class StatusReport {
     nodeProblem(
         "The disk is full; a shard without a majority that has room takes only deletions",
         node -> node.getDiskUse().getFull());
+    addProblem(
+        "Quarantined after a revival, until `revive --accept-branch`; `revive` lists the stamps to fork",
+        Quarantine.branches(census.view).stream().map(Branch::getName).toList());
+    addProblem(
+        "In another revival of this cluster; it can join this one only on an empty folder",
+        reports().values().stream()
+            .flatMap(report -> report.getRivalsList().stream())
+            .distinct()
+            .toList());
     nodeProblem("Not answering", node -> node.getState() == NodeStatus.State.DOWN);
     addProblem(
         "Its folder may be old, as after a boot, and is not yet shown to be current",

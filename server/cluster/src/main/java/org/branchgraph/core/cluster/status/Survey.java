@@ -125,12 +125,7 @@ public final class Survey {
   }
 
   private List<NodeReport> ask(List<String> nodes, SurveyRequest terms) {
-    SurveyRequest request =
-        terms.toBuilder()
-            .clearNodes()
-            .setAsker(rpc.self())
-            .setCatalogVersion(catalog.view().version())
-            .build();
+    SurveyRequest request = terms.toBuilder().clearNodes().setAsker(rpc.self()).build();
     Deadline deadline = lane.deadline(REPORT_MILLIS);
     List<Promise<NodeReport.Builder>> replies =
         nodes.stream().map(node -> lane.spawn(() -> timed(node, request, deadline))).toList();
@@ -150,7 +145,6 @@ public final class Survey {
   private NodeReport.Builder timed(String node, SurveyRequest request, Deadline deadline) {
     long sent = lane.nanos();
     NodeReport report = rpc.call(node, Exchange.CONTROL_SLOT, REPORT, request, deadline).await();
-    catalog.successions().follow(node, report.getCatalogVersion());
     return report.toBuilder()
         .setTravelMillis((lane.nanos() - sent) / 1_000_000 - report.getWorkMillis());
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
 
@@ -68,7 +69,7 @@ final class Lineage {
   }
 
   private static boolean isSwept(Branch branch) {
-    return branch.getDeletedAt() == 0 && !branch.getMirror();
+    return branch.getDeletedAt() == 0 && !branch.getMirror() && !Quarantine.covers(branch);
   }
 
   /** The layer below this one, or 0. */

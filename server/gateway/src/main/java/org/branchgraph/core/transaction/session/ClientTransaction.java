@@ -16,6 +16,7 @@ import org.branchgraph.api.IdPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.graph.FrameEdits;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Account;
@@ -136,6 +137,7 @@ final class ClientTransaction {
       over = operate(open, request, late, reply) || over;
       if (!request.hasCommit() && open.snapshot() != 0) {
         open.layers().requireUnerased();
+        Quarantine.requireWhole(open.layers().branch(), open.snapshot());
       }
       long ageMillis = ageUnknown ? Long.MAX_VALUE : open.snapshotAgeMillis();
       reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));

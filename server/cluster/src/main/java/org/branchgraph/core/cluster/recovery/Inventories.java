@@ -1,0 +1,197 @@
+package org.branchgraph.core.cluster.recovery;
+
+import com.google.protobuf.Empty;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.Delta;
+import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.Tenancy;
+import org.branchgraph.core.cluster.hosting.Hosting;
+import org.branchgraph.core.cluster.hosting.Site;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.cluster.status.Survey;
+import org.branchgraph.core.log.Replication;
+import org.branchgraph.core.log.StateMachine;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Entry;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Upkeep;
+
+/** Collects what the nodes have left, for a revival to plan from. It changes no replica. */
+public final class Inventories {
+  private static final Method<Empty, NodeInventory> TAKE =
+      new Method<>("cluster.inventory", Empty.parser(), NodeInventory.parser());
+
+  /** The request is the newest catalog that is known to be committed. */
+  private static final Method<Delta, Delta> FORESEE =
+      new Method<>("cluster.foresee-catalog", Delta.parser(), Delta.parser());
+
+  private static final int NODES_AT_ONCE = 32;
+  private static final long REPLAY_POLL_MILLIS = 50;
+
+  private final Rpc rpc;
+  private final Lane lane;
+  private final CatalogService catalog;
+  private final Replication replication;
+  private final Survey survey;
+  private final Hosting hosting;
+  private final IntFunction<Site> sites;
+
+  public Inventories(NodeParts parts, Survey survey, Hosting hosting, IntFunction<Site> sites) {
+    rpc = parts.rpc();
+    lane = rpc.lane();
+    catalog = parts.catalog();
+    replication = parts.replication();
+    this.survey = survey;
+    this.hosting = hosting;
+    this.sites = sites;
+    rpc.serve(TAKE, (slot, request) -> takeHere());
+    rpc.serve(FORESEE, (slot, committed) -> foreseeHere(committed));
+  }
+
+  /** If the catalog has no leader, by the newest copy of it that any node has. */
+  Census census() {
+    while (true) {
+      Census census = survey.census();
+      NodeReport newest =
+          reports(census).stream()
+              .max(Comparator.comparingLong(NodeReport::getCatalogVersion))
+              .orElse(NodeReport.getDefaultInstance());
+      if (catalogHasLeader(census) || newest.getCatalogVersion() <= census.view.version()) {
+        return census;
+      }
+      catalog.successions().fetch(newest.getAddress());
+    }
+  }
+
+  static boolean catalogHasLeader(Census census) {
+    return census.group(CatalogMachine.GROUP) instanceof Census.Group group
+        && group.leader() != null;
+  }
+
+  /** Of the nodes that answered, in the order of their addresses. */
+  static List<NodeReport> reports(Census census) {
+    return census.nodes().stream()
+        .map(node -> census.report(node.getAddress()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Throws unless all of the nodes answer. */
+  List<ReplicaInventory> replicasOn(List<String> nodes, Deadline deadline) {
+    Empty request = Empty.getDefaultInstance();
+    return Parallel.map(
+            lane,
+            nodes,
+            NODES_AT_ONCE,
+            node -> rpc.call(node, Exchange.CONTROL_SLOT, TAKE, request, deadline).await())
+        .stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .toList();
+  }
+
+  /** The newest of this node's copy, and of what the catalog's replicas have logged. */
+  Delta newestCatalog(List<ReplicaInventory> replicas, Deadline deadline) {
+    Delta newest = catalog.successions().whole();
+    for (ReplicaInventory replica : replicas) {
+      String node = replica.getMember().getNode();
+      newest = rpc.call(node, Exchange.CONTROL_SLOT, FORESEE, newest, deadline).await();
+    }
+    return newest;
+  }
+
+  private Delta foreseeHere(Delta committed) {
+    List<byte[]> entries = new ArrayList<>();
+    replication.forEachUnapplied(CatalogMachine.GROUP, catalog.requireMember(), entries::add);
+    return catalog.successions().foresee(entries, committed);
+  }
+
+  private NodeInventory takeHere() {
+    List<Promise<ReplicaInventory>> replicas = new ArrayList<>();
+    for (Tenancy tenancy : hosting.openTenancies()) {
+      Site site = sites.apply(tenancy.getGroup());
+      replicas.add(lane.on(site.lane(), () -> describe(site, tenancy)));
+    }
+    NodeInventory.Builder inventory = NodeInventory.newBuilder();
+    Promise.awaitAll(replicas).stream()
+        .filter(replica -> replica.getAppliedIndex() > 0)
+        .forEach(inventory::addReplicas);
+    return inventory.build();
+  }
+
+  private ReplicaInventory describe(Site site, Tenancy tenancy) {
+    int group = tenancy.getGroup();
+    StateMachine machine = site.machine(group);
+    if (machine instanceof Replica replica) {
+      awaitReplay(replica);
+    }
+    if (machine.appliedIndex() == 0) {
+      return ReplicaInventory.getDefaultInstance();
+    }
+    ReplicaInventory.Builder found =
+        ReplicaInventory.newBuilder()
+            .setGroup(group)
+            .setMember(tenancy.getMember())
+            .setRevival(tenancy.getRevival())
+            .addAllVoters(site.log(group).members())
+            .setLeads(site.led().contains(group))
+            .setAppliedIndex(machine.appliedIndex());
+    if (machine instanceof Replica replica) {
+      found
+          .setFrom(replica.shard().getFrom())
+          .setTo(replica.shard().getTo())
+          .setSafe(replica.status(0).getSafe());
+      noteCatalog(found, replica.horizon().getCatalogVersion());
+      noteCatalog(found, replica.state.progress().getForgottenIn());
+    }
+    replication.forEachUnapplied(
+        group,
+        machine,
+        entry -> {
+          found.setUnappliedEntries(found.getUnappliedEntries() + 1);
+          if (machine instanceof Replica) {
+            Protos.parse(Entry.parser(), entry)
+                .getCommandsList()
+                .forEach(command -> foresee(found, command.getUpkeep()));
+          }
+        });
+    return found.build();
+  }
+
+  /** After a start, one without a leader applies what its log says is committed. */
+  private static void awaitReplay(Replica replica) {
+    long applied = 0;
+    while (applied < replica.appliedIndex()
+        && !replica.isLeader()
+        && replica.status(0).getLeader().isEmpty()) {
+      applied = replica.appliedIndex();
+      replica.lane.sleep(REPLAY_POLL_MILLIS);
+    }
+  }
+
+  private static void foresee(ReplicaInventory.Builder replica, Upkeep upkeep) {
+    if (upkeep.hasSplit()) {
+      replica.addUnborn(upkeep.getSplit().getChild());
+      replica.setTo(upkeep.getSplit().getChild().getFrom());
+    }
+    noteCatalog(replica, upkeep.getHorizon().getCatalogVersion());
+    noteCatalog(replica, upkeep.getLayer().getKnownIn());
+  }
+
+  private static void noteCatalog(ReplicaInventory.Builder replica, long version) {
+    replica.setCatalogVersion(Math.max(replica.getCatalogVersion(), version));
+  }
+}

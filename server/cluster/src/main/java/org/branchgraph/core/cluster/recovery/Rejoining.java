@@ -1,0 +1,223 @@
+package org.branchgraph.core.cluster.recovery;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.Empty;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.branchgraph.core.catalog.CatalogRevival;
+import org.branchgraph.core.catalog.CatalogRevivals;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.Delta;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.hosting.Hosting;
+import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Identity;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Settles what becomes of two nodes that have come through different revivals of the catalog. Each
+ * connection that is turned away makes them compare their lists of revivals.
+ *
+ * <ul>
+ *   <li>If one list goes on from the other, the node that is behind gets the new catalog, provided
+ *       that its folder took part. Otherwise it sets its data aside, and joins as an empty node.
+ *   <li>If neither does, each revival has given up the other's nodes. Nothing says which one the
+ *       operator wants, so they stay apart.
+ * </ul>
+ */
+public final class Rejoining implements Identity {
+  private static final Logger LOG = LoggerFactory.getLogger(Rejoining.class);
+  private static final Method<RevivalClaim, Empty> CLAIM =
+      new Method<>("cluster.claim-for-revival", RevivalClaim.parser(), Empty.parser());
+  private static final long CLAIM_MILLIS = 10_000;
+  private static final long NOTICE_PAUSE_MILLIS = 500;
+  private static final long RIVAL_MILLIS = 30_000;
+
+  private final Rpc rpc;
+  private final Lane lane;
+  private final Network network;
+  private final Store store;
+  private final SetAside setAside;
+  private final CatalogService catalog;
+  private final long disk;
+  private final Map<String, Deadline> nextNotice = new HashMap<>();
+  private final Map<String, Deadline> rivals = new TreeMap<>();
+  private long claim;
+  private Deadline claimEnd;
+  private volatile long revival;
+  private volatile long cluster;
+
+  public Rejoining(NodeParts parts, long disk) {
+    rpc = parts.rpc();
+    lane = rpc.lane();
+    network = parts.rejoinNetwork();
+    store = parts.store();
+    setAside = parts.setAside();
+    catalog = parts.catalog();
+    this.disk = disk;
+    claimEnd = lane.deadline(0);
+    readIdentity();
+    catalog.watch(List.of(CatalogRevivals.TABLE), this::readIdentity);
+    rpc.serve(CLAIM, (slot, request) -> grant(request));
+  }
+
+  private void readIdentity() {
+    revival = Iterables.getLast(CatalogRevivals.ids(catalog.view()), 0L);
+    cluster = Figure.CLUSTER_ID.in(catalog.view());
+  }
+
+  public void start() {
+    network.listen(
+        new Network.Listener() {
+          @Override
+          public void received(String node, byte[] frame) {
+            lane.execute(
+                () -> lane.start(() -> hear(node, Protos.parse(RevivalNotice.parser(), frame))));
+          }
+
+          @Override
+          public void lost(String node) {
+            // The next connection that is turned away brings another notice.
+          }
+        });
+  }
+
+  @Override
+  public long cluster() {
+    return cluster;
+  }
+
+  @Override
+  public long revival() {
+    return revival;
+  }
+
+  @Override
+  public void turnedAway(String node) {
+    lane.execute(
+        () -> {
+          nextNotice.values().removeIf(Deadline::passed);
+          if (nextNotice.putIfAbsent(node, lane.deadline(NOTICE_PAUSE_MILLIS)) == null) {
+            send(node, notice());
+          }
+        });
+  }
+
+  /** The addresses of the nodes of other revivals that have lately been in touch. */
+  public List<String> rivals() {
+    rivals.values().removeIf(Deadline::passed);
+    return List.copyOf(rivals.keySet());
+  }
+
+  /**
+   * Makes the revived catalog that of all the nodes, which are in the order of their addresses.
+   * Throws, with nothing changed, unless they all agree.
+   */
+  void begin(Delta revived, RevivalClaim request, List<String> nodes, Deadline deadline) {
+    Deadline inTime = deadline.within(CLAIM_MILLIS / 2);
+    // Of two commands at once, the first node lets one go on.
+    for (List<String> round : List.of(nodes.subList(0, 1), nodes)) {
+      Promise.awaitAll(
+          round.stream()
+              .map(node -> rpc.call(node, Exchange.CONTROL_SLOT, CLAIM, request, inTime))
+              .toList());
+    }
+    if (inTime.passed()) {
+      throw UNAVAILABLE.because("the nodes were slow to agree to the revival; try again");
+    }
+    adopt(revived);
+    byte[] notice = notice().setCatalog(revived).build().toByteArray();
+    nodes.stream()
+        .filter(node -> !node.equals(rpc.self()))
+        .forEach(node -> network.send(node, notice));
+  }
+
+  private Empty grant(RevivalClaim request) {
+    if (claim != request.getId() && !claimEnd.passed()) {
+      throw UNAVAILABLE.because("another revival is under way; try again");
+    } else if (catalog.view().version() > request.getBase()) {
+      throw UNAVAILABLE.because("the catalog has changed meanwhile; try again");
+    }
+    claim = request.getId();
+    claimEnd = lane.deadline(CLAIM_MILLIS);
+    return Empty.getDefaultInstance();
+  }
+
+  private void hear(String node, RevivalNotice notice) {
+    List<Long> own = CatalogRevivals.ids(catalog.view());
+    List<Long> its = notice.getRevivalsList();
+    if (cluster == 0 || own.equals(its)) {
+      return;
+    } else if (goesOnFrom(own, its)) {
+      judge(node, notice);
+    } else if (goesOnFrom(its, own)) {
+      follow(node, notice);
+    } else if (rivals.put(node, lane.deadline(RIVAL_MILLIS)) == null) {
+      LOG.warn("{} is in another revival of this cluster, so the two stay apart", node);
+      send(node, notice());
+    }
+  }
+
+  private static boolean goesOnFrom(List<Long> later, List<Long> earlier) {
+    return later.size() > earlier.size() && later.subList(0, earlier.size()).equals(earlier);
+  }
+
+  private void judge(String node, RevivalNotice behind) {
+    boolean tookPart =
+        CatalogRevivals.all(catalog.view()).stream()
+            .skip(behind.getRevivalsCount())
+            .map(CatalogRevival::getDisksList)
+            .allMatch(disks -> disks.isEmpty() || disks.contains(behind.getDisk()));
+    send(
+        node,
+        tookPart
+            ? notice().setCatalog(catalog.successions().whole())
+            : notice().setLeftOut(behind.getDisk()));
+  }
+
+  private void follow(String node, RevivalNotice ahead) {
+    if (!claimEnd.passed() && !ahead.getRevivalsList().contains(claim)) {
+      return;
+    } else if (ahead.hasCatalog()) {
+      adopt(ahead.getCatalog());
+    } else if (ahead.getLeftOut() == disk) {
+      String reason = "the cluster was revived without this node, as " + node + " says";
+      LOG.warn("Setting this node's data aside, to join again empty: {}", reason);
+      setAside.startAfresh(reason);
+    } else {
+      send(node, notice());
+    }
+  }
+
+  private void adopt(Delta revived) {
+    catalog.adopt(revived);
+    Hosting.flush(lane, store);
+    claimEnd = lane.deadline(0);
+    LOG.warn("This node is now in revival {}", HexFormat.of().toHexDigits(revival));
+  }
+
+  private RevivalNotice.Builder notice() {
+    return RevivalNotice.newBuilder()
+        .addAllRevivals(CatalogRevivals.ids(catalog.view()))
+        .setDisk(disk);
+  }
+
+  private void send(String node, RevivalNotice.Builder notice) {
+    network.send(node, notice.build().toByteArray());
+  }
+}

@@ -1,0 +1,115 @@
+package org.branchgraph.core.cluster.recovery;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.api.Revival;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.LostCommits;
+import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.RevivedMirrors;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.cluster.Change;
+import org.branchgraph.core.cluster.Changes;
+import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
+import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
+import org.branchgraph.core.graph.Keys;
+
+/** The plans for some shards, as the operator is told them and as the catalog records them. */
+record ShardRevivals(Casualties casualties, List<Plan> plans) {
+  /** One for each shard that is revived, or that cannot be. */
+  List<Revival> report() {
+    List<Revival> report = new ArrayList<>();
+    for (Plan plan : plans) {
+      if (!plan.obstacle().isEmpty()) {
+        report.add(describe(plan.row()).setObstacle(plan.obstacle()).build());
+      }
+      for (Part part : plan.parts()) {
+        if (part.survivor() instanceof ReplicaInventory survivor) {
+          long kept = survivor.getSafe();
+          report.add(
+              describe(part.row())
+                  .setSurvivor(casualties.name(survivor.getMember().getNode()))
+                  .setKeptStamp(kept)
+                  .setKeptUnixMillis(
+                      kept == 0 ? 0 : new WallTimes(casualties.view()).toUnixMillis(kept))
+                  .build());
+        }
+      }
+    }
+    return report;
+  }
+
+  private Revival.Builder describe(Shard shard) {
+    List<String> branches =
+        casualties
+            .view()
+            .branchesAfter("")
+            .filter(branch -> Keys.firstPosition(branch.getId()) < shard.getTo())
+            .filter(branch -> Keys.firstPosition(branch.getId() + 1) > shard.getFrom())
+            .map(Branch::getName)
+            .toList();
+    return Revival.newBuilder().setShard(shard.getId()).addAllBranches(branches);
+  }
+
+  /** The shards that are revived, each with the stamp up to which it has lost nothing. */
+  Map<Shard, Long> kept() {
+    Map<Shard, Long> kept = new LinkedHashMap<>();
+    for (Plan plan : plans) {
+      for (Part part : plan.parts()) {
+        if (part.survivor() instanceof ReplicaInventory survivor) {
+          kept.put(part.row(), survivor.getSafe());
+        }
+      }
+    }
+    return kept;
+  }
+
+  void write(Catalog.Update update, long now) {
+    long revival = Figure.REVIVALS.in(update) + 1;
+    for (Plan plan : plans) {
+      if (!plan.parts().isEmpty()) {
+        write(update, plan, revival, now);
+      }
+    }
+    Map<Shard, Long> kept = kept();
+    kept.forEach((shard, stamp) -> LostCommits.after(update, shard, stamp));
+    RevivedMirrors.mark(update, kept, now);
+    Quarantine.impose(update, kept);
+    casualties.markAbsent(update);
+  }
+
+  private static void write(Catalog.Update update, Plan plan, long revival, long now) {
+    int id = plan.row().getId();
+    if (!Objects.equals(plan.row(), update.shard(id))) {
+      throw UNAVAILABLE.because(Groups.name(id) + " has changed meanwhile; try again");
+    }
+    // A split has either happened, and its child is among the parts, or is called off.
+    if (Changes.of(update, id) instanceof Change change
+        && (change.getChild() != 0
+            || !plan.parts()
+                .getFirst()
+                .row()
+                .getMembersList()
+                .equals(plan.row().getMembersList()))) {
+      Changes.drop(update, id);
+    }
+    for (Part part : plan.parts()) {
+      Shard row =
+          part.row().getId() == id ? part.row() : part.row().toBuilder().setBornAt(now).build();
+      if (part.survivor() instanceof ReplicaInventory survivor) {
+        Changes.revive(update, row, survivor.getMember(), revival);
+      } else {
+        Groups.put(update, row.toBuilder());
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package org.branchgraph.sim.control;
+
+import java.util.List;
+import org.branchgraph.api.AcceptBranchesRequest;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.SimClient;
+
+/** The admin's commands around a revival, through one of the given nodes. */
+public record Admin(SimClient client) {
+  public static Admin at(SimCluster cluster, SimNode... nodes) {
+    return new Admin(cluster.client(nodes));
+  }
+
+  public RevivalList plan(List<SimNode> lost) {
+    return call(lost, false);
+  }
+
+  public RevivalList revive(List<SimNode> lost) {
+    return call(lost, true);
+  }
+
+  /** Revives, and goes on with all that is left of every branch. */
+  public RevivalList reviveAndAccept(List<SimNode> lost) {
+    RevivalList report = revive(lost);
+    if (report.getQuarantinedCount() > 0) {
+      accept("*");
+    }
+    return report;
+  }
+
+  public void accept(String glob) {
+    client.call(
+        ClusterGrpc.getAcceptBranchesMethod(),
+        AcceptBranchesRequest.newBuilder().addBranches(glob).build());
+  }
+
+  private RevivalList call(List<SimNode> lost, boolean acceptLoss) {
+    ReviveRequest.Builder request = ReviveRequest.newBuilder().setAcceptLoss(acceptLoss);
+    lost.forEach(node -> request.addLost(node.name()));
+    return client.call(ClusterGrpc.getReviveShardsMethod(), request.build());
+  }
+}
