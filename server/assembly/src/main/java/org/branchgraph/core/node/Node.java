@@ -15,6 +15,7 @@ import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
@@ -77,6 +78,7 @@ public final class Node {
             exchange,
             update -> Tokens.addFirst(update, settings.adminTokenHash(), clock.now()));
     InheritedCache cache = new InheritedCache(settings.inheritedBytes());
+    catalog.watch(List.of(RevivalLog.TABLE), cache::forgetPages);
     exchange.endpoints().forEach(endpoint -> equip(endpoint, cache));
     Collector.install(gates, host.store());
   }

@@ -72,7 +72,7 @@ final class LostNodes {
                     && replica.getIncarnation() == awaited.getVoter().getIncarnation());
   }
 
-  private LostNodeReply.Builder tellAll(String lost) {
+  LostNodeReply.Builder tellAll(String lost) {
     LostNode notice = LostNode.newBuilder().setNode(lost).build();
     Deadline deadline = rpc.lane().deadline(DECLARE_MILLIS);
     Map<NodeRow, Promise<Empty>> answers = new LinkedHashMap<>();

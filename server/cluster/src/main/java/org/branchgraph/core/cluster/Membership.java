@@ -116,7 +116,12 @@ public final class Membership {
     vitals = new Vitals(parts.clock());
     lostNodes = new LostNodes(rpc, parts.catalog(), survey, parts.replication());
     rejoining = new Rejoining(parts, self.getDisk());
-    reviver = new Reviver(parts, new Inventories(parts, survey, hosting, this::siteOf), rejoining);
+    reviver =
+        new Reviver(
+            parts,
+            new Inventories(parts, survey, hosting, this::siteOf),
+            rejoining,
+            lostNodes::tellAll);
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);

@@ -60,6 +60,7 @@ public final class InheritedCache {
   final ReadAhead readAhead;
   private final int entryBytesMax;
   private final AtomicLong serials = new AtomicLong();
+  private volatile long forgottenSerial;
 
   /** Made on first use, since most nodes of a large cluster serve no forks. */
   private final Supplier<ByteCache> chunks;
@@ -75,6 +76,11 @@ public final class InheritedCache {
             () -> new ByteCache(Arena.ofAuto(), bytes, CHUNK_BYTES, USUAL_ENTRY_BYTES));
     int entries = HashCommon.nextPowerOfTwo(Math.clamp(bytes / USUAL_ENTRY_BYTES, 8, 1 << 28));
     doorkeeper = Suppliers.memoize(() -> new Doorkeeper(entries / 2));
+  }
+
+  /** A revival may have taken back commits that the pages show. */
+  public void forgetPages() {
+    forgottenSerial = serials.get();
   }
 
   /** The span as seen from the layer, with all that lies below it. */
@@ -183,8 +189,9 @@ public final class InheritedCache {
     return oldest;
   }
 
-  private static boolean isOf(byte[] entry, Layer layer, Span span) {
-    return intAt(entry, LAYER) == layer.id()
+  private boolean isOf(byte[] entry, Layer layer, Span span) {
+    return longAt(entry, SERIAL) > forgottenSerial
+        && intAt(entry, LAYER) == layer.id()
         && span.hasBounds(entry, HEADER_BYTES, intAt(entry, SPAN_TO), intAt(entry, RESUME));
   }
 

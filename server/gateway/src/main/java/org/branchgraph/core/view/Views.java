@@ -146,13 +146,13 @@ public final class Views {
 
   /** The branch at a stamp that a user gave. */
   public View at(Branch branch, long stamp, Deadline deadline) {
+    requireWhole(branch, stamp, deadline);
     if (branch.getMirror()) {
       if (!isPublished(branch, stamp)) {
         catalog.refresh(deadline);
       }
       return View.of(catalog.view(), branch(BranchRef.of(branch), deadline), stamp);
     }
-    requireWhole(branch, stamp, deadline);
     awaitPast(stamp, deadline);
     boolean pinned =
         stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);

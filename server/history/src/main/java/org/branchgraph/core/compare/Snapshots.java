@@ -129,7 +129,7 @@ public final class Snapshots {
   /** One stamp for all but mirrors, with every commit acknowledged before the call. */
   public List<NamedSnapshot> latest(List<Branch> branches, Deadline deadline) {
     List<Branch> writable = branches.stream().filter(branch -> !branch.getMirror()).toList();
-    writable.forEach(branch -> gateway.views().requireWhole(branch, Long.MAX_VALUE, deadline));
+    branches.forEach(branch -> gateway.views().requireWhole(branch, Long.MAX_VALUE, deadline));
     long stamp = writable.isEmpty() ? 0 : gateway.views().barrier(writable, deadline);
     return branches.stream()
         .map(branch -> named(branch, branch.getMirror() ? lastPublished(branch) : stamp))

@@ -89,7 +89,7 @@ public final class TokenCopy {
 
   private void copyFrom(String peer, Deadline deadline) {
     rpc.call(peer, Exchange.CONTROL_SLOT, VOUCH, Empty.getDefaultInstance(), deadline).await();
-    catalog.successions().gather(List.of(peer));
+    catalog.successions().fetch(peer);
   }
 
   private List<String> somePeers() {

@@ -17,14 +17,17 @@ import java.util.Map;
  */
 public final class Quarantine {
   /** For a branch that has no whole snapshot left. */
-  private static final long NO_STAMP = 1;
+  static final long NO_STAMP = 1;
 
   private static final long NO_LOSS = Long.MAX_VALUE;
   private static final String PIN = "/revival/kept";
 
   private Quarantine() {}
 
-  /** Takes the revived shards, each with the stamp up to which it has lost nothing. */
+  /**
+   * Takes the revived shards, each with the stamp up to which it has lost nothing. Mirrors have
+   * other stamps, and are left to {@link RevivedMirrors}.
+   */
   public static void impose(Catalog.Update update, Map<Shard, Long> kept) {
     RevivedMirrors shards = new RevivedMirrors(update.unguarded(), kept);
     Map<Integer, Long> known = new HashMap<>();

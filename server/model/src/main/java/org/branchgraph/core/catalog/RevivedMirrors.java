@@ -35,6 +35,9 @@ public final class RevivedMirrors {
         if (incomplete) {
           marked.setWholeUntil(revived.wholeUntil(copy));
         }
+        if (incomplete && !unpublished && !copy.getName().isEmpty()) {
+          marked.setQuarantinedAbove(Math.max(Quarantine.NO_STAMP, marked.getWholeUntil()));
+        }
         update.put(marked.setIncomplete(incomplete || copy.getIncomplete()));
       }
     }

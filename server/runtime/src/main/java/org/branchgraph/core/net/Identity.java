@@ -8,7 +8,7 @@ public interface Identity {
   /** 0 while the node belongs to none. Such a node may talk to any other. */
   long cluster();
 
-  /** The id of the catalog's last revival that this node's folder has come through, or 0. */
+  /** The id of the last revival that this node's folder has come through, or 0. */
   long revival();
 
   /** That node was turned away, since its revival differs. Must not block. */

@@ -2,8 +2,9 @@ package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.core.catalog.CatalogRevivals;
+import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
@@ -49,7 +50,7 @@ class ApplyingARevivalTest {
 
       for (SimNode node : cluster.nodes()) {
         assertThat(Checks.entities(cluster.client(node).branch("main"))).isEqualTo(91);
-        assertThat(CatalogRevivals.ids(node.gateway().catalog().view())).hasSize(1);
+        assertThat(RevivalLog.ids(node.gateway().catalog().view())).hasSize(1);
         assertThat(node.host().setAside().holdsDistrustedData()).isEqualTo(lost.contains(node));
       }
     }
@@ -69,6 +70,38 @@ class ApplyingARevivalTest {
   }
 
   @Test
+  void afterAPowerCutOneCommandEndsEveryWaitForTheLostNodes() {
+    Seeds.run(
+        6,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(world, SimSpec.of(6).withRules(rules -> rules.setBalance(false)));
+          Checks.create(cluster.client().branch("main"), "old", 50);
+          world.sleep(3000);
+          List<String> members = cluster.status().getShards(0).getReplicasList();
+          List<SimNode> left = new ArrayList<>(cluster.nodes());
+          List<SimNode> lost =
+              new ArrayList<>(
+                  left.stream().filter(node -> members.contains(node.name())).limit(2).toList());
+          lost.add(
+              left.stream()
+                  .filter(node -> !members.contains(node.name()))
+                  .findFirst()
+                  .orElseThrow());
+          left.removeAll(lost);
+          cluster.nodes().forEach(SimNode::cutPower);
+          left.forEach(SimNode::start);
+          world.sleep(15_000);
+
+          new Admin(cluster.keyHolder(world.pick(left))).revive(lost);
+          Admin.at(cluster).accept("main");
+
+          Checks.create(cluster.client().branch("main"), "new", 50);
+          assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(101);
+        });
+  }
+
+  @Test
   void nodesThatCrashInTheMiddleKeepTheirFolders() {
     Seeds.run(
         24,
@@ -76,7 +109,7 @@ class ApplyingARevivalTest {
           Stage stage = Stage.withoutCatalog(world);
           SimNode through = world.pick(stage.left());
           Promise<Done> command = stage.startReviving(through);
-          while (CatalogRevivals.ids(through.gateway().catalog().view()).isEmpty()) {
+          while (RevivalLog.ids(through.gateway().catalog().view()).isEmpty()) {
             world.sleep(1);
           }
           world.sleep(world.random().nextLong(3));

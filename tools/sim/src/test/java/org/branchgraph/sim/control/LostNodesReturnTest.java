@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.SplitRequest;
@@ -25,7 +26,8 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that a revival has given up start again on their old folders. */
 class LostNodesReturnTest {
@@ -58,20 +60,70 @@ class LostNodesReturnTest {
   }
 
   @Test
-  @ExpectedToFail("two lost nodes cannot tell this from a restart with the third node down")
-  void lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld() {
+  void lostNodesThatBootWhileTheSurvivorIsSilentServeNothingOld() {
     Seeds.run(
-        1,
+        8,
         world -> {
           SimCluster cluster = revivedOnFirstNode(world);
           Checks.create(cluster.client().branch("main"), "new", 1);
+          BranchInfo main = cluster.client().branch("main").info();
           cluster.node(0).pause();
 
+          cluster.nodes().subList(1, 3).forEach(SimNode::cutPower);
           cluster.nodes().forEach(SimNode::start);
-          world.sleep(15_000);
+          world.sleep(60_000);
 
-          SimBranch old = cluster.client(cluster.node(1)).branch("main");
-          ClientError.codeOf(() -> assertThat(ids(old)).contains("new0"));
+          assertThat(ClientError.codeOf(() -> ids(cluster.client(cluster.node(1)).branch(main))))
+              .isEqualTo(ErrorCode.UNAVAILABLE);
+          assertThat(
+                  ClientError.codeOf(
+                      () -> createWithText(cluster.client(cluster.node(1)).branch(main), "x")))
+              .isEqualTo(ErrorCode.UNAVAILABLE);
+          cluster.node(0).resume();
+          world.sleep(10_000);
+          Checks.awaitSettled(cluster, status -> true);
+          assertThat(ids(cluster.client(cluster.node(1)).branch(main)))
+              .containsOnly("root", "new0");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardsLostNodesThatReachOnlyItsSurvivorAcknowledgeNothingThatIsLost(boolean boot) {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(world, SimSpec.of(6).withRules(rules -> rules.setBalance(false)));
+          SimBranch main = cluster.client().branch("main");
+          List<SimNode> others = offTheCatalog(cluster);
+          List<SimNode> lost = others.subList(1, 3);
+          String id = idOn(cluster, lost.getFirst());
+          world.sleep(3000);
+          lost.forEach(node -> node.host().store().flush());
+          lost.forEach(boot ? SimNode::cutPower : SimNode::crash);
+          world.sleep(5000);
+          Admin.at(cluster).reviveAndAccept(lost);
+
+          List<Runnable> feeds = lost.stream().map(cluster::starveOfCatalog).toList();
+          world
+              .network()
+              .partition(
+                  lost.stream().map(SimNode::address).toList(),
+                  cluster.nodes().stream()
+                      .filter(node -> !others.contains(node))
+                      .map(SimNode::address)
+                      .toList());
+          lost.forEach(SimNode::start);
+          world.sleep(10_000);
+          SimBranch old = cluster.client(lost.getFirst()).branch(main);
+          ErrorCode refusal = ClientError.codeOf(() -> createWithText(old, id));
+          feeds.forEach(Runnable::run);
+          world.network().heal();
+
+          world.sleep(10_000);
+          Checks.awaitSettled(cluster, status -> true);
+          assertThat(refusal != null || ids(main).contains(id)).isTrue();
         });
   }
 
@@ -86,6 +138,8 @@ class LostNodesReturnTest {
           cluster.node(0).crash();
           lost.forEach(SimNode::start);
           world.sleep(15_000);
+          // Only an operator who gives up the survivor too gets them to go on.
+          cluster.declareLost(cluster.node(0));
           createWithText(cluster.client(cluster.node(1)).branch("main"), "acknowledged");
           if (world.seed() % 2 == 0) {
             lost.forEach(SimNode::crash);
@@ -108,21 +162,9 @@ class LostNodesReturnTest {
           SimCluster cluster =
               SimCluster.start(world, SimSpec.of(6).withRules(rules -> rules.setBalance(false)));
           SimBranch main = cluster.client().branch("main");
-          List<String> catalog = cluster.status().getShards(0).getReplicasList();
-          List<SimNode> others =
-              cluster.nodes().stream().filter(node -> !catalog.contains(node.name())).toList();
+          List<SimNode> others = offTheCatalog(cluster);
           List<SimNode> lost = others.subList(1, 3);
-          String id =
-              IntStream.range(10, 99)
-                  .mapToObj(i -> "late" + i)
-                  .filter(
-                      each ->
-                          cluster
-                              .shardOf(main, each)
-                              .getReplicasList()
-                              .contains(lost.getFirst().name()))
-                  .findFirst()
-                  .orElseThrow();
+          String id = idOn(cluster, lost.getFirst());
           others.getFirst().crash();
           createWithText(main, id);
           lost.forEach(SimNode::crash);
@@ -281,6 +323,21 @@ class LostNodesReturnTest {
         });
   }
 
+  private static List<SimNode> offTheCatalog(SimCluster cluster) {
+    List<String> catalog = cluster.status().getShards(0).getReplicasList();
+    return cluster.nodes().stream().filter(node -> !catalog.contains(node.name())).toList();
+  }
+
+  /** An id that {@code main} would store on the node. */
+  private static String idOn(SimCluster cluster, SimNode node) {
+    SimBranch main = cluster.client().branch("main");
+    return IntStream.range(10, 99)
+        .mapToObj(i -> "late" + i)
+        .filter(id -> cluster.shardOf(main, id).getReplicasList().contains(node.name()))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static void createWithText(SimBranch branch, String text) {
     branch.write(tx -> tx.create(text, "T", Map.of("text", text)));
   }
@@ -300,6 +357,7 @@ class LostNodesReturnTest {
     disks.forEach(Runnable::run);
     nodes.forEach(SimNode::start);
     cluster.world().sleep(15_000);
+    cluster.declareLost(cluster.node(0));
     return ids(cluster.client(nodes.getFirst()).branch("main"));
   }
 

@@ -93,6 +93,22 @@ class QuarantineTest {
   }
 
   @Test
+  void noNodeShowsFromItsCacheWhatAnAcceptedForkHasLost() {
+    Seeds.run(
+        4,
+        world -> {
+          Stage stage = revivedWithHalfACommit(world, SimSpec.of(6));
+
+          stage.operator().accept("*");
+
+          for (SimNode node : stage.cluster().nodes().stream().filter(SimNode::isUp).toList()) {
+            SimBranch fork = stage.cluster().client(node).branch("after0");
+            assertThat(fork.read(stage::amounts)).containsExactly(100L, 100L);
+          }
+        });
+  }
+
+  @Test
   void theKeptStampOutlastsRetention() {
     Seeds.run(
         2,
@@ -159,6 +175,9 @@ class QuarantineTest {
           tx.set(other, Map.of("v", 100));
         });
     main.forkMany(IntStream.range(0, 8).mapToObj(i -> "after" + i).toList(), 0);
+    for (int i = 0; i < 20; i++) {
+      cluster.client().branch("after0").read(tx -> tx.number(from, "v"));
+    }
     world.sleep(1000);
     lost.forEach(SimNode::crash);
     cluster.replication().releaseAll();

@@ -45,6 +45,28 @@ class RevivedPartnerTest {
   }
 
   @Test
+  void mirrorThatLostASyncIsReadOnlyAtEarlierStampsUntilTheNext() {
+    Pair.play(
+        2,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 3);
+          pair.sync(0, "main");
+          long whole = pair.target.branch("origin/main").latestStamp();
+          pair.source.populate("main", "dam", 1);
+          reviveWithout(pair, false, () -> pair.sync(0, "main"));
+
+          assertThatThrownBy(() -> pair.target.graph("origin/main"))
+              .hasMessageContaining("read or fork it at stamp " + whole);
+          assertThat(pair.target.branch("origin/main").at(whole).get("r0")).isNotNull();
+
+          Admin.at(pair.target.cluster).accept("main");
+          pair.sync(0, "main");
+          pair.assertMirrored("main");
+        });
+  }
+
+  @Test
   void chunksOfAnUnfinishedRunAreSentAgain() {
     Pair.play(
         2,
@@ -341,6 +363,11 @@ class RevivedPartnerTest {
 
   /** The survivor has the catalog's changes or those to the copy of main, but not both. */
   private static void loseAtPartner(Pair pair, boolean ofCatalog, Runnable sync) {
+    reviveWithout(pair, ofCatalog, sync);
+    Admin.at(pair.target.cluster).accept("*");
+  }
+
+  private static void reviveWithout(Pair pair, boolean ofCatalog, Runnable sync) {
     SimCluster cluster = pair.target.cluster;
     CatalogView catalog = cluster.node(0).gateway().catalog().view();
     Branch trunk =
@@ -364,7 +391,7 @@ class RevivedPartnerTest {
     pair.world.sleep(1000);
     feed.run();
     pair.world.sleep(10_000);
-    Admin.at(cluster, survivor).reviveAndAccept(lost);
+    Admin.at(cluster, survivor).revive(lost);
     pair.world.sleep(15_000);
   }
 }

@@ -36,7 +36,7 @@ public record CatalogSite(Rpc rpc, CatalogService catalog) implements Site {
   }
 
   @Override
-  public void refound(Shard group, long catalogVersion) {
+  public void refound(Shard group) {
     catalog.successions().refound(group);
   }
 

@@ -349,7 +349,7 @@ public final class Hosting {
     applyWholeLog(group.getId());
     flush(lane, store);
     close(group.getId());
-    sites.apply(group.getId()).refound(group, catalog.view().version());
+    sites.apply(group.getId()).refound(group);
     tenancies.handTo(tenancy, group);
     births++;
     LOG.warn("Revived {} from this node's replica alone", Groups.name(group.getId()));

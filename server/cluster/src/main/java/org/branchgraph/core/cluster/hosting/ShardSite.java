@@ -86,8 +86,8 @@ public final class ShardSite implements Site {
   }
 
   @Override
-  public void refound(Shard group, long catalogVersion) {
-    Refounding.prepare(store, group, catalogVersion);
+  public void refound(Shard group) {
+    Refounding.prepare(store, group);
   }
 
   @Override

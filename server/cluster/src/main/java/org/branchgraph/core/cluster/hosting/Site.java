@@ -26,7 +26,7 @@ public interface Site {
   void handOver(int group, Member successor);
 
   /** Rewrites the state of a replica that is closed, so that it founds this group when it opens. */
-  void refound(Shard group, long catalogVersion);
+  void refound(Shard group);
 
   void forget(int group);
 

@@ -9,11 +9,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.branchgraph.core.catalog.CatalogRevival;
-import org.branchgraph.core.catalog.CatalogRevivals;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.RevivalLog;
+import org.branchgraph.core.catalog.RevivalRecord;
 import org.branchgraph.core.cluster.NodeParts;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.net.Exchange;
@@ -30,12 +30,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Settles what becomes of two nodes that have come through different revivals of the catalog. Each
- * connection that is turned away makes them compare their lists of revivals.
+ * Settles what becomes of two nodes that have come through different revivals. Each connection that
+ * is turned away makes them compare their lists of revivals.
  *
  * <ul>
- *   <li>If one list goes on from the other, the node that is behind gets the new catalog, provided
- *       that its folder took part. Otherwise it sets its data aside, and joins as an empty node.
+ *   <li>If one list goes on from the other, the node that is behind gets the new catalog. But if
+ *       the catalog was revived without its folder, it sets its data aside, and joins as an empty
+ *       node.
  *   <li>If neither does, each revival has given up the other's nodes. Nothing says which one the
  *       operator wants, so they stay apart.
  * </ul>
@@ -72,12 +73,12 @@ public final class Rejoining implements Identity {
     this.disk = disk;
     claimEnd = lane.deadline(0);
     readIdentity();
-    catalog.watch(List.of(CatalogRevivals.TABLE), this::readIdentity);
+    catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
     rpc.serve(CLAIM, (slot, request) -> grant(request));
   }
 
   private void readIdentity() {
-    revival = Iterables.getLast(CatalogRevivals.ids(catalog.view()), 0L);
+    revival = Iterables.getLast(RevivalLog.ids(catalog.view()), 0L);
     cluster = Figure.CLUSTER_ID.in(catalog.view());
   }
 
@@ -159,7 +160,7 @@ public final class Rejoining implements Identity {
   }
 
   private void hear(String node, RevivalNotice notice) {
-    List<Long> own = CatalogRevivals.ids(catalog.view());
+    List<Long> own = RevivalLog.ids(catalog.view());
     List<Long> its = notice.getRevivalsList();
     if (cluster == 0 || own.equals(its)) {
       return;
@@ -179,9 +180,9 @@ public final class Rejoining implements Identity {
 
   private void judge(String node, RevivalNotice behind) {
     boolean tookPart =
-        CatalogRevivals.all(catalog.view()).stream()
+        RevivalLog.all(catalog.view()).stream()
             .skip(behind.getRevivalsCount())
-            .map(CatalogRevival::getDisksList)
+            .map(RevivalRecord::getDisksList)
             .allMatch(disks -> disks.isEmpty() || disks.contains(behind.getDisk()));
     send(
         node,
@@ -212,9 +213,7 @@ public final class Rejoining implements Identity {
   }
 
   private RevivalNotice.Builder notice() {
-    return RevivalNotice.newBuilder()
-        .addAllRevivals(CatalogRevivals.ids(catalog.view()))
-        .setDisk(disk);
+    return RevivalNotice.newBuilder().addAllRevivals(RevivalLog.ids(catalog.view())).setDisk(disk);
   }
 
   private void send(String node, RevivalNotice.Builder notice) {

@@ -17,8 +17,6 @@ import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
-import org.branchgraph.core.catalog.CatalogRevival;
-import org.branchgraph.core.catalog.CatalogRevivals;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
@@ -26,6 +24,8 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.RevivalLog;
+import org.branchgraph.core.catalog.RevivalRecord;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Changes;
@@ -42,6 +42,7 @@ import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
 /** On an operator's word, starts the groups that have lost their majority again. */
@@ -60,8 +61,11 @@ public final class Reviver {
   private final Catalog catalog;
   private final Inventories inventories;
   private final Rejoining rejoining;
+  private final Consumer<String> declareLost;
 
-  public Reviver(NodeParts parts, Inventories inventories, Rejoining rejoining) {
+  public Reviver(
+      NodeParts parts, Inventories inventories, Rejoining rejoining, Consumer<String> declareLost) {
+    this.declareLost = declareLost;
     self = parts.rpc().self();
     lane = parts.rpc().lane();
     clock = parts.clock();
@@ -108,9 +112,28 @@ public final class Reviver {
         new ShardRevivals(
             casualties, stopped.stream().map(row -> plan(planner, row, request)).toList());
     if (request.getAcceptLoss() && !shards.kept().isEmpty()) {
-      catalog.change(deadline, update -> shards.write(update, clock.now()));
+      stopWaitingFor(casualties);
+      RevivalRecord record = newRecord().build();
+      catalog.change(
+          deadline,
+          update -> {
+            RevivalLog.add(update, record);
+            shards.write(update, clock.now());
+          });
     }
     return shards.report();
+  }
+
+  private RevivalRecord.Builder newRecord() {
+    return RevivalRecord.newBuilder().setId(lane.random().nextLong() | 1);
+  }
+
+  /** After a boot, the groups that have kept their majority would wait for the lost voters. */
+  private void stopWaitingFor(Casualties casualties) {
+    Promise.awaitAll(
+        casualties.lost().stream()
+            .map(node -> lane.start(() -> declareLost.accept(node)))
+            .toList());
   }
 
   private static Plan plan(ShardPlanner planner, Shard row, ReviveRequest request) {
@@ -155,6 +178,7 @@ public final class Reviver {
     Member founder = founder(casualties, members);
     ShardRevivals shards = new ShardRevivals(casualties, plans);
     if (request.getAcceptLoss()) {
+      stopWaitingFor(casualties);
       apply(newest, founder, shards, replicas, deadline);
     }
     own.setSurvivor(casualties.name(founder.getNode()));
@@ -230,7 +254,7 @@ public final class Reviver {
       Deadline deadline) {
     CatalogView view = shards.casualties().view();
     List<String> nodes = shards.casualties().answering();
-    CatalogRevival.Builder record = CatalogRevival.newBuilder().setId(lane.random().nextLong() | 1);
+    RevivalRecord.Builder record = newRecord();
     nodes.forEach(node -> record.addDisks(Roster.row(view, node).getDisk()));
     long number = Figure.REVIVALS.in(view) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
     long now = clock.now();
@@ -238,7 +262,7 @@ public final class Reviver {
     List<Consumer<Catalog.Update>> steps =
         List.of(
             update -> {
-              CatalogRevivals.add(update, record.build());
+              RevivalLog.add(update, record.build());
               noteIncarnations(update, replicas);
               // The lost members may have recorded syncs and backups that no other node heard of.
               LostCommits.noteSent(update, now);

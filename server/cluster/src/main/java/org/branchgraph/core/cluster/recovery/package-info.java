@@ -17,8 +17,9 @@
  *       accepts them.
  * </ol>
  *
- * <p>A revival of the catalog has a random id, and nodes with different ids do not connect. {@code
- * Rejoining} hands the new catalog to the folders that took part, and has the others set aside.
+ * <p>A revival has a random id, and nodes with different ids do not connect. {@code Rejoining} then
+ * hands on the new catalog, so a lost node learns of the revival from any node that it reaches. A
+ * folder that took no part in a revival of the catalog is set aside instead.
  *
  * <p>All of this lives on the control lane.
  */

@@ -13,13 +13,11 @@ import org.branchgraph.core.store.Store;
 public final class Refounding {
   private Refounding() {}
 
-  /** Readers with an older catalog must fetch this version, which says what is quarantined. */
-  public static void prepare(Store store, Shard group, long catalogVersion) {
+  public static void prepare(Store store, Shard group) {
     byte[] key = new MetaKeys(group.getId()).progress();
     byte[] stored = Invariants.present(store.get(Column.META, key), "a survivor's state");
     Progress.Builder next = Protos.parse(Progress.parser(), stored).toBuilder();
     next.setAppliedIndex(Epochs.startOfNext(next.getAppliedIndex()));
-    next.setForgottenIn(Math.max(next.getForgottenIn(), catalogVersion));
     next.getShardBuilder()
         .setRevival(group.getRevival())
         .clearMembers()
