@@ -26,6 +26,7 @@
     <module>server/sync</module>
     <module>server/merge</module>
     <module>server/collector</module>
+    <module>server/query</module>
     <module>server/assembly</module>
     <module>server/raft</module>
     <module>server/storage</module>
@@ -107,6 +108,11 @@
       <dependency>
         <groupId>org.branchgraph</groupId>
         <artifactId>branchgraph-collector</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-query</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -215,6 +221,27 @@
         <version>5.14.5</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.neo4j</groupId>
+        <artifactId>cypher-v25-antlr-parser</artifactId>
+        <!-- Its package is internal, so any other version may need changes to the readers. -->
+        <version>2026.08.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.opencypher</groupId>
+        <artifactId>tck</artifactId>
+        <version>1.0.0-M23</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cucumber</groupId>
+        <artifactId>gherkin</artifactId>
+        <version>28.0.0</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cucumber</groupId>
+        <artifactId>messages</artifactId>
+        <version>24.1.0</version>
       </dependency>
       <dependency>
         <groupId>org.pcollections</groupId>
@@ -460,6 +487,32 @@
     </pluginManagement>
 
     <plugins>
+      <!-- Most of Neo4j is under the GPL. Only its generated parser, which is not, may come in. -->
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.6.3</version>
+        <executions>
+          <execution>
+            <id>only-the-parser-of-neo4j</id>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <rules>
+                <bannedDependencies>
+                  <excludes>
+                    <exclude>org.neo4j*</exclude>
+                  </excludes>
+                  <includes>
+                    <include>org.neo4j:cypher-v25-antlr-parser</include>
+                    <include>org.neo4j:cypher-antlr-common</include>
+                  </includes>
+                </bannedDependencies>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- Maven itself may run on Java 17; compilers and tests get Java 25. -->
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>

@@ -21,5 +21,9 @@
       <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-collector</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-query</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -19,6 +19,7 @@ from branchgraph._compare import (
     Revision,
     Row,
 )
+from branchgraph._data import Path
 from branchgraph._database import Database, connect
 from branchgraph._errors import (
     AlreadyExists,
@@ -33,6 +34,7 @@ from branchgraph._errors import (
     StillLinked,
     Unavailable,
 )
+from branchgraph._query import Result
 from branchgraph._transaction import Transaction
 from branchgraph._values import Entity, Link, Value
 
@@ -58,6 +60,8 @@ __all__ = [
     "MergeResult",
     "NotFound",
     "OutcomeUnknown",
+    "Path",
+    "Result",
     "Revision",
     "Row",
     "StillLinked",

@@ -6,7 +6,7 @@ from datetime import datetime, timedelta, timezone
 from time import monotonic
 from typing import Any, Literal, Protocol, TypeVar
 
-from branchgraph import _bulk, _changes, _compare, _values
+from branchgraph import _bulk, _changes, _compare, _query, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
 from branchgraph._errors import (
@@ -19,12 +19,13 @@ from branchgraph._errors import (
 )
 from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import Nodes, backoff
+from branchgraph._query import Parameters, Result
 from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
 from branchgraph.v1.compare_pb2 import Selection, Snapshot
 from branchgraph.v1.frames_pb2 import Frame
-from branchgraph.v1.transactions_pb2 import Begin
+from branchgraph.v1.transactions_pb2 import Begin, Request
 
 T = TypeVar("T")
 Isolation = Literal["strong", "weak"]
@@ -100,14 +101,48 @@ class Branch:
         After a conflict, an expiry, or the loss of the node before the commit, the function runs
         again, so it should have no other effects. One that has itself committed never runs again.
         """
+
+        def committing(transaction: Transaction) -> T:
+            with transaction:
+                return work(transaction)
+
+        return self._retrying(self._begin(isolation), committing)
+
+    def query(
+        self,
+        text: str,
+        params: Parameters | None = None,
+        *,
+        at: When | None = None,
+        isolation: Isolation = "strong",
+        timeout: float | None = None,
+    ) -> Result:
+        """Runs a Cypher query as one transaction, and again after a conflict, as `run` does.
+
+        One that writes has committed when this returns. The rows of any other are fetched as they
+        are consumed. `timeout`, in seconds, replaces the client's for each page of the result.
+        """
+        return self._query(_query.request(text, params), at, isolation, timeout)
+
+    def _query(
+        self, request: Request, at: When | None, isolation: Isolation, timeout: float | None
+    ) -> Result:
         begin = self._begin(isolation)
+        begin.at = self._stamp(at)
+
+        def attempt(transaction: Transaction) -> Result:
+            # A reader at a steady stamp meets no conflict. A writer that has met one must move on.
+            begin.steady = begin.retries == 0
+            return _query.alone(transaction, request, timeout)
+
+        return self._retrying(begin, attempt)
+
+    def _retrying(self, begin: Begin, attempt: Callable[[Transaction], T]) -> T:
         lost_nodes, expiries, queuings = itertools.count(1), itertools.count(1), itertools.count(1)
         while True:
             transaction = self._transaction(begin, rerunnable=True)
             try:
-                with transaction:
-                    result = work(transaction)
-                return result
+                return attempt(transaction)
             except (Conflict, Contended, Expired, NodeLost) as error:
                 if isinstance(error, Conflict):
                     begin.retries += 1

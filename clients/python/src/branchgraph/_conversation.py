@@ -119,9 +119,9 @@ class Conversation:
         self._in_call = False
         self._failure: Error | None = None
 
-    def read(self, operation: Request) -> Reply:
+    def read(self, operation: Request, timeout: float | None = None) -> Reply:
         """Sends the unsent edits and then an operation. After an error, the transaction is over."""
-        return self._whole(partial(self._exchange, operation))
+        return self._whole(partial(self._exchange, operation, Attempts(self._route.nodes, timeout)))
 
     def start_commit(self) -> None:
         """Sends the commit now, if that takes no waiting. All else is left to `commit`."""
@@ -160,6 +160,8 @@ class Conversation:
         begun, self._begun = self._begun, None
         reply = self._persist(edits, operation, begun, attempts or Attempts(self._route.nodes))
         self._observed = True
+        if reply.query.edits and self._anchor is None:
+            self._anchor = reply.query.anchor
         self.snapshot = reply.snapshot or self.snapshot
         self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
         if reply.entities.props_cursor and not operation.get.props_cursor:
@@ -280,7 +282,7 @@ class Conversation:
         session = self._session_at(node)
         session.await_greeting(attempts.deadline, attempts.patience())
         *ahead, last = _pieces(edits, operation)
-        small = not (self._observed or self.is_bulk or ahead) and (
+        small = not (self._observed or self.is_bulk or ahead or last.HasField("query")) and (
             len(edits) < _SMALL_EDITS and last.ByteSize() < _SMALL_BYTES
         )
         deadline = attempts.attempt_deadline() if small else attempts.deadline

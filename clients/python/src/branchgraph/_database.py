@@ -3,16 +3,19 @@
 import os
 import weakref
 from collections.abc import Iterable
+from fnmatch import fnmatchcase
 from typing import Any
 
 from google.protobuf.message import Message
 
-from branchgraph import _changes, _compare, _config, _values
-from branchgraph._branch import Branch
+from branchgraph import _changes, _compare, _config, _query, _values
+from branchgraph._branch import Branch, Isolation, When
 from branchgraph._compare import Row
 from branchgraph._conversation import Route
+from branchgraph._errors import NotFound
 from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import Attempts, Nodes
+from branchgraph._query import Parameters, Result
 from branchgraph._session import M, require_unforked
 from branchgraph.v1 import branches_pb2 as pb
 
@@ -87,6 +90,32 @@ class Database:
     def undelete_branch(self, name: str) -> Branch:
         """Brings back the most recently deleted branch of this name, within retention."""
         return self._branch(self.call("Branches/UndeleteBranch", _named(name), pb.BranchInfo))
+
+    def query(
+        self,
+        branches: str | Iterable[str | Branch],
+        text: str,
+        params: Parameters | None = None,
+        *,
+        at: When | None = None,
+        isolation: Isolation = "strong",
+        timeout: float | None = None,
+    ) -> Result:
+        """Runs a Cypher query that only reads on each of many branches, given as names or globs.
+
+        The first column is `branch`. The rows of one branch come together, and from one snapshot.
+        """
+        request = _query.request(text, params)
+        request.query.read_only = True
+        given = [branches] if isinstance(branches, str) else list(branches)
+        listed = self.branches() if not all(isinstance(each, Branch) for each in given) else []
+        found: dict[str, Branch] = {}
+        for each in given:
+            some = [each._on(self._nodes)] if isinstance(each, Branch) else _matching(each, listed)
+            found.update((branch._ref, branch) for branch in some)
+        return _query.across(
+            list(found.values()), lambda branch: branch._query(request, at, isolation, timeout)
+        )
 
     def rows(
         self,
@@ -179,6 +208,17 @@ def _unpickle(config: _config.Config, own_lasts: dict[tuple[int, int], int]) -> 
     for key, stamp in own_lasts.items():  # Its weak reads hold what the sender had committed.
         database._route(key).committed(stamp)
     return database
+
+
+def _matching(glob: str, branches: list[Branch]) -> list[Branch]:
+    """A branch whose name looks like a glob is meant alone."""
+    _values.text("a branch's name", glob)
+    found = [branch for branch in branches if branch.name == glob] or [
+        branch for branch in branches if fnmatchcase(branch.name, glob)
+    ]
+    if not found:
+        raise NotFound(f"no branch matches {glob!r}")
+    return sorted(found, key=lambda branch: branch.name)
 
 
 def _named(name: str) -> pb.BranchName:

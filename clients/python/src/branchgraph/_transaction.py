@@ -7,11 +7,12 @@ from concurrent.futures import Future
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Literal, NoReturn
 
-from branchgraph import _values
+from branchgraph import _query, _values
 from branchgraph._conversation import Conversation
 from branchgraph._errors import Error, InvalidArgument, OutcomeUnknown
 from branchgraph._inherited import InheritedFrames
 from branchgraph._pipeline import AsyncCommit
+from branchgraph._query import Parameters, Result
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
 from branchgraph.v1 import graph_pb2
 from branchgraph.v1.frames_pb2 import Frame, FramePage, ReadFrame
@@ -99,6 +100,16 @@ class Transaction:
             self._ask(Request(get=Get()))
         self._conversation.snapshot_seen = True
         return self._conversation
+
+    def query(
+        self, text: str, params: Parameters | None = None, *, timeout: float | None = None
+    ) -> Result:
+        """Runs a Cypher query, which sees the edits so far and may add to them.
+
+        One that raises InvalidArgument has changed nothing, and the transaction goes on.
+        `timeout`, in seconds, replaces the client's for each page of the result.
+        """
+        return _query.within(self, _query.request(text, params), timeout)
 
     def get(self, id: str, content: bool = False, links: bool = False) -> Entity | None:
         """The entity, or None if there is none."""
@@ -430,11 +441,13 @@ class Transaction:
             self._edit_bytes += size
             self._conversation.unsent += edits
 
-    def _ask(self, operation: Request) -> Reply:
+    def _ask(self, operation: Request, timeout: float | None = None) -> Reply:
         with self._lock:
             if self._state != "open":
                 raise _over()
-            return self._conversation.read(operation)
+            reply = self._conversation.read(operation, timeout)
+            self._edit_count += reply.query.edits
+            return reply
 
     def _links(self, request: Request) -> Iterator[Link]:
         while True:

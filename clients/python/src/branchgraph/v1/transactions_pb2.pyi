@@ -1,5 +1,6 @@
 from branchgraph.v1 import frames_pb2 as _frames_pb2
 from branchgraph.v1 import graph_pb2 as _graph_pb2
+from branchgraph.v1 import query_pb2 as _query_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -76,7 +77,7 @@ class Condition(_message.Message):
     def __init__(self, id: _Optional[str] = ..., prop: _Optional[str] = ..., at_least: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., at_most: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ..., equal_to: _Optional[_Union[_graph_pb2.Value, _Mapping]] = ...) -> None: ...
 
 class Edit(_message.Message):
-    __slots__ = ["add", "create", "delete", "detach", "keep", "link", "put", "release", "require", "set", "set_content", "set_frame", "sets_content", "unlink"]
+    __slots__ = ["add", "create", "delete", "detach", "keep", "link", "put", "release", "require", "set", "set_content", "set_frame", "sets_content", "sets_type", "unlink"]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CREATE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
@@ -87,6 +88,7 @@ class Edit(_message.Message):
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     REQUIRE_FIELD_NUMBER: _ClassVar[int]
     SETS_CONTENT_FIELD_NUMBER: _ClassVar[int]
+    SETS_TYPE_FIELD_NUMBER: _ClassVar[int]
     SET_CONTENT_FIELD_NUMBER: _ClassVar[int]
     SET_FIELD_NUMBER: _ClassVar[int]
     SET_FRAME_FIELD_NUMBER: _ClassVar[int]
@@ -104,8 +106,9 @@ class Edit(_message.Message):
     set_content: SetContent
     set_frame: _frames_pb2.Frame
     sets_content: bool
+    sets_type: bool
     unlink: _graph_pb2.Link
-    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ..., set_frame: _Optional[_Union[_frames_pb2.Frame, _Mapping]] = ..., detach: bool = ..., sets_content: bool = ...) -> None: ...
+    def __init__(self, create: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., set: _Optional[_Union[SetProps, _Mapping]] = ..., set_content: _Optional[_Union[SetContent, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., unlink: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., delete: _Optional[str] = ..., add: _Optional[_Union[SetProps, _Mapping]] = ..., put: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., keep: _Optional[str] = ..., release: _Optional[str] = ..., require: _Optional[_Union[Condition, _Mapping]] = ..., set_frame: _Optional[_Union[_frames_pb2.Frame, _Mapping]] = ..., detach: bool = ..., sets_content: bool = ..., sets_type: bool = ...) -> None: ...
 
 class Entities(_message.Message):
     __slots__ = ["cursor", "found", "props_cursor"]
@@ -210,7 +213,7 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "snapshot", "snapshot_age_millis", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "snapshot", "snapshot_age_millis", "stretches"]
     BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
@@ -221,6 +224,7 @@ class Reply(_message.Message):
     LINKS_FIELD_NUMBER: _ClassVar[int]
     LINKS_VERSION_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    QUERY_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_AGE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
@@ -234,13 +238,14 @@ class Reply(_message.Message):
     links: LinkPage
     links_version: LinksVersion
     problem: _graph_pb2.Problem
+    query: _query_pb2.QueryPage
     snapshot: int
     snapshot_age_millis: int
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.QueryPage, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ["begin", "commit", "edits", "edits_seen", "frame", "get", "id", "last", "links", "resolve", "rollback", "scan", "snapshot_unseen", "timeout_millis", "transaction", "traverse"]
+    __slots__ = ["begin", "commit", "edits", "edits_seen", "frame", "get", "id", "last", "links", "query", "resolve", "rollback", "scan", "snapshot_unseen", "timeout_millis", "transaction", "traverse"]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     EDITS_FIELD_NUMBER: _ClassVar[int]
@@ -250,6 +255,7 @@ class Request(_message.Message):
     ID_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
+    QUERY_FIELD_NUMBER: _ClassVar[int]
     RESOLVE_FIELD_NUMBER: _ClassVar[int]
     ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
@@ -266,6 +272,7 @@ class Request(_message.Message):
     id: int
     last: bool
     links: ListLinks
+    query: _query_pb2.Query
     resolve: Resolve
     rollback: Rollback
     scan: Scan
@@ -273,7 +280,7 @@ class Request(_message.Message):
     timeout_millis: int
     transaction: int
     traverse: Traverse
-    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., snapshot_unseen: bool = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.ReadFrame, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., snapshot_unseen: bool = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.ReadFrame, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.Query, _Mapping]] = ...) -> None: ...
 
 class Requests(_message.Message):
     __slots__ = ["now", "patient", "requests"]

@@ -28,7 +28,7 @@ class ArchitectureTest {
           List.of("graph", "catalog", "api"),
           List.of("shard", "view", "transaction"),
           List.of("cluster", "branch", "access"),
-          List.of("compare", "merge", "sync", "collector"),
+          List.of("compare", "merge", "sync", "collector", "query"),
           List.of("node"));
 
   private static final Pattern READS_THE_WORLD =
@@ -114,7 +114,17 @@ class ArchitectureTest {
 
   @Test
   void largeLibrariesStayBehindTheirModules() {
-    Map.of("org.rocksdb..", "storage", "com.alipay..", "raft", "picocli..", "cli")
+    Map.of(
+            "org.rocksdb..",
+            "storage",
+            "com.alipay..",
+            "raft",
+            "picocli..",
+            "cli",
+            "org.neo4j..",
+            "core.query.parse",
+            "org.antlr..",
+            "core.query.parse")
         .forEach(
             (library, module) ->
                 noClasses()

@@ -29,6 +29,7 @@ import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.query.Cypher;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
@@ -88,7 +89,7 @@ public final class Node {
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access);
-    Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap);
+    Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap, Cypher::new);
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);

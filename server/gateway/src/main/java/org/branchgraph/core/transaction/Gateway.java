@@ -18,6 +18,7 @@ import org.branchgraph.core.transaction.commit.ReplicaRoom;
 import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.ShardWindows;
 import org.branchgraph.core.transaction.commit.StartQueue;
+import org.branchgraph.core.transaction.session.QueryEngine;
 import org.branchgraph.core.transaction.session.Referrals;
 import org.branchgraph.core.transaction.session.Sessions;
 import org.branchgraph.core.transaction.session.TimeChecks;
@@ -43,7 +44,13 @@ public final class Gateway {
   private final Sessions sessions;
 
   public Gateway(
-      Rpc rpc, Catalog catalog, Clock clock, Router router, InheritedCache cache, HeapBudget heap) {
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      InheritedCache cache,
+      HeapBudget heap,
+      QueryEngine.Factory queries) {
     this.rpc = rpc;
     this.heap = heap;
     this.catalog = catalog;
@@ -87,7 +94,8 @@ public final class Gateway {
             new Resolver(catalog, views, outcomes),
             transactions,
             new StartQueue(rpc.lane(), shardWindows, addWindows),
-            heap);
+            heap,
+            queries);
   }
 
   public Lane lane() {

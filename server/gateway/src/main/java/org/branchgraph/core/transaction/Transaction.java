@@ -72,7 +72,7 @@ public final class Transaction extends Bag.Member {
   private final SnapshotFactory snapshots;
   private final BranchReader layers;
   private final Begin begin;
-  private final Kind kind;
+  private Kind kind;
   private final long beganAt;
   private @Nullable Claim claim;
   private boolean checksId;
@@ -214,6 +214,11 @@ public final class Transaction extends Bag.Member {
     previewReadAt = 0;
     previewed = 0;
     previewMemory.close();
+  }
+
+  /** Spares its reads the collector's flags. Call it before the first. */
+  public void forgoWrites() {
+    kind = Kind.READER;
   }
 
   /** From now on, reads see no more than this many of the first edits. */

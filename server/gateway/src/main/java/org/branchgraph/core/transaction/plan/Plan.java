@@ -325,7 +325,7 @@ public final class Plan {
       case UNLINK -> link(edit.getUnlink(), null);
       case DELETE -> delete(edit.getDelete(), edit.getDetach(), ahead);
       case ADD -> add(edit.getAdd(), ahead);
-      case PUT -> put(edit.getPut(), edit.getSetsContent(), ahead);
+      case PUT -> put(edit, ahead);
       case KEEP -> keep(edit.getKeep(), true);
       case RELEASE -> keep(edit.getRelease(), false);
       case REQUIRE -> {
@@ -479,7 +479,8 @@ public final class Plan {
   }
 
   /** Writes only what differs, so that loading a table again costs one record for each row. */
-  private void put(Entity wanted, boolean setsContent, List<Step> ahead) {
+  private void put(Edit put, List<Step> ahead) {
+    Entity wanted = put.getPut();
     String id = wanted.getId();
     EntityDraft entity = look(id, ahead);
     List<Version> rebirth = entity.exists() || deleted.contains(id) ? List.of() : rebirths.take(id);
@@ -493,7 +494,8 @@ public final class Plan {
     }
     boolean writesAll = propsDependedOn != null;
     List<Version> changes = new ArrayList<>();
-    if (!wanted.getType().isEmpty() && !wanted.getType().equals(entity.type())) {
+    if ((put.getSetsType() || !wanted.getType().isEmpty())
+        && !wanted.getType().equals(entity.type())) {
       changes.add(entity.retype(wanted.getType()));
     }
     Records.byName(wanted.getPropsList())
@@ -507,7 +509,7 @@ public final class Plan {
     if (wanted.getKept() && (writesAll || !entity.isKept())) {
       changes.add(Records.kept(id, true));
     }
-    if (setsContent || !wanted.getContent().isEmpty()) {
+    if (put.getSetsContent() || !wanted.getContent().isEmpty()) {
       Version content = Records.content(id, wanted.getContent());
       if (writesAll || !entity.hasContent(content.getValue())) {
         changes.add(content);

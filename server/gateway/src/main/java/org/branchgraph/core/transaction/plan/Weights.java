@@ -42,6 +42,9 @@ public final class Weights {
           request.getFrame().getSerializedSize()
               + ENTRY
                   * ((long) request.getFrame().getIdsCount() + request.getFrame().getPropsCount());
+      case QUERY ->
+          request.getQuery().getSerializedSize()
+              + CELL * (long) request.getQuery().getParametersCount();
       case SCAN, LINKS, TRAVERSE, COMMIT, ROLLBACK, RESOLVE, OPERATION_NOT_SET -> 0;
     };
   }

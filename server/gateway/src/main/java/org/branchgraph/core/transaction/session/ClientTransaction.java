@@ -13,6 +13,7 @@ import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.FramePage;
 import org.branchgraph.api.IdPage;
+import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.BranchRef;
@@ -28,6 +29,7 @@ import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.read.Answer;
+import org.branchgraph.core.transaction.read.BatchReader;
 import org.branchgraph.core.transaction.read.FrameReader;
 import org.branchgraph.core.transaction.read.GraphReader;
 import org.branchgraph.core.transaction.read.ReplyDraft;
@@ -47,9 +49,11 @@ final class ClientTransaction {
   private final Views views;
   private final Admission admission;
   private final HeapBudget heap;
+  private final QueryEngine.Factory queryEngines;
   private final Caller caller;
   private final TimeChecks.Check timeCheck;
   private @Nullable Traversals traversals;
+  private @Nullable QueryEngine queries;
   private final Account account;
   private @Nullable Transaction transaction;
   private @Nullable GraphReader reader;
@@ -71,6 +75,7 @@ final class ClientTransaction {
       Views views,
       Admission admission,
       HeapBudget heap,
+      QueryEngine.Factory queryEngines,
       Caller caller,
       TimeChecks.Check timeCheck,
       long beganNanos) {
@@ -78,6 +83,7 @@ final class ClientTransaction {
     this.views = views;
     this.admission = admission;
     this.heap = heap;
+    this.queryEngines = queryEngines;
     this.caller = caller;
     this.timeCheck = timeCheck;
 
@@ -157,6 +163,9 @@ final class ClientTransaction {
       if (traversals != null) {
         traversals.close();
       }
+      if (queries != null) {
+        queries.close();
+      }
       if (transaction != null) {
         transactions.end(transaction);
       }
@@ -166,7 +175,7 @@ final class ClientTransaction {
   private Transaction begin(Request request, Deadline deadline) {
     caller.require(Caller.Role.READER);
     boolean reads =
-        (request.getLast() && request.getEditsCount() == 0)
+        (request.getLast() && request.getEditsCount() == 0 && !request.hasQuery())
             || !caller.role().includes(Caller.Role.WRITER);
     Transaction.Kind kind = reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
     Begin begin = request.getBegin();
@@ -183,14 +192,19 @@ final class ClientTransaction {
       return;
     }
     views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline());
-    long unpacked = Weights.ofUnpackedFrames(request.getEditsList());
+    add(open, request.getEditsList(), weight);
+  }
+
+  /** Adds all of the edits, or none. */
+  private void add(Transaction open, List<Edit> more, long weight) {
+    long unpacked = Weights.ofUnpackedFrames(more);
     open.work().take(unpacked);
-    Checked checked = open.work().compute(weight + unpacked, () -> checked(request.getEditsList()));
+    Checked checked = open.work().compute(weight + unpacked, () -> checked(more));
     open.work().giveBack(unpacked);
+    Limits.checkTransaction(edits + checked.steps().size(), bytes + checked.bytes());
     checked.steps().forEach(open::add);
     bytes += checked.bytes();
     edits += checked.steps().size();
-    Limits.checkTransaction(edits, bytes);
   }
 
   private record Checked(List<Plan.Step> steps, long bytes) {}
@@ -236,6 +250,11 @@ final class ClientTransaction {
         reply.more().setFrame(page);
         complete = FrameReader.isLast(page);
       }
+      case QUERY -> {
+        QueryPage page = query(open, request);
+        reply.more().setQuery(page);
+        complete = page.getCursor() == 0;
+      }
       case COMMIT -> {
         return commit(open, request.getCommit(), late, reply);
       }
@@ -273,6 +292,26 @@ final class ClientTransaction {
       reply.setCommitted(stamp);
     }
     return stamp != Transaction.UNFINISHED;
+  }
+
+  private QueryPage query(Transaction open, Request request) {
+    Deadline deadline = open.deadline();
+    open.setDeadline(deadline.abandonedWhen(() -> over || deadline.abandoned().getAsBoolean()));
+    if (queries == null) {
+      queries =
+          queryEngines.open(
+              new QueryEngine.Host(
+                  open,
+                  new BatchReader(open, reader(open)),
+                  account,
+                  () -> views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline()),
+                  made -> {
+                    long weight = Weights.ofEdits(made);
+                    account.keep(weight);
+                    add(open, made, weight);
+                  }));
+    }
+    return queries.serve(request, request.hasEditsSeen() ? request.getEditsSeen() : edits);
   }
 
   private GraphReader reader(Transaction open) {

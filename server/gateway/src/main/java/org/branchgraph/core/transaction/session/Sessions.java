@@ -25,6 +25,7 @@ public final class Sessions {
   private final Resolver resolver;
   private final Transactions transactions;
   private final HeapBudget heap;
+  private final QueryEngine.Factory queries;
   private final Admission admission = new Admission();
   private final StartQueue starts;
   private final Set<Session> open = new LinkedHashSet<>();
@@ -38,7 +39,8 @@ public final class Sessions {
       Resolver resolver,
       Transactions transactions,
       StartQueue starts,
-      HeapBudget heap) {
+      HeapBudget heap,
+      QueryEngine.Factory queries) {
     this.lane = lane;
     this.clock = clock;
     this.referrals = referrals;
@@ -46,6 +48,7 @@ public final class Sessions {
     this.resolver = resolver;
     this.transactions = transactions;
     this.heap = heap;
+    this.queries = queries;
     this.starts = starts;
     lane.every(LEASE_CHECK_MILLIS, () -> List.copyOf(open).forEach(Session::checkLeases));
   }
@@ -56,7 +59,14 @@ public final class Sessions {
     Supplier<ClientTransaction> begin =
         () ->
             new ClientTransaction(
-                transactions, resolver.views(), admission, heap, caller, timeCheck, lane.nanos());
+                transactions,
+                resolver.views(),
+                admission,
+                heap,
+                queries,
+                caller,
+                timeCheck,
+                lane.nanos());
     Session session =
         new Session(
             lane,

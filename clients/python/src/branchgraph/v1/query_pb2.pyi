@@ -1,0 +1,78 @@
+from branchgraph.v1 import graph_pb2 as _graph_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Datum(_message.Message):
+    __slots__ = ["data", "entity", "flag", "integer", "link", "list", "map", "path", "real", "text"]
+    class Keys(_message.Message):
+        __slots__ = ["keys"]
+        KEYS_FIELD_NUMBER: _ClassVar[int]
+        keys: _containers.RepeatedScalarFieldContainer[str]
+        def __init__(self, keys: _Optional[_Iterable[str]] = ...) -> None: ...
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    ENTITY_FIELD_NUMBER: _ClassVar[int]
+    FLAG_FIELD_NUMBER: _ClassVar[int]
+    INTEGER_FIELD_NUMBER: _ClassVar[int]
+    LINK_FIELD_NUMBER: _ClassVar[int]
+    LIST_FIELD_NUMBER: _ClassVar[int]
+    MAP_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    REAL_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    data: bytes
+    entity: _graph_pb2.Entity
+    flag: bool
+    integer: int
+    link: _graph_pb2.Link
+    list: int
+    map: Datum.Keys
+    path: int
+    real: float
+    text: str
+    def __init__(self, flag: bool = ..., integer: _Optional[int] = ..., real: _Optional[float] = ..., text: _Optional[str] = ..., data: _Optional[bytes] = ..., list: _Optional[int] = ..., map: _Optional[_Union[Datum.Keys, _Mapping]] = ..., entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., path: _Optional[int] = ...) -> None: ...
+
+class Query(_message.Message):
+    __slots__ = ["close", "cursor", "parameter_names", "parameters", "read_only", "text"]
+    CLOSE_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    PARAMETERS_FIELD_NUMBER: _ClassVar[int]
+    PARAMETER_NAMES_FIELD_NUMBER: _ClassVar[int]
+    READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    close: bool
+    cursor: int
+    parameter_names: _containers.RepeatedScalarFieldContainer[str]
+    parameters: _containers.RepeatedCompositeFieldContainer[Datum]
+    read_only: bool
+    text: str
+    def __init__(self, text: _Optional[str] = ..., parameter_names: _Optional[_Iterable[str]] = ..., parameters: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., read_only: bool = ..., cursor: _Optional[int] = ..., close: bool = ...) -> None: ...
+
+class QueryPage(_message.Message):
+    __slots__ = ["anchor", "columns", "cursor", "edits", "problem", "values"]
+    ANCHOR_FIELD_NUMBER: _ClassVar[int]
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    EDITS_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    anchor: str
+    columns: _containers.RepeatedScalarFieldContainer[str]
+    cursor: int
+    edits: int
+    problem: QueryProblem
+    values: _containers.RepeatedCompositeFieldContainer[Datum]
+    def __init__(self, columns: _Optional[_Iterable[str]] = ..., values: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., cursor: _Optional[int] = ..., edits: _Optional[int] = ..., anchor: _Optional[str] = ..., problem: _Optional[_Union[QueryProblem, _Mapping]] = ...) -> None: ...
+
+class QueryProblem(_message.Message):
+    __slots__ = ["column", "line", "message"]
+    COLUMN_FIELD_NUMBER: _ClassVar[int]
+    LINE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    column: int
+    line: int
+    message: str
+    def __init__(self, message: _Optional[str] = ..., line: _Optional[int] = ..., column: _Optional[int] = ...) -> None: ...

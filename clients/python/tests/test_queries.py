@@ -1,0 +1,136 @@
+"""Cypher through the client. The language itself is tested by the TCK."""
+
+import math
+
+import numpy as np
+import pytest
+
+from branchgraph import (
+    Branch,
+    Conflict,
+    Database,
+    Entity,
+    InvalidArgument,
+    Link,
+    NotFound,
+    Path,
+    Unavailable,
+)
+
+MANY = 200_000
+
+
+def test_rows_hold_what_get_and_links_from_give(branch: Branch) -> None:
+    result = branch.query("MATCH p = (r:Reach)-[f]->(l) RETURN r, f, p, elementId(l) AS id")
+    with branch.transaction() as tx:
+        a, b, (link,) = tx.get("a"), tx.get("b"), tx.links_from("a")
+    assert a and b
+    assert result.columns == ["r", "f", "p", "id"]
+    assert list(result) == [(a, link, Path([a, b], [link]), "b")]
+    assert list(result.frame()["id"]) == ["b"]
+
+
+def test_a_lone_query_commits_and_keeps_what_it_creates(branch: Branch) -> None:
+    result = branch.query(
+        "MATCH (a {`~id`: 'a'}) CREATE (a)-[f:feeds {`~key`: 'k', km: 2}]->(g:Gauge $g) RETURN f",
+        {"g": {"~id": "g", "levels": np.array([1.5, 2])}},
+    )
+    assert list(result) == [(Link("a", "feeds", "g", "k", {"km": 2}),)]
+    assert result.stamp
+    assert branch.transaction(at=result.stamp).get("g") == Entity(
+        "g", "Gauge", {"levels": [1.5, 2.0]}, kept=True
+    )
+    assert list(branch.query("MATCH (g:Gauge) RETURN g", at=result.stamp - 1)) == []
+    assert list(branch.query("MATCH (g:Gauge) RETURN count(g)", isolation="weak")) == [(1,)]
+    with pytest.raises(InvalidArgument, match="read-only"):
+        branch.query("CREATE ()", at=result.stamp)
+
+
+def test_parameters_stay_data(branch: Branch) -> None:
+    value: object = {"'}) DETACH DELETE n //": [None, True, -(2**63), 0.5, "🌊", b"\0", {}]}
+    assert list(branch.query("RETURN $x", {"x": value})) == [(value,)]
+    assert math.isnan(next(iter(branch.query("RETURN $x", {"x": math.nan})))[0])
+    with pytest.raises(InvalidArgument, match="parameter 'x'"):
+        branch.query("RETURN $x", {"x": {1, 2}})
+
+
+def test_queries_and_edits_of_a_transaction_see_each_other(branch: Branch) -> None:
+    with branch.transaction() as tx:
+        tx.set("a", {"flow": 2})
+        tx.query("MATCH (r:Reach) SET r.flow = r.flow * 10")
+        assert tx.get("a") == Entity("a", "Reach", {"flow": 20})
+        tx.add("a", {"flow": 1})
+        assert list(tx.query("MATCH (r:Reach) RETURN r.flow")) == [(21,)]
+    assert list(branch.query("MATCH (r:Reach) RETURN r.flow")) == [(21,)]
+
+
+def test_a_query_that_fails_changes_nothing_and_its_transaction_goes_on(branch: Branch) -> None:
+    with branch.transaction() as tx:
+        tx.set("a", {"flow": 2})
+        with pytest.raises(InvalidArgument, match=r"line 2, column 21: .*divided by zero"):
+            tx.query("UNWIND [1, 0] AS x CREATE (n:Gauge)\nRETURN 0 + 0 + 0, 1 / x")
+        with pytest.raises(InvalidArgument, match="exists already"):
+            tx.query("CREATE (:Gauge), ({`~id`: 'b'})")
+        with pytest.raises(InvalidArgument, match="100,000 edits"):
+            tx.query("UNWIND range(1, 100000) AS i CREATE (:Gauge)", timeout=120)
+    assert list(branch.query("MATCH (n:Gauge|Reach) RETURN n.flow")) == [(2,)]
+
+
+def test_a_result_streams_and_shows_the_edits_before_its_query(branch: Branch) -> None:
+    with branch.transaction() as tx:
+        endless = tx.query("UNWIND range(1, 2000000000) AS i MATCH (r {`~id`: 'a'}) RETURN r.flow")
+        tx.set("a", {"flow": 2})
+        assert {row for row, _ in zip(endless, range(MANY), strict=False)} == {(1,)}
+        endless.close()
+        with pytest.raises(InvalidArgument, match="closed"):
+            list(endless)
+
+
+def test_a_large_result_is_read_once(branch: Branch) -> None:
+    result = branch.query("UNWIND range(1, $n) AS i RETURN i, $s", {"n": MANY, "s": "x" * 50})
+    assert [i for i, _ in result] == list(range(1, MANY + 1))
+    with pytest.raises(InvalidArgument, match="only once"):
+        list(result)
+
+
+def test_an_error_in_a_later_page_is_raised_every_time(branch: Branch) -> None:
+    result = branch.query("UNWIND range($n, 0, -1) AS i RETURN 1 / i", {"n": MANY})
+    for _ in range(2):
+        with pytest.raises(InvalidArgument, match="divided by zero"):
+            list(result)
+
+
+def test_a_frame_keeps_large_ints(branch: Branch) -> None:
+    frame = branch.query("UNWIND [9007199254740993, null] AS i RETURN i, i > 0 AS b").frame()
+    assert frame["i"][0] == 9007199254740993
+    assert [str(kind) for kind in frame.dtypes] == ["Int64", "boolean"]
+    assert list(branch.query("MATCH (n:None) RETURN n.x AS x").frame().columns) == ["x"]
+
+
+def test_a_strong_query_conflicts_with_a_phantom(branch: Branch) -> None:
+    tx = branch.transaction()
+    tx.query("MERGE (:Gauge {code: 7})")
+    branch.query("MERGE (:Gauge {code: 7})")
+    with pytest.raises(Conflict):
+        tx.commit()
+
+
+def test_a_query_on_many_branches(db: Database, branch: Branch) -> None:
+    names = [f"{branch.name}-{i:02}" for i in range(20)]
+    for i, fork in enumerate(branch.fork_many(names)):
+        fork.query("MATCH (r:Reach) SET r.flow = $i", {"i": i})
+    result = db.query(f"{branch.name}-*", "MATCH (r:Reach) WHERE r.flow > 0 RETURN r.flow AS q")
+    assert result.columns == ["branch", "q"]
+    assert list(result) == [(name, i) for i, name in enumerate(names) if i]
+    with pytest.raises(InvalidArgument, match="may only read"):
+        db.query(f"{branch.name}-*", "CREATE ()")
+    with pytest.raises(NotFound):
+        db.query("no such *", "RETURN 1")
+
+
+def test_a_query_ends_with_its_timeout(branch: Branch) -> None:
+    with pytest.raises(Unavailable):
+        branch.query(
+            "UNWIND range(1, 2000000000) AS i UNWIND range(1, i) AS k RETURN count(*)", timeout=1
+        )
+    assert list(branch.query("RETURN 1")) == [(1,)]

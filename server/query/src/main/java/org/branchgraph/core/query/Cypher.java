@@ -1,0 +1,77 @@
+package org.branchgraph.core.query;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.api.Request;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.transaction.session.QueryEngine;
+
+/** Serves the queries of one transaction, and keeps those whose results are unfinished. */
+public final class Cypher implements QueryEngine {
+  private static final int UNFINISHED_MAX = 100;
+
+  private final Host host;
+  private final Map<Long, OpenQuery> unfinished = new HashMap<>();
+  private long lastCursor;
+
+  public Cypher(Host host) {
+    this.host = host;
+  }
+
+  @Override
+  public QueryPage serve(Request request, int editsSeen) {
+    long cursor =
+        request.getQuery().getCursor() == 0 ? ++lastCursor : request.getQuery().getCursor();
+    try {
+      QueryPage.Builder page = page(request, cursor, editsSeen);
+      if (request.getQuery().getClose() || open(cursor).isDone()) {
+        close(cursor);
+        return page.build();
+      }
+      return page.setCursor(cursor).build();
+    } catch (QueryError error) {
+      close(cursor);
+      return QueryPage.newBuilder().setProblem(error.toProblem()).build();
+    }
+  }
+
+  private QueryPage.Builder page(Request request, long cursor, int editsSeen) {
+    if (request.getQuery().getCursor() != 0) {
+      return request.getQuery().getClose() ? QueryPage.newBuilder() : open(cursor).next();
+    } else if (unfinished.size() >= UNFINISHED_MAX) {
+      throw new QueryError(
+          "a transaction may have "
+              + UNFINISHED_MAX
+              + " unfinished results; read or close them, or add a LIMIT");
+    }
+    unfinished.put(cursor, new OpenQuery(host, editsSeen));
+    return open(cursor)
+        .start(
+            request.getQuery(),
+            request.hasBegin() && request.getLast() && request.getEditsCount() == 0);
+  }
+
+  private OpenQuery open(long cursor) {
+    OpenQuery query = unfinished.get(cursor);
+    if (query == null) {
+      throw Failure.Kind.INVALID_ARGUMENT.because(
+          "the cursor belongs to no result of this transaction");
+    }
+    return query;
+  }
+
+  private void close(long cursor) {
+    OpenQuery query = unfinished.remove(cursor);
+    if (query != null) {
+      query.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(unfinished.keySet()).forEach(this::close);
+  }
+}

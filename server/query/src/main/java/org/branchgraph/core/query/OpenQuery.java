@@ -1,0 +1,172 @@
+package org.branchgraph.core.query;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.branchgraph.api.Anchors;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.core.query.check.QueryChecker;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.graph.StoredGraph;
+import org.branchgraph.core.query.parse.QueryParser;
+import org.branchgraph.core.query.run.Execution;
+import org.branchgraph.core.query.run.Rows;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Statement;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.session.QueryEngine;
+
+/** One query, from its text to the last page of its result. */
+final class OpenQuery {
+  /** Of memory. The encoded page is several times smaller. */
+  private static final int PAGE_BYTES = 2 << 20;
+
+  private record Compiled(Execution execution, boolean writes) {}
+
+  private record Page(QueryPage.Builder page, Memory memory) {}
+
+  private final QueryEngine.Host host;
+  private final Transaction transaction;
+  private final int editsSeen;
+  private final Account account;
+  private final Meter meter;
+  private final Environment environment;
+  private final Data data;
+
+  /** The result of a query that has written, which is made whole before its edits count. */
+  private final Deque<Page> ready = new ArrayDeque<>();
+
+  private Rows rows = List::of;
+  private Iterator<Object[]> batch = Collections.emptyIterator();
+  private boolean exhausted;
+
+  OpenQuery(QueryEngine.Host host, int editsSeen) {
+    this.host = host;
+    this.editsSeen = editsSeen;
+    transaction = host.transaction();
+    account = host.account().forRequest();
+    meter =
+        new Meter(
+            () -> transaction.deadline().giveWay("running the query"),
+            bytes -> QueryError.checking(() -> account.keep(bytes)));
+    RandomGenerator random = transaction.deadline().lane().random();
+    environment =
+        new Environment(
+            new EditedGraph(new StoredGraph(host.reader(), meter), meter, random), meter, random);
+    data = new Data(environment.graph(), meter);
+  }
+
+  /**
+   * Returns the first page.
+   *
+   * @param alone whether the transaction does nothing else
+   */
+  QueryPage.Builder start(org.branchgraph.api.Query request, boolean alone) {
+    Compiled compiled = compile(request);
+    if (compiled.writes()) {
+      host.requireWriter().run();
+    } else if (alone) {
+      transaction.forgoWrites();
+    }
+    rows = compiled.execution().open();
+    QueryPage.Builder first = compiled.writes() ? write() : next();
+    // Also a query that reads nothing has a stamp.
+    transaction.fixSnapshot();
+    return first.addAllColumns(compiled.execution().columns());
+  }
+
+  private Compiled compile(org.branchgraph.api.Query request) {
+    long bytes = QueryParser.bytesFor(request.getText());
+    QueryError.checking(() -> transaction.work().take(bytes));
+    Map<String, Object> parameters = data.parameters(request);
+    Supplier<Compiled> work =
+        () -> {
+          Statement statement = QueryParser.parse(request.getText());
+          new QueryChecker(parameters.keySet()).check(statement.query());
+          boolean writes = statement.query().writes() && statement.mode() != Statement.Mode.EXPLAIN;
+          if (writes && request.getReadOnly()) {
+            Clause clause =
+                Iterables.find(Iterables.concat(statement.query().parts()), Clause::writes);
+            throw clause.at().error("this query may only read");
+          }
+          return new Compiled(new Execution(statement, parameters, environment), writes);
+        };
+    Deadline deadline = transaction.deadline();
+    Object outcome =
+        deadline.lane().offload(() -> attempt(work)).await(deadline, "the query to be planned");
+    transaction.work().giveBack(bytes);
+    if (outcome instanceof QueryError error) {
+      throw error;
+    }
+    // The tree and the operators are a small part of what parsing took.
+    meter.memory().add(bytes / 8);
+    return (Compiled) outcome;
+  }
+
+  /** A worker would report the error as a bug. */
+  private static Object attempt(Supplier<Compiled> work) {
+    try {
+      return work.get();
+    } catch (QueryError error) {
+      return error;
+    }
+  }
+
+  private QueryPage.Builder write() {
+    do {
+      ready.add(fill(transaction.deadline()));
+    } while (!exhausted);
+    List<Edit> edits = environment.graph().edits();
+    QueryError.checking(() -> host.edits().accept(edits));
+    return next()
+        .setEdits(edits.size())
+        .setAnchor(edits.isEmpty() ? "" : Anchors.of(edits.getFirst()));
+  }
+
+  boolean isDone() {
+    return exhausted && ready.isEmpty();
+  }
+
+  QueryPage.Builder next() {
+    transaction.showEdits(editsSeen);
+    Deadline deadline = transaction.deadline();
+    Page page = ready.isEmpty() ? fill(deadline.within(deadline.millisLeft() / 4)) : ready.remove();
+    page.memory().clear();
+    return page.page();
+  }
+
+  /** Runs until the page is full, or has some rows and the pause has come. */
+  private Page fill(Deadline pause) {
+    Page page = new Page(QueryPage.newBuilder(), meter.memory().part());
+    while (!exhausted && page.memory().bytes() < PAGE_BYTES) {
+      if (batch.hasNext()) {
+        data.encode(batch.next(), page.page(), page.memory());
+      } else if (page.page().getValuesCount() > 0 && pause.passed()) {
+        break;
+      } else {
+        List<Object[]> next = rows.next();
+        data.prefetch(next);
+        batch = next.iterator();
+        exhausted = next.isEmpty();
+      }
+    }
+    return page;
+  }
+
+  void close() {
+    account.close();
+  }
+}

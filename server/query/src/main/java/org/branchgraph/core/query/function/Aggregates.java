@@ -1,0 +1,249 @@
+package org.branchgraph.core.query.function;
+
+import static org.branchgraph.core.query.function.Signature.ANY;
+import static org.branchgraph.core.query.function.Signature.NUMBER;
+import static org.branchgraph.core.query.value.Null.NULL;
+
+import com.google.common.math.StatsAccumulator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Comparisons;
+import org.branchgraph.core.query.value.Kind;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Type;
+import org.branchgraph.core.runtime.Invariants;
+
+/** The table of aggregates. */
+public final class Aggregates {
+  /** The state of one aggregate in one group. */
+  public interface Accumulator {
+    /** Never with a null as the first argument. What it keeps, it pays for. */
+    void add(List<Object> arguments, Memory memory, Meter meter);
+
+    Object result(Meter meter);
+  }
+
+  /**
+   * @param ignoresRepeats whether a value counts the same however often it comes
+   */
+  public record Definition(
+      Signature signature, boolean ignoresRepeats, Supplier<Accumulator> start) {}
+
+  private static final Map<String, Definition> ALL = new HashMap<>();
+
+  static {
+    define("count", Type.INTEGER, List.of(ANY), false, Count::new);
+    define("sum", Type.ANY, List.of(NUMBER), false, Sum::new);
+    define("min", Type.ANY, List.of(ANY), true, () -> new Extreme(-1));
+    define("max", Type.ANY, List.of(ANY), true, () -> new Extreme(1));
+    define("collect", Type.LIST, List.of(ANY), false, Collect::new);
+    define("avg", Type.FLOAT, List.of(NUMBER), false, Mean::new);
+    define("stDev", Type.FLOAT, List.of(NUMBER), false, () -> new Deviation(true));
+    define("stDevP", Type.FLOAT, List.of(NUMBER), false, () -> new Deviation(false));
+    define(
+        "percentileCont", Type.FLOAT, List.of(NUMBER, NUMBER), false, () -> new Percentile(true));
+    define("percentileDisc", Type.ANY, List.of(NUMBER, NUMBER), false, () -> new Percentile(false));
+  }
+
+  private Aggregates() {}
+
+  private static void define(
+      String name,
+      Type result,
+      List<Set<Kind>> parameters,
+      boolean ignoresRepeats,
+      Supplier<Accumulator> start) {
+    Signature signature =
+        new Signature(name, result, parameters, parameters.size(), parameters.size());
+    ALL.put(name.toLowerCase(Locale.ROOT), new Definition(signature, ignoresRepeats, start));
+  }
+
+  public static boolean isAggregate(Expr expr) {
+    return expr instanceof Expr.Call call && ALL.containsKey(call.name());
+  }
+
+  public static Definition of(Expr.Call call) {
+    return Invariants.present(ALL.get(call.name()), "an aggregate");
+  }
+
+  /** The different aggregates within these expressions. */
+  public static List<Expr.Call> in(List<Expr> exprs) {
+    Set<Expr.Call> found = new LinkedHashSet<>();
+    for (Expr expr : exprs) {
+      found.addAll(isAggregate(expr) ? List.of((Expr.Call) expr) : in(expr.children()));
+    }
+    return List.copyOf(found);
+  }
+
+  private static final class Count implements Accumulator {
+    private long count;
+
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      count++;
+    }
+
+    @Override
+    public Object result(Meter meter) {
+      return count;
+    }
+  }
+
+  /** Exact as long as it meets only integers. */
+  private static final class Sum implements Accumulator {
+    private long whole;
+    private long overflows;
+    private double real;
+    private boolean hasReal;
+
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      if (arguments.getFirst() instanceof Long more) {
+        long sum = whole + more;
+        overflows += ((whole ^ sum) & (more ^ sum)) < 0 ? Long.signum(more) : 0;
+        whole = sum;
+      } else {
+        real += (Double) arguments.getFirst();
+        hasReal = true;
+      }
+    }
+
+    double asReal() {
+      return real + whole + overflows * 0x1p64;
+    }
+
+    @Override
+    public Object result(Meter meter) {
+      if (hasReal) {
+        return asReal();
+      } else if (overflows != 0) {
+        throw new QueryError("the result of 'sum' does not fit in 64 bits");
+      }
+      return whole;
+    }
+  }
+
+  private static final class Mean implements Accumulator {
+    private final Sum sum = new Sum();
+    private long count;
+
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      sum.add(arguments, memory, meter);
+      count++;
+    }
+
+    @Override
+    public Object result(Meter meter) {
+      return count == 0 ? NULL : sum.asReal() / count;
+    }
+  }
+
+  private static final class Deviation implements Accumulator {
+    private final StatsAccumulator statistics = new StatsAccumulator();
+    private final boolean ofSample;
+
+    Deviation(boolean ofSample) {
+      this.ofSample = ofSample;
+    }
+
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      statistics.add(((Number) arguments.getFirst()).doubleValue());
+    }
+
+    @Override
+    public Object result(Meter meter) {
+      return statistics.count() < 2
+          ? 0.0
+          : ofSample
+              ? statistics.sampleStandardDeviation()
+              : statistics.populationStandardDeviation();
+    }
+  }
+
+  private static final class Extreme implements Accumulator {
+    private final int sign;
+    private Object best = NULL;
+    private long bytes;
+
+    Extreme(int sign) {
+      this.sign = sign;
+    }
+
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      if (best == NULL
+          || Integer.signum(Comparisons.order(arguments.getFirst(), best, meter)) == sign) {
+        best = arguments.getFirst();
+        long weight = meter.weigh(best);
+        memory.add(weight - bytes);
+        bytes = weight;
+      }
+    }
+
+    @Override
+    public Object result(Meter meter) {
+      return best;
+    }
+  }
+
+  private static final class Collect implements Accumulator {
+    private final List<Object> items = new ArrayList<>();
+
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      memory.add(meter.weigh(arguments));
+      items.add(arguments.getFirst());
+    }
+
+    @Override
+    public Object result(Meter meter) {
+      return items;
+    }
+  }
+
+  private static final class Percentile implements Accumulator {
+    private final boolean interpolates;
+    private final List<Number> values = new ArrayList<>();
+    private double share;
+
+    Percentile(boolean interpolates) {
+      this.interpolates = interpolates;
+    }
+
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      share = arguments.get(1) instanceof Number number ? number.doubleValue() : Double.NaN;
+      if (!(share >= 0 && share <= 1)) {
+        throw new QueryError("a percentile is a number from 0 to 1");
+      }
+      memory.add(Meter.OBJECT_BYTES);
+      values.add((Number) arguments.getFirst());
+    }
+
+    @Override
+    public Object result(Meter meter) {
+      if (values.isEmpty()) {
+        return NULL;
+      }
+      values.sort((left, right) -> Comparisons.order(left, right, meter));
+      if (!interpolates) {
+        return values.get(Math.max(0, (int) Math.ceil(share * values.size()) - 1));
+      }
+      double position = share * (values.size() - 1);
+      double below = values.get((int) position).doubleValue();
+      double above = values.get((int) Math.ceil(position)).doubleValue();
+      return below == above ? below : below + (above - below) * (position - Math.floor(position));
+    }
+  }
+}

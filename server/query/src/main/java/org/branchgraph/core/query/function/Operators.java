@@ -1,0 +1,147 @@
+package org.branchgraph.core.query.function;
+
+import static org.branchgraph.core.query.function.Signature.ANY;
+import static org.branchgraph.core.query.function.Signature.BOOLEAN;
+import static org.branchgraph.core.query.function.Signature.LIST;
+import static org.branchgraph.core.query.function.Signature.NUMBER;
+import static org.branchgraph.core.query.value.Null.NULL;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.IntPredicate;
+import java.util.function.LongBinaryOperator;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.value.Comparisons;
+import org.branchgraph.core.query.value.Kind;
+import org.branchgraph.core.query.value.Type;
+
+/** Comparisons, logic and arithmetic. {@code AND} and {@code OR} are lazy, and so no calls. */
+final class Operators {
+  private Operators() {}
+
+  static void defineIn(Functions table) {
+    table.define("=", Type.BOOLEAN, List.of(ANY, ANY), Operators::equal);
+    table.define(
+        "<>",
+        Type.BOOLEAN,
+        List.of(ANY, ANY),
+        it -> equal(it) instanceof Boolean same ? !same : NULL);
+    comparison(table, "<", sign -> sign < 0);
+    comparison(table, "<=", sign -> sign <= 0);
+    comparison(table, ">", sign -> sign > 0);
+    comparison(table, ">=", sign -> sign >= 0);
+    table.define("IN", Type.BOOLEAN, List.of(ANY, LIST), Operators::in).seeingNulls();
+    table.define("IS NULL", Type.BOOLEAN, ANY, it -> it.get(0) == NULL).seeingNulls();
+    table.define("IS NOT NULL", Type.BOOLEAN, ANY, it -> it.get(0) != NULL).seeingNulls();
+    table.define("NOT", Type.BOOLEAN, BOOLEAN, it -> it.get(0).equals(false));
+    table.define(
+        "XOR", Type.BOOLEAN, List.of(BOOLEAN, BOOLEAN), it -> !it.get(0).equals(it.get(1)));
+    table
+        .define(
+            "coalesce",
+            Type.ANY,
+            ANY,
+            it -> it.all().stream().filter(value -> value != NULL).findFirst().orElse(NULL))
+        .taking(1, Integer.MAX_VALUE)
+        .seeingNulls();
+    table
+        .define(
+            "nullIf", Type.ANY, List.of(ANY, ANY), it -> equal(it).equals(true) ? NULL : it.get(0))
+        .seeingNulls();
+
+    Set<Kind> joinable = EnumSet.of(Kind.STRING, Kind.LIST);
+    table.define("+", Type.ANY, List.of(ANY, ANY), Operators::plus);
+    table.define("||", Type.ANY, List.of(joinable, joinable), Operators::plus);
+    arithmetic(table, "-", Math::subtractExact, (left, right) -> left - right);
+    arithmetic(table, "*", Math::multiplyExact, (left, right) -> left * right);
+    arithmetic(
+        table,
+        "/",
+        (left, right) -> Math.divideExact(left, divisor(right)),
+        (left, right) -> left / right);
+    arithmetic(table, "%", (left, right) -> left % divisor(right), (left, right) -> left % right);
+    table.define(
+        "^", Type.FLOAT, List.of(NUMBER, NUMBER), it -> StrictMath.pow(it.real(0), it.real(1)));
+    table.define("unary +", Type.ANY, NUMBER, it -> it.get(0));
+    table.define(
+        "unary -",
+        Type.ANY,
+        NUMBER,
+        it ->
+            it.get(0) instanceof Long whole
+                ? (Object) Math.negateExact(whole)
+                : (Object) (-it.real(0)));
+  }
+
+  private static Object equal(Arguments it) {
+    return Comparisons.equal(it.get(0), it.get(1), it.meter());
+  }
+
+  private static void comparison(Functions table, String name, IntPredicate test) {
+    table.define(
+        name,
+        Type.BOOLEAN,
+        List.of(ANY, ANY),
+        it -> Comparisons.compare(it.get(0), it.get(1), test, it.meter()));
+  }
+
+  private static Object in(Arguments it) {
+    if (it.get(1) == NULL) {
+      return NULL;
+    }
+    Object found = false;
+    for (Object item : it.list(1)) {
+      Object same = Comparisons.equal(it.get(0), item, it.meter());
+      if (same.equals(true)) {
+        return true;
+      }
+      found = same == NULL ? NULL : found;
+    }
+    return found;
+  }
+
+  private static void arithmetic(
+      Functions table, String name, LongBinaryOperator exact, DoubleBinaryOperator real) {
+    table.define(name, Type.ANY, List.of(NUMBER, NUMBER), it -> calculate(it, exact, real));
+  }
+
+  private static Object calculate(
+      Arguments it, LongBinaryOperator exact, DoubleBinaryOperator real) {
+    if (it.get(0) instanceof Long left && it.get(1) instanceof Long right) {
+      return exact.applyAsLong(left, right);
+    }
+    return real.applyAsDouble(it.real(0), it.real(1));
+  }
+
+  private static long divisor(long value) {
+    if (value == 0) {
+      throw new QueryError("an integer cannot be divided by zero");
+    }
+    return value;
+  }
+
+  private static Object plus(Arguments it) {
+    Object left = it.get(0);
+    Object right = it.get(1);
+    if (left instanceof Number && right instanceof Number) {
+      return calculate(it, Math::addExact, Double::sum);
+    } else if (left instanceof List || right instanceof List) {
+      List<?> first = left instanceof List<?> list ? list : List.of(left);
+      List<?> second = right instanceof List<?> list ? list : List.of(right);
+      it.meter().allocateItems((long) first.size() + second.size());
+      List<Object> joined = new ArrayList<>(first);
+      joined.addAll(second);
+      return joined;
+    } else if ((left instanceof String || right instanceof String)
+        && Conversions.text(left) instanceof String first
+        && Conversions.text(right) instanceof String second) {
+      it.meter().allocateChars((long) first.length() + second.length());
+      return first + second;
+    }
+    throw new QueryError(
+        Kind.of(left).noun() + " and " + Kind.of(right).noun() + " cannot be added");
+  }
+}

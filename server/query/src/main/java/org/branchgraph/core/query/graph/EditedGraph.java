@@ -1,0 +1,427 @@
+package org.branchgraph.core.query.graph;
+
+import static org.branchgraph.core.query.value.Null.NULL;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.branchgraph.api.Edit;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.Relationship;
+import org.branchgraph.core.transaction.read.BatchReader;
+import org.jspecify.annotations.Nullable;
+
+/** A graph with one query's writes over it. No listing of it may be under way during a write. */
+public final class EditedGraph implements Graph {
+  private static final int CHANGE_BYTES = 400;
+  private static final Node ROOT = new Node(Keys.ROOT);
+
+  private final Graph stored;
+  private final Meter meter;
+  private final RandomGenerator random;
+  private final Map<Node, NodeChange> nodes = new LinkedHashMap<>();
+  private final Map<Relationship, LinkChange> links = new LinkedHashMap<>();
+
+  /** The created links, at each of their ends. */
+  private final SetMultimap<Node, Relationship> newLinks = LinkedHashMultimap.create();
+
+  /** The created and retyped nodes, which a scan of the stored ones may lack. */
+  private final Set<Node> newlyTyped = new LinkedHashSet<>();
+
+  /** Of those, the stored ones. */
+  private final Set<Node> retyped = new LinkedHashSet<>();
+
+  /** By prop, every value that the query has given it. Kept once it has been searched. */
+  private final Map<String, PropTable> written = new HashMap<>();
+
+  /** Created under an id of the user's, which no stored entity may have. */
+  private final List<Node> unverified = new ArrayList<>();
+
+  public EditedGraph(Graph stored, Meter meter, RandomGenerator random) {
+    this.stored = stored;
+    this.meter = meter;
+    this.random = random;
+  }
+
+  @Override
+  public Iterator<Node> scan(@Nullable String type) {
+    Iterator<Node> added = Iterators.filter(newlyTyped.iterator(), node -> hasType(node, type));
+    return shown(
+        Iterators.concat(
+            Iterators.filter(stored.scan(type), node -> !newlyTyped.contains(node)), added));
+  }
+
+  @Override
+  public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
+    Set<Node> own = new LinkedHashSet<>(writtenTo(prop).get(value));
+    meter.tick(own.size());
+    own.addAll(retyped);
+    Iterator<Node> others =
+        Iterators.filter(stored.candidates(type, prop, value), node -> !own.contains(node));
+    return shown(Iterators.concat(others, own.iterator()));
+  }
+
+  private PropTable writtenTo(String prop) {
+    PropTable table = written.get(prop);
+    if (table == null) {
+      table = new PropTable(meter);
+      for (Map.Entry<Node, NodeChange> change : nodes.entrySet()) {
+        meter.tick(1);
+        table.add(change.getValue().props.getOrDefault(prop, NULL), change.getKey());
+      }
+      written.put(prop, table);
+    }
+    return table;
+  }
+
+  private boolean hasType(Node node, @Nullable String type) {
+    meter.tick(1);
+    return type == null || type.equals(change(node).type);
+  }
+
+  private Iterator<Node> shown(Iterator<Node> found) {
+    return Iterators.filter(
+        found, node -> !isDeleted(node) && !(node.equals(ROOT) && isRootBare()));
+  }
+
+  /** Every branch has a root. Scans leave it out until it is used, so that a new graph is empty. */
+  private boolean isRootBare() {
+    return existing(ROOT).type().equals("Root")
+        && existing(ROOT).props().isEmpty()
+        && !links(new Side(ROOT, false, null, null)).hasNext()
+        && !links(new Side(ROOT, true, null, null)).hasNext();
+  }
+
+  @Override
+  public void fetchBodies(Collection<Node> wanted) {
+    stored.fetchBodies(nodes.isEmpty() ? wanted : wanted.stream().filter(this::isStored).toList());
+  }
+
+  @Override
+  public @Nullable Body body(Node node) {
+    NodeChange change = nodes.get(node);
+    if (change == null) {
+      return stored.body(node);
+    }
+    return change.exists ? change.over(change.created ? null : stored.body(node)) : null;
+  }
+
+  /** The body of a node that was found or created. */
+  public Body existing(Node node) {
+    Body body = body(node);
+    if (body == null) {
+      throw gone(node);
+    }
+    return body;
+  }
+
+  @Override
+  public void fetchLinks(Collection<Side> sides) {
+    stored.fetchLinks(
+        nodes.isEmpty() ? sides : sides.stream().filter(side -> isStored(side.node())).toList());
+  }
+
+  @Override
+  public Iterator<Relationship> links(Side side) {
+    if (nodes.isEmpty() && links.isEmpty()) {
+      return stored.links(side);
+    }
+    Set<Relationship> own = newLinks.get(side.node());
+    if (side.otherEnd() != null && newLinks.get(side.otherEnd()).size() < own.size()) {
+      own = newLinks.get(side.otherEnd());
+    }
+    Iterator<Relationship> old =
+        isStored(side.node()) ? stored.links(side) : Collections.emptyIterator();
+    return Iterators.filter(
+        Iterators.concat(old, own.iterator()),
+        link -> {
+          meter.tick(1);
+          return side.holds(link) && !isDeleted(link) && !isDeleted(link.otherEnd(side.node()));
+        });
+  }
+
+  /** Sorted by name. */
+  public Map<String, Object> props(Relationship link) {
+    if (isDeleted(link)) {
+      throw new QueryError("a relationship has been deleted by this query, and cannot be used");
+    }
+    LinkChange change = links.get(link);
+    if (change == null || change.props == null) {
+      return Props.ofLink(link.storedProps(), meter);
+    }
+    meter.allocate((long) Meter.ENTRY_BYTES * change.props.size());
+    return new TreeMap<>(change.props);
+  }
+
+  public boolean isDeleted(Node node) {
+    NodeChange change = nodes.get(node);
+    return change != null && !change.exists;
+  }
+
+  public boolean isDeleted(Relationship link) {
+    LinkChange change = links.get(link);
+    boolean detached =
+        (change == null || change.stored)
+            && (isDetached(link.source()) || isDetached(link.target()));
+    return detached || (change != null && change.props == null);
+  }
+
+  private boolean isDetached(Node node) {
+    NodeChange change = nodes.get(node);
+    return change != null && change.detachesStored;
+  }
+
+  private boolean isStored(Node node) {
+    NodeChange change = nodes.get(node);
+    return change == null || !(change.created || change.deletesStored);
+  }
+
+  /** Call {@link #verifyIds} after a batch of these. */
+  public Node createNode(@Nullable String id, String type) {
+    Node node = new Node(id == null ? randomName() + randomName() : id);
+    QueryError.checking(
+        () -> {
+          Limits.checkId(node.id());
+          Limits.checkName("label", type);
+        });
+    NodeChange earlier = nodes.get(node);
+    if (earlier != null && earlier.exists) {
+      throw taken(node);
+    } else if (earlier == null && id != null) {
+      unverified.add(node);
+    }
+    NodeChange change = change(node);
+    change.created = true;
+    change.exists = true;
+    change.type = type;
+    newlyTyped.add(node);
+    return node;
+  }
+
+  /** Refuses the ids given to new nodes that stored entities have. */
+  public void verifyIds() {
+    for (List<Node> batch : Lists.partition(unverified, BatchReader.SPANS_MAX)) {
+      stored.fetchBodies(batch);
+      for (Node node : batch) {
+        if (stored.body(node) != null) {
+          throw taken(node);
+        }
+      }
+    }
+    unverified.clear();
+  }
+
+  public Relationship createLink(Node source, String type, Node target, @Nullable String key) {
+    Relationship link =
+        new Relationship(source, type, target, key == null ? randomName() : key, ByteString.EMPTY);
+    QueryError.checking(
+        () -> {
+          Limits.checkName("relationship type", type);
+          Limits.checkName("key", link.key());
+        });
+    requireExisting(source);
+    requireExisting(target);
+    if (key != null && Iterators.contains(links(new Side(source, false, type, target)), link)) {
+      throw new QueryError("the relationship " + link.elementId() + " exists already");
+    }
+    LinkChange earlier = links.get(link);
+    // One that was stored, and has been deleted by itself, is simply given new props.
+    boolean restores =
+        earlier != null
+            && earlier.stored
+            && !isDetached(source)
+            && !isDetached(target)
+            && isStored(source)
+            && isStored(target);
+    change(link, restores).props = new TreeMap<>();
+    if (!restores) {
+      newLinks.put(source, link);
+      newLinks.put(target, link);
+    }
+    return link;
+  }
+
+  /** Null removes the prop. */
+  public void set(Node node, String name, Object value) {
+    requireExisting(node);
+    requireProp(name, value, ID);
+    keep(name, value, change(node).props.put(name, value));
+    PropTable table = written.get(name);
+    if (table != null) {
+      table.add(value, node);
+    }
+  }
+
+  /** Null removes the prop. */
+  public void set(Relationship link, String name, Object value) {
+    requireProp(name, value, KEY);
+    LinkChange change = links.get(link);
+    Map<String, Object> props = change == null || isDeleted(link) ? null : change.props;
+    if (props == null) {
+      props = props(link);
+      meter.memory().add(meter.weigh(props));
+      change(link, true).props = props;
+    }
+    keep(name, value, value == NULL ? props.remove(name) : props.put(name, value));
+  }
+
+  private void requireProp(String name, Object value, String reserved) {
+    if (name.equals(reserved)) {
+      throw new QueryError("'" + reserved + "' cannot be changed");
+    } else if (name.isEmpty()) {
+      throw new QueryError("a prop's name cannot be empty");
+    }
+    QueryError.checking(() -> Limits.checkName("prop name", name));
+    Props.requireStorable(name, value, meter);
+  }
+
+  private void keep(String name, Object value, @Nullable Object replaced) {
+    meter
+        .memory()
+        .add(
+            meter.weigh(value)
+                + (replaced == null
+                    ? Meter.ENTRY_BYTES + meter.weigh(name)
+                    : -meter.weigh(replaced)));
+  }
+
+  /** The empty type stands for no label. */
+  public void setType(Node node, String type) {
+    requireExisting(node);
+    QueryError.checking(() -> Limits.checkName("label", type));
+    NodeChange change = change(node);
+    change.type = type;
+    newlyTyped.add(node);
+    if (!change.created) {
+      retyped.add(node);
+    }
+  }
+
+  public void delete(Relationship link) {
+    if (!isDeleted(link)) {
+      LinkChange change = links.get(link);
+      change(link, change == null || change.stored).props = null;
+    }
+  }
+
+  /** Without {@code detach}, its links must be deleted too before the query ends. */
+  public void delete(Node node, boolean detach, Position at) {
+    if (node.equals(ROOT)) {
+      throw new QueryError(
+          "the entity 'root' cannot be deleted; leave it out with WHERE elementId(n) <> 'root'");
+    }
+    NodeChange change = change(node);
+    if (detach) {
+      meter.tick(newLinks.get(node).size());
+      newLinks.get(node).forEach(this::delete);
+    }
+    change.deletesStored |= !change.created;
+    change.detachesStored |= detach && !change.created;
+    change.exists = false;
+    change.props.clear();
+    change.at = at;
+  }
+
+  /** The net effect of all writes, as edits of a transaction. */
+  public List<Edit> edits() {
+    requireNoDanglingLinks();
+    return new NetEdits(this, meter).of(nodes, links);
+  }
+
+  private void requireNoDanglingLinks() {
+    List<Node> deleted =
+        List.copyOf(
+            Maps.filterValues(nodes, change -> change.deletesStored || !change.exists).keySet());
+    for (List<Node> batch : Lists.partition(deleted, BatchReader.SPANS_MAX)) {
+      stored.fetchLinks(batch.stream().flatMap(node -> sidesToCheck(node).stream()).toList());
+      for (Node node : batch) {
+        Iterator<Relationship> left =
+            change(node).exists ? Collections.emptyIterator() : newLinks.get(node).iterator();
+        for (Side side : sidesToCheck(node)) {
+          left =
+              Iterators.concat(
+                  left,
+                  Iterators.filter(
+                      stored.links(side), link -> !newLinks.containsEntry(node, link)));
+        }
+        if (Iterators.any(left, link -> !isDeleted(link))) {
+          throw change(node)
+              .at
+              .error(
+                  "the node "
+                      + QueryError.quote(node.id())
+                      + " still has relationships; delete them too, or use DETACH DELETE");
+        }
+      }
+    }
+  }
+
+  private List<Side> sidesToCheck(Node node) {
+    return change(node).deletesStored && !change(node).detachesStored
+        ? List.of(new Side(node, false, null, null), new Side(node, true, null, null))
+        : List.of();
+  }
+
+  private NodeChange change(Node node) {
+    NodeChange change = nodes.get(node);
+    if (change == null) {
+      admitChange(node);
+      change = new NodeChange();
+      nodes.put(node, change);
+    }
+    return change;
+  }
+
+  private LinkChange change(Relationship link, boolean isStored) {
+    LinkChange change = new LinkChange(isStored);
+    if (links.put(link, change) == null) {
+      admitChange(link);
+    }
+    return change;
+  }
+
+  private void admitChange(Object subject) {
+    meter.memory().add(CHANGE_BYTES + meter.weigh(subject));
+    QueryError.checking(() -> Limits.checkTransaction(nodes.size() + links.size(), 0));
+  }
+
+  private void requireExisting(Node node) {
+    if (isDeleted(node)) {
+      throw gone(node);
+    }
+  }
+
+  private static QueryError gone(Node node) {
+    return new QueryError(
+        "the node " + QueryError.quote(node.id()) + " has been deleted, and cannot be used");
+  }
+
+  private static QueryError taken(Node node) {
+    return new QueryError("the entity " + QueryError.quote(node.id()) + " exists already");
+  }
+
+  private String randomName() {
+    return HexFormat.of().toHexDigits(random.nextLong());
+  }
+}

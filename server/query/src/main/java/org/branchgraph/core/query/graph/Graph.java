@@ -1,0 +1,65 @@
+package org.branchgraph.core.query.graph;
+
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.Relationship;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A graph that is read in batches. A caller announces what it will ask for with a {@code fetch},
+ * and then asks one thing at a time. A fetch only saves round trips: answers do not depend on it.
+ */
+public interface Graph {
+  /** The prop that stands for an entity's id. */
+  String ID = "~id";
+
+  /** The prop that stands for a link's key. */
+  String KEY = "~key";
+
+  /**
+   * The links at one side of a node.
+   *
+   * @param type absent for all
+   * @param otherEnd absent for all
+   */
+  record Side(Node node, boolean incoming, @Nullable String type, @Nullable Node otherEnd) {
+    boolean holds(Relationship link) {
+      return (type == null || type.equals(link.type()))
+          && node.equals(incoming ? link.target() : link.source())
+          && (otherEnd == null || otherEnd.equals(link.otherEnd(node)));
+    }
+  }
+
+  /** An entity without its links and content. */
+  interface Body {
+    String type();
+
+    boolean isKept();
+
+    /** Cypher's null if it has none of that name. */
+    Object prop(String name);
+
+    /** Sorted by name. */
+    Map<String, Object> props();
+  }
+
+  /** The nodes of a type, or all. */
+  Iterator<Node> scan(@Nullable String type);
+
+  /**
+   * Each once, at least those nodes of {@link #scan} whose prop equals the value. The caller tests
+   * their type and prop, so an index may answer with too many.
+   */
+  Iterator<Node> candidates(@Nullable String type, String prop, Object value);
+
+  void fetchBodies(Collection<Node> nodes);
+
+  /** Absent if there is no such node. */
+  @Nullable Body body(Node node);
+
+  void fetchLinks(Collection<Side> sides);
+
+  Iterator<Relationship> links(Side side);
+}

@@ -1,0 +1,82 @@
+package org.branchgraph.core.query.graph;
+
+import static org.branchgraph.core.query.value.Null.NULL;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.SetProps;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.Relationship;
+
+/** Turns a query's changes into edits, in an order in which each finds what it needs. */
+final class NetEdits {
+  private final EditedGraph graph;
+  private final Meter meter;
+  private final List<Edit> edits = new ArrayList<>();
+
+  NetEdits(EditedGraph graph, Meter meter) {
+    this.graph = graph;
+    this.meter = meter;
+  }
+
+  List<Edit> of(Map<Node, NodeChange> nodes, Map<Relationship, LinkChange> links) {
+    links.forEach(
+        (link, change) -> {
+          if (change.stored && change.props == null) {
+            add(Edit.newBuilder().setUnlink(link.name()));
+          }
+        });
+    // A plain delete may rely on a detaching one to remove a link between the two.
+    for (boolean detach : new boolean[] {true, false}) {
+      nodes.forEach(
+          (node, change) -> {
+            if (change.deletesStored && change.detachesStored == detach) {
+              add(Edit.newBuilder().setDelete(node.id()).setDetach(detach));
+            }
+          });
+    }
+    Maps.filterValues(nodes, change -> change.exists).forEach(this::write);
+    links.forEach(
+        (link, change) -> {
+          if (change.props != null && !graph.isDeleted(link)) {
+            add(
+                Edit.newBuilder()
+                    .setLink(link.name().addAllProps(Props.encode(change.props, meter))));
+          }
+        });
+    return edits;
+  }
+
+  private void write(Node node, NodeChange change) {
+    Entity.Builder entity =
+        Entity.newBuilder().setId(node.id()).setType(Objects.requireNonNullElse(change.type, ""));
+    if (change.created) {
+      Map<String, Object> props = Maps.filterValues(change.props, value -> value != NULL);
+      add(
+          Edit.newBuilder()
+              .setCreate(entity.setKept(true).addAllProps(Props.encode(props, meter))));
+      return;
+    }
+    // Also without props, since a put alone would bring back an entity that another has deleted.
+    add(
+        Edit.newBuilder()
+            .setSet(
+                SetProps.newBuilder()
+                    .setId(node.id())
+                    .addAllProps(Props.encode(change.props, meter))));
+    if (change.type != null) {
+      add(Edit.newBuilder().setPut(entity).setSetsType(true));
+    }
+  }
+
+  private void add(Edit.Builder edit) {
+    meter.allocateItems(8);
+    edits.add(edit.build());
+  }
+}

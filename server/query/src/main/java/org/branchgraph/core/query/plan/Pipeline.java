@@ -1,0 +1,87 @@
+package org.branchgraph.core.query.plan;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+import org.jspecify.annotations.Nullable;
+
+/** A plan that is being made. */
+final class Pipeline {
+  /** Each takes some frames of the stack. */
+  private static final int STEPS_MAX = 1000;
+
+  private final List<Step> steps = new ArrayList<>();
+  private final Set<String> bound;
+
+  /** Of this and the enclosing plans. */
+  private int depth;
+
+  Pipeline(Collection<String> bound) {
+    this.bound = new LinkedHashSet<>(bound);
+  }
+
+  /** For a plan that runs for each of this one's rows. */
+  Pipeline nested(Collection<String> visible) {
+    Pipeline nested = new Pipeline(visible);
+    nested.depth = depth;
+    return nested;
+  }
+
+  Pipeline nested() {
+    return nested(bound);
+  }
+
+  /** The variables that its rows have so far. */
+  Set<String> bound() {
+    return bound;
+  }
+
+  boolean binds(String variable) {
+    return bound.contains(variable);
+  }
+
+  void add(Step step, String... variables) {
+    add(step, List.of(variables));
+  }
+
+  void add(Step step, Collection<String> variables) {
+    if (++depth > STEPS_MAX) {
+      throw new QueryError(
+          "a query may have " + STEPS_MAX + " steps; pass data as parameters, and use UNWIND");
+    }
+    steps.add(step);
+    bound.addAll(variables);
+  }
+
+  void apply(Plan body, @Nullable Plan otherwise, boolean writes) {
+    add(new Step.Apply(body, otherwise, writes), body.columns());
+  }
+
+  void compute(List<Clause.Item> items) {
+    if (!items.isEmpty()) {
+      add(new Step.Compute(items), Lists.transform(items, Clause.Item::name));
+    }
+  }
+
+  void filter(Expr condition) {
+    if (!condition.equals(Expr.TRUE)) {
+      add(new Step.Filter(condition));
+    }
+  }
+
+  /** The variables that it has bound beyond those of the other. */
+  List<String> newTo(Pipeline other) {
+    return List.copyOf(Sets.difference(bound, other.bound));
+  }
+
+  Plan finish(List<String> columns) {
+    return new Plan(List.copyOf(steps), columns);
+  }
+}

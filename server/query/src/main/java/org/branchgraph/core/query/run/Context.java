@@ -1,0 +1,43 @@
+package org.branchgraph.core.query.run;
+
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Node;
+
+/** What all operators and expressions of one query share. */
+record Context(Environment environment, Map<String, Object> parameters) {
+  Meter meter() {
+    return environment.meter();
+  }
+
+  EditedGraph graph() {
+    return environment.graph();
+  }
+
+  Formula compile(Expr expr, Layout layout) {
+    return new ExpressionCompiler(this, layout).formula(expr);
+  }
+
+  List<Formula> compile(List<? extends Expr> exprs, Layout layout) {
+    return exprs.stream().map(expr -> compile(expr, layout)).toList();
+  }
+
+  /** Fetches the bodies of the nodes in one column. */
+  Prefetch bodiesAt(int slot) {
+    return rows -> {
+      if (rows.size() > 1) {
+        graph()
+            .fetchBodies(
+                rows.stream()
+                    .map(row -> row[slot])
+                    .filter(Node.class::isInstance)
+                    .map(Node.class::cast)
+                    .toList());
+      }
+    };
+  }
+}

@@ -1,0 +1,66 @@
+package org.branchgraph.core.query.run;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.plan.Explainer;
+import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.Planner;
+import org.branchgraph.core.query.syntax.Statement;
+import org.branchgraph.core.query.value.Meter;
+
+/** One run of a statement. Make it on any thread, and then use it on the query's lane. */
+public final class Execution {
+  private final Statement.Mode mode;
+  private final Plan plan;
+  private final Program program;
+  private final Meter meter;
+
+  public Execution(Statement statement, Map<String, Object> parameters, Environment environment) {
+    mode = statement.mode();
+    plan = Planner.plan(statement.query());
+    program = new Program(plan, Layout.EMPTY, new Context(environment, parameters));
+    meter = environment.meter();
+  }
+
+  public List<String> columns() {
+    return switch (mode) {
+      case RUN -> plan.columns();
+      case EXPLAIN -> List.of("step", "details");
+      case PROFILE -> List.of("step", "details", "rows");
+    };
+  }
+
+  /** Call it once. Each row has a value for each column. */
+  public Rows open() {
+    Rows rows = program.results(new Object[0], meter.memory());
+    if (mode == Statement.Mode.RUN && !plan.columns().isEmpty()) {
+      return rows;
+    }
+    return new Buffered(
+        () -> {
+          while (mode != Statement.Mode.EXPLAIN && !rows.next().isEmpty()) {
+            meter.tick(1);
+          }
+          List<Object[]> lines = new ArrayList<>();
+          if (mode != Statement.Mode.RUN) {
+            describe(program, "", lines);
+          }
+          return lines;
+        });
+  }
+
+  /** In the order in which rows pass them. The plans within a step follow it, indented. */
+  private void describe(Program part, String indent, List<Object[]> lines) {
+    for (Program.Line line : part.lines()) {
+      Object[] all = {indent + Explainer.name(line.step), Explainer.details(line.step), line.rows};
+      meter.memory().add(meter.weigh(Arrays.asList(all)));
+      lines.add(Arrays.copyOf(all, columns().size()));
+      for (int i = 0; i < line.parts.size(); i++) {
+        describe(line.parts.get(i), " ".repeat(indent.length() + 2) + (i + 1) + ": ", lines);
+      }
+    }
+  }
+}

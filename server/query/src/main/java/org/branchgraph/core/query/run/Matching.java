@@ -1,0 +1,144 @@
+package org.branchgraph.core.query.run;
+
+import static org.branchgraph.core.query.value.Null.NULL;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.function.Signature;
+import org.branchgraph.core.query.graph.Graph;
+import org.branchgraph.core.query.plan.Step;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Node;
+
+/** The operators that find nodes, and that follow one link. */
+record Matching(Context context, Layout input) {
+  Operator scan(Step.Scan scan) {
+    return nodes(scan.node(), Prefetch.NONE, (_, _) -> context.graph().scan(scan.type()));
+  }
+
+  Operator search(Step.Search search) {
+    Formula wanted = context.compile(search.value(), input);
+    return nodes(
+        search.node(),
+        wanted,
+        (row, memory) -> {
+          Object value = wanted.keptIn(memory, row);
+          return value == NULL
+              ? Collections.emptyIterator()
+              : context.graph().candidates(search.type(), search.prop(), value);
+        });
+  }
+
+  Operator seek(Step.Seek seek) {
+    Formula ids = context.compile(seek.ids(), input);
+    Graph graph = context.graph();
+    return nodes(
+        seek.node(),
+        rows -> prefetchNamed(ids, rows),
+        (row, memory) -> {
+          List<Node> named = named(ids, row);
+          memory.add(context.meter().weigh(named));
+          return Iterators.concat(
+              Iterators.transform(
+                  Lists.partition(named, Rows.BATCH_ROWS_MAX).iterator(),
+                  batch -> {
+                    graph.fetchBodies(batch);
+                    return Iterators.filter(batch.iterator(), node -> graph.body(node) != null);
+                  }));
+        });
+  }
+
+  private List<Node> named(Formula ids, Object[] row) {
+    Set<Node> nodes = new LinkedHashSet<>();
+    if (ids.on(row, Signature.LIST, "IN") instanceof List<?> list) {
+      for (Object id : list) {
+        context.meter().tick(2);
+        if (id instanceof String text) {
+          nodes.add(new Node(text));
+        }
+      }
+    }
+    return List.copyOf(nodes);
+  }
+
+  private void prefetchNamed(Formula ids, List<Object[]> rows) {
+    if (rows.size() < 2) {
+      return;
+    }
+    ids.forRows(rows);
+    List<Node> nodes = new ArrayList<>();
+    try {
+      for (int i = 0; i < rows.size() && nodes.size() < Rows.BATCH_ROWS_MAX; i++) {
+        nodes.addAll(named(ids, rows.get(i)));
+      }
+    } catch (QueryError error) {
+      // A filter may yet drop that row. If none does, its own turn reports this.
+    }
+    context.graph().fetchBodies(nodes);
+  }
+
+  private Operator nodes(
+      String variable, Prefetch prefetch, BiFunction<Object[], Memory, Iterator<Node>> find) {
+    return Operator.flatMap(
+        input.with(variable),
+        prefetch,
+        context.meter(),
+        (row, whileListed, batch) ->
+            Iterators.transform(
+                find.apply(row, whileListed),
+                node -> {
+                  batch.add(context.meter().weigh(node));
+                  return Rows.append(row, node);
+                }));
+  }
+
+  Operator expand(Step.Expand expand) {
+    Hops hops = new Hops(expand.hop(), context.graph());
+    int from = input.slot(expand.from());
+    int to = expand.toIsBound() ? input.slot(expand.to()) : -1;
+    int[] taken = input.slots(expand.taken());
+    return Operator.flatMap(
+        to < 0 ? input.with(expand.hop().link(), expand.to()) : input.with(expand.hop().link()),
+        prefetchLinks(hops, from, to),
+        context.meter(),
+        (row, _, batch) -> {
+          Node start = Hops.nodeAt(row, from);
+          Node end = to < 0 ? null : Hops.nodeAt(row, to);
+          if (start == null || (to >= 0 && end == null)) {
+            return Collections.emptyIterator();
+          }
+          Set<Object> used = Hops.linksAt(row, taken, context.meter());
+          return Iterators.transform(
+              Iterators.filter(hops.links(start, end), link -> !used.contains(link)),
+              link -> {
+                batch.add(context.meter().weigh(link));
+                return to < 0
+                    ? Rows.append(row, link, link.otherEnd(start))
+                    : Rows.append(row, link);
+              });
+        });
+  }
+
+  /**
+   * @param to negative if the links may end anywhere
+   */
+  static Prefetch prefetchLinks(Hops hops, int from, int to) {
+    return rows -> {
+      List<Graph.Side> sides = new ArrayList<>();
+      for (Object[] row : rows) {
+        if (row[from] instanceof Node start) {
+          sides.addAll(hops.sides(start, to >= 0 && row[to] instanceof Node end ? end : null));
+        }
+      }
+      hops.graph().fetchLinks(sides);
+    };
+  }
+}

@@ -1,0 +1,120 @@
+package org.branchgraph.core.query.run;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.branchgraph.core.query.plan.Step;
+import org.branchgraph.core.query.syntax.Direction;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Node;
+import org.jspecify.annotations.Nullable;
+
+/** The operator for a repetition, such as {@code -[:flows_to*]->}. */
+final class Repeating {
+  private final Step.Repeat repeat;
+  private final Layout input;
+  private final Meter meter;
+  private final List<Hops> hops;
+  private final @Nullable Formula condition;
+  private final int from;
+  private final int to;
+  private final int[] taken;
+
+  Repeating(Step.Repeat repeat, Context context, Layout input) {
+    this.repeat = repeat;
+    this.input = input;
+    meter = context.meter();
+    Step.Segment segment = repeat.segment();
+    hops = segment.hops().stream().map(hop -> new Hops(hop, context.graph())).toList();
+    from = input.slot(repeat.from());
+    to = repeat.toIsBound() ? input.slot(repeat.to()) : -1;
+    taken = input.slots(repeat.taken());
+    Layout inner =
+        input.with(segment.nodes()).with(Lists.transform(segment.hops(), Step.Hop::link));
+    condition =
+        segment.condition().equals(Expr.TRUE) ? null : context.compile(segment.condition(), inner);
+  }
+
+  Operator operator() {
+    Layout layout = (to < 0 ? input.with(repeat.to()) : input).with(repeat.lists());
+    return Operator.flatMap(
+        repeat.links() == null ? layout : layout.with(repeat.links()),
+        Matching.prefetchLinks(hops.getFirst(), from, -1),
+        meter,
+        (row, whileListed, batch) ->
+            Iterators.transform(
+                trails(row, whileListed), trail -> Rows.append(row, values(trail, batch))));
+  }
+
+  private boolean needsLinks() {
+    return repeat.links() != null || !repeat.lists().isEmpty();
+  }
+
+  private Iterator<Trail> trails(Object[] row, Memory memory) {
+    Node start = Hops.nodeAt(row, from);
+    Node end = to < 0 ? null : Hops.nodeAt(row, to);
+    if (start == null || (to >= 0 && end == null)) {
+      return Collections.emptyIterator();
+    }
+    Stepper stepper = new Stepper(hops, condition, row, Hops.linksAt(row, taken, meter));
+    if (repeat.paths() == Step.Paths.ALL) {
+      long links = hops.size();
+      return Iterators.filter(
+          new AllTrails(start, stepper, links * repeat.min(), links * repeat.max(), memory, meter),
+          trail -> end == null || end.equals(trail.end));
+    }
+    boolean all = repeat.paths() == Step.Paths.SHORTEST;
+    Walk.Goal goal =
+        new Walk.Goal(
+            end,
+            repeat.max(),
+            all,
+            all || needsLinks(),
+            hops.getFirst().hop().direction() == Direction.BOTH);
+    return new Walk(new Trail(start), repeat.min() == 0, stepper, goal, memory, meter);
+  }
+
+  private Object[] values(Trail trail, Memory batch) {
+    List<Object> values = new ArrayList<>(to < 0 ? List.of(trail.end) : List.of());
+    batch.add(meter.weigh(trail.end));
+    if (!needsLinks()) {
+      return values.toArray();
+    }
+    // Its nodes and links are shared with other trails.
+    batch.add((long) Long.BYTES * trail.length * (1 + repeat.lists().size()));
+    meter.tick(trail.length);
+    Trail[] steps = new Trail[trail.length + 1];
+    steps[trail.length] = trail;
+    for (int i = trail.length; i > 0; i--) {
+      steps[i - 1] = steps[i].previous();
+    }
+    for (String variable : repeat.lists()) {
+      int node = repeat.segment().nodes().indexOf(variable);
+      int link = Lists.transform(repeat.segment().hops(), Step.Hop::link).indexOf(variable);
+      values.add(
+          list(
+              trail.length,
+              hops.size(),
+              i -> node >= 0 ? steps[i + node].end : steps[i + link + 1].link()));
+    }
+    if (repeat.links() != null) {
+      values.add(list(trail.length, 1, i -> steps[i + 1].link()));
+    }
+    return values.toArray();
+  }
+
+  /** In the order of the pattern. */
+  private List<Object> list(int length, int stride, IntFunction<Object> itemAt) {
+    List<Object> items = new ArrayList<>(length / stride);
+    for (int i = 0; i < length; i += stride) {
+      items.add(itemAt.apply(i));
+    }
+    return repeat.backwards() ? items.reversed() : items;
+  }
+}

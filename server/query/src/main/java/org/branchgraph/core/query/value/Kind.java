@@ -1,0 +1,56 @@
+package org.branchgraph.core.query.value;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.branchgraph.core.query.error.QueryError;
+
+/** The kinds of value, in the order in which {@code ORDER BY} sorts them. Numbers sort together. */
+public enum Kind {
+  MAP("a map"),
+  NODE("a node"),
+  RELATIONSHIP("a relationship"),
+  LIST("a list"),
+  PATH("a path"),
+  BYTES("bytes"),
+  STRING("a string"),
+  BOOLEAN("a boolean"),
+  INTEGER("an integer"),
+  FLOAT("a float"),
+  NULL("null");
+
+  private final String noun;
+
+  Kind(String noun) {
+    this.noun = noun;
+  }
+
+  public static Kind of(Object value) {
+    return switch (value) {
+      case Long _ -> INTEGER;
+      case Double _ -> FLOAT;
+      case String _ -> STRING;
+      case Boolean _ -> BOOLEAN;
+      case Null _ -> NULL;
+      case Node _ -> NODE;
+      case Relationship _ -> RELATIONSHIP;
+      case Path _ -> PATH;
+      case ByteString _ -> BYTES;
+      case List<?> _ -> LIST;
+      case Map<?, ?> _ -> MAP;
+      default -> throw new IllegalArgumentException("no value: " + value.getClass());
+    };
+  }
+
+  public String noun() {
+    return noun;
+  }
+
+  /** The error for a value of this kind, where the subject takes only others. */
+  public QueryError refusedBy(String subject, Set<Kind> wanted) {
+    String nouns = wanted.stream().sorted().map(Kind::noun).collect(Collectors.joining(" or "));
+    return new QueryError(subject + " takes " + nouns + ", but got " + noun);
+  }
+}

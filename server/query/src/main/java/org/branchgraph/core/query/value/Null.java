@@ -1,0 +1,6 @@
+package org.branchgraph.core.query.value;
+
+/** Cypher's null. */
+public enum Null {
+  NULL
+}
