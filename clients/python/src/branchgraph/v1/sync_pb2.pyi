@@ -529,20 +529,22 @@ class SyncProgressRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Timeline(_message.Message):
-    __slots__ = ["id", "last_sent", "parent", "parted_at", "revived", "sent_until"]
+    __slots__ = ["era", "id", "last_sent", "parent", "parted_at", "revived", "sent_until"]
+    ERA_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LAST_SENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     PARTED_AT_FIELD_NUMBER: _ClassVar[int]
     REVIVED_FIELD_NUMBER: _ClassVar[int]
     SENT_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    era: int
     id: int
     last_sent: int
     parent: int
     parted_at: int
     revived: bool
     sent_until: int
-    def __init__(self, id: _Optional[int] = ..., parent: _Optional[int] = ..., sent_until: _Optional[int] = ..., parted_at: _Optional[int] = ..., revived: bool = ..., last_sent: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., parent: _Optional[int] = ..., sent_until: _Optional[int] = ..., parted_at: _Optional[int] = ..., revived: bool = ..., last_sent: _Optional[int] = ..., era: _Optional[int] = ...) -> None: ...
 
 class UnfinishedRun(_message.Message):
     __slots__ = ["missing", "run"]

@@ -1,5 +1,6 @@
 package org.branchgraph.core.catalog;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,7 @@ public final class Timelines {
   /** Draws a new timeline if the clock's era has changed, or there has been a revival. */
   public Timelines enter(long era, long now, RandomGenerator random) {
     boolean revived = !list.isEmpty() && wasRevived();
-    if (era == 0 || (era == next.getEra() && !revived)) {
+    if (era == 0 || (!list.isEmpty() && era == list.getLast().getEra() && !revived)) {
       return this;
     }
     long sent = sentUntil();
@@ -88,13 +89,13 @@ public final class Timelines {
         Timeline.newBuilder()
             .setId(random.nextLong() | 1)
             .setParent(present())
+            .setEra(era)
             .setSentUntil(sent)
             .setLastSent(sent)
             .setRevived(revived)
             // The shards that a revival leaves alone commit right through it.
             .setPartedAt(revived ? now : inherited)
             .build());
-    next.setParentEra(next.getEra()).setEra(era);
     next.setVersion(catalog.version()).setRevivals(Figure.REVIVALS.in(catalog));
     shorten();
     return this;
@@ -107,13 +108,18 @@ public final class Timelines {
   }
 
   /**
-   * Notes the last commit that a shard had when it entered the present era. One from an era that
-   * was too short to be recorded is not the parent's.
+   * Notes the last commit that a shard had when it entered the present era. All timelines since
+   * its own have inherited it. One from an era that was too short to be recorded proves nothing,
+   * unless that was before the first timeline.
    */
   public void inherit(long stamp, long madeInEra) {
-    boolean ofParent = next.getParentEra() == 0 || madeInEra == next.getParentEra();
-    if (ofParent && !list.isEmpty() && stamp > list.getLast().getPartedAt()) {
-      list.add(list.removeLast().toBuilder().setPartedAt(stamp).build());
+    int maker = Lists.transform(list, Timeline::getEra).lastIndexOf(madeInEra);
+    boolean beforeFirst =
+        !list.isEmpty() && list.getFirst().getParent() == 0 && stamp < list.getFirst().getEra();
+    for (int i = maker + 1; i < list.size() && (maker >= 0 || beforeFirst); i++) {
+      if (stamp > list.get(i).getPartedAt()) {
+        list.set(i, list.get(i).toBuilder().setPartedAt(stamp).build());
+      }
     }
   }
 

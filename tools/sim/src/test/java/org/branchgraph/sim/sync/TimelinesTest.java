@@ -16,6 +16,7 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +140,54 @@ class TimelinesTest {
           Set<String> expected = new TreeSet<>(pair.target.graph("rescue").entities().keySet());
           expected.remove("shared20");
           assertThat(home.graph("main").entities().keySet()).isEqualTo(expected);
+        });
+  }
+
+  @Test
+  void aDeletionOfTheNewerHistoryIsNotUndoneOnceItIsPastRetention() {
+    Pair.play(
+        2,
+        SPEC.withRetention(60_000),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 3);
+          Runnable toOlder = TwoHistoriesTest.coldCopy(home);
+          home.remove("main", "r1");
+          Runnable toNewer = TwoHistoriesTest.coldCopy(home);
+          toOlder.run();
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          toNewer.run();
+          sync(home, pair.target, "main", true);
+          home.age();
+          sync(pair.target, home, "study", false);
+
+          var refusal = catchThrowable(() -> new Merges(home).merge("origin/study", "main"));
+
+          assertThat(home.graph("main").entities()).doesNotContainKey("r1");
+          assertThat(refusal).hasMessageContaining("two histories");
+        });
+  }
+
+  @Test
+  void aCopyDoesNotLoseTheCommitThatARevivalOfTheOriginalGaveUp() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Site home = pair.source;
+          Runnable revive = TwoHistoriesTest.commitThatARevivalLoses(pair);
+          Site heir = home.restoredAs("heir");
+          revive.run();
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          sync(pair.target, heir, "study", false);
+          Graph before = heir.graph("main");
+
+          var refusal = catchThrowable(() -> new Merges(heir).merge("origin/study", "main"));
+
+          assertThat(heir.graph("main")).isEqualTo(before);
+          assertThat(refusal).hasMessageContaining("two histories");
         });
   }
 

@@ -1,7 +1,9 @@
 package org.branchgraph.core.cluster.placement;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
@@ -69,12 +71,14 @@ final class Eras {
 
   private void planTimelines(Census census, long era, Plan plan) {
     Timelines timelines = new Timelines(census.view).enter(era, clock.now(), lane.random());
+    Map<Long, Long> lastCommits = new TreeMap<>();
     for (Census.Group group : census.groups()) {
       ReplicaReport report = group.leading();
       if (era != 0 && report.getEra() == era) {
-        timelines.inherit(report.getInherited(), report.getInheritedEra());
+        lastCommits.merge(report.getInheritedEra(), report.getInherited(), Math::max);
       }
     }
+    lastCommits.forEach((madeIn, stamp) -> timelines.inherit(stamp, madeIn));
     if (timelines.isChanged()) {
       plan.note(
           "the cluster is in timeline " + Long.toHexString(timelines.present()),

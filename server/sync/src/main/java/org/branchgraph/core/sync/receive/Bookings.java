@@ -28,6 +28,7 @@ import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.HeardHistories;
 import org.branchgraph.core.sync.lineage.KeptBases;
+import org.branchgraph.core.sync.lineage.Mark;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.Verdict;
 import org.branchgraph.core.transaction.Gateway;
@@ -241,7 +242,9 @@ public final class Bookings {
       if (restoring
           || isStillNeeded(held.branch(), each)
           || bases.get().include(held.copy(), each.getStamp())) {
-        branch.addPublished(each);
+        // That a mirror ended at the stamp is all that an old one knows of its plan.
+        long plan = each.getTimeline() == 0 ? Mark.in(held.branch(), each.getStamp()).plannedAt() : 0;
+        branch.addPublished(each.toBuilder().setPlannedAt(plan));
       } else {
         copy.setDroppedUntil(Math.max(copy.getDroppedUntil(), each.getStamp()));
       }
