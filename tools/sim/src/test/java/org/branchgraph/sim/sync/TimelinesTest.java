@@ -214,8 +214,9 @@ class TimelinesTest {
         });
   }
 
-  @Test
-  void aLostSnapshotWithoutATimelineIsNotMerged() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostSnapshotWithoutATimelineIsNotMerged(boolean forkPointStaysBehind) {
     Pair.play(
         1,
         SPEC,
@@ -230,6 +231,11 @@ class TimelinesTest {
           forgetTimelinesOfMirror(lab);
 
           assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
+          if (forkPointStaysBehind) {
+            sync(home, lab, "main", true);
+            lab.branch("origin/main").fork("later");
+            sync(lab, home, "later", false);
+          }
           sync(lab, home, "rescue", false);
           assertThatThrownBy(() -> new Merges(home).merge("origin/rescue", "main"))
               .hasMessageContaining("two histories");

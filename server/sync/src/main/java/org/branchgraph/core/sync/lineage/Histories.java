@@ -96,8 +96,8 @@ public final class Histories {
       // A copy need not stand on the stamp of its parent that it was forked at.
       if (descent.getTimelineOfCount() > 0) {
         for (GlobalSnapshot name : descent.getAncestorsList()) {
-          Mark mark =
-              new Mark(name.getStamp(), descent.getTimelineOfOrDefault(name.getStamp(), 0), 0);
+          long stamp = name.getStamp();
+          Mark mark = new Mark(stamp, descent.getTimelineOfOrDefault(stamp, 0), descent.getPlannedAtOrDefault(stamp, 0));
           all.add(new Placed(name, mark, Copies.originOf(catalog, branch), false));
         }
         break;

@@ -1,9 +1,7 @@
 package org.branchgraph.core.sync.lineage;
 
 import java.util.Collection;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.branchgraph.api.ClusterHistory;
 import org.branchgraph.api.Descent;
@@ -33,20 +31,19 @@ public final class Telling {
     stops.forEach(stop -> run.putTimelineOf(stop, histories.markOf(branch, stop).timeline()));
     Descent.Builder descent = run.getDescentBuilder();
     if (descent.getAncestorsCount() > 0 && branch.getDescent().getAncestorsCount() == 0) {
-      descent.putAllTimelineOf(timelinesOfAncestors(branch));
+      histories.ancestorsOf(Snapshots.inherited(catalog, branch)).forEach(each -> name(each, descent));
     }
     return run;
   }
 
-  /** Empty if any has none, since the copies that the run stands on then say more. */
-  private Map<Long, Long> timelinesOfAncestors(Branch branch) {
-    Map<Long, Long> timelines = new TreeMap<>();
-    for (Placed each : histories.ancestorsOf(Snapshots.inherited(catalog, branch))) {
-      long stamp = each.name().getStamp();
-      timelines.put(
-          stamp, each.original() ? histories.timelines().nameOf(stamp) : each.mark().timeline());
+  private void name(Placed ancestor, Descent.Builder descent) {
+    Mark mark = ancestor.mark();
+    long timeline =
+        ancestor.original() ? histories.timelines().nameOf(mark.stamp()) : mark.timeline();
+    descent.putTimelineOf(mark.stamp(), timeline);
+    if (timeline == 0) {
+      descent.putPlannedAt(mark.stamp(), mark.plannedAt());
     }
-    return timelines.containsValue(0L) ? Map.of() : timelines;
   }
 
   /** Adds the histories of all clusters that made the run's branch. Every chunk has them. */

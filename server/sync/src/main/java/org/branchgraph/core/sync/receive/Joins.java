@@ -66,6 +66,7 @@ final class Joins {
       Descent.Builder descent = told.getDescent().toBuilder().clearRemainsKeptAfter();
       descent.clearAncestors().addAllAncestors(rest.getDescent().getAncestorsList());
       descent.clearTimelineOf().putAllTimelineOf(rest.getDescent().getTimelineOfMap());
+      descent.clearPlannedAt().putAllPlannedAt(rest.getDescent().getPlannedAtMap());
       // What is missing from the part may then have been collected, and its remains pruned.
       if (Runs.continues(rest) && told.getDescent().getRemainsKeptAfter() > rest.getBaseStamp()) {
         descent.setRemainsSince(Math.max(descent.getRemainsSince(), rest.getStops(0)));
