@@ -24,3 +24,5 @@ so another fork of it travels as a difference. Left over is a fork point that an
 - One plan for each copy will not do, since a take-over brings a mirror up to date in place, and that layer then has stamps of both histories.
 
 **Test.** `LostStampTest`.
+
+**Since then** [timelines](../../design/timelines.md) decide which snapshots are lost, in place of the record of plans.

@@ -19,3 +19,5 @@ taken from its pins; a mirror that is newer than all of them is refused once, si
 
 **Tests.** In `TwoHistoriesTest`: `mirrorOfALostBranchIsStillRefusedAfterManyOtherPlans`, `filesFromAColdCopy…`, `filesSinceAStampThatBothHistoriesSent…`,
 `backupsFromBothSidesOfAColdCopyAreNeverMixed`, `exportThatARevivedCatalogNeverHeardOfIsNotBuiltOn`, and `sourceThatOnlyRestartsIsNeverRefused` for the other side.
+
+**Since then** [timelines](../../design/timelines.md) decide which snapshots are lost, in place of the record of plans.

@@ -19,3 +19,5 @@ mirror and its older studies until they have been merged home.
 
 **Tests.** In `AfterRecoveryTest`: `commitsThatACopyFromBeforeTheUpgradeLacksComeHome`, `…AreNotMergedAwayOnThePartner`, `partnerLearnsOfALossFromBeforeTheUpgradeByAnyRunOfTheBranch`,
 and `upgradeLosesNeitherADeletedScenarioNorAForkPointThatIsSentLater` for the other side.
+
+**Since then** [timelines](../../design/timelines.md) decide which snapshots are lost, in place of the record of plans.

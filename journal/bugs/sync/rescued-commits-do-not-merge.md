@@ -12,3 +12,5 @@ The partner learns from the take-over which of its stamps are lost, has no such 
 **Other ways.** A new segment of descent, as after a restore, would have to rename snapshots that markers already name.
 
 **Test.** `AfterRecoveryTest.commitsThatAColdCopyLacksComeHomeInAForkOfTheMirror`.
+
+**Since then** [timelines](../../design/timelines.md) decide which snapshots are lost, in place of the record of plans.

@@ -12,3 +12,5 @@
 must come from the same mirror, or the second is refused.
 
 **Test.** `AfterRecoveryTest.secondStudyOfALostHistoryDoesNotBringItsCommitsAgain`.
+
+**Since then** [timelines](../../design/timelines.md) decide which snapshots are lost, in place of the record of plans.

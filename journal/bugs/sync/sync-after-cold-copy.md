@@ -32,3 +32,5 @@ revival may have changed. Such a fork's whole export then carries its parent's s
 `TwoHistoriesTest.wholeExportAfterARevivalLeavesNoLostCommitInAForksMirror`.
 
 Lost branches and files are in [an entry of their own](lost-history-replaces-mirror.md).
+
+**Since then** [timelines](../../design/timelines.md) decide which snapshots are lost, in place of the record of plans.

@@ -108,9 +108,9 @@ public final class Timelines {
   }
 
   /**
-   * Notes the last commit that a shard had when it entered the present era. All timelines since
-   * its own have inherited it. One from an era that was too short to be recorded proves nothing,
-   * unless that was before the first timeline.
+   * Notes the last commit that a shard had when it entered the present era. All timelines since its
+   * own have inherited it. One from an era that was too short to be recorded proves nothing, unless
+   * that was before the first timeline.
    */
   public void inherit(long stamp, long madeInEra) {
     int maker = Lists.transform(list, Timeline::getEra).lastIndexOf(madeInEra);

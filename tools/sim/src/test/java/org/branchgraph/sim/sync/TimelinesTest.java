@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,71 +28,109 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TimelinesTest {
   private static final SimSpec SPEC = SimSpec.of(1);
 
-  /** Every commit adds an entity, so no merge may remove one, or leave one of the study's out. */
-  @Test
-  void aMergeOfAnyStudyIntoAnyHistoryIsRefusedOrLosesNothing() {
+  /** Every commit adds an entity, so no merge may remove one, or leave one of the source's out. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aMergeOfAnyStudyIntoAnyHistoryIsRefusedOrLosesNothing(int restores) {
     Pair.play(
         24,
         SPEC,
         pair -> {
-          Site home = pair.source;
-          SimNode node = home.cluster.node(0);
-          List<Runnable> copies = new ArrayList<>();
-          List<String> studies = new ArrayList<>();
-          for (int step = 0; step < 40; step++) {
-            switch (pair.world.random().nextInt(7)) {
-              case 0, 1 -> home.populate("main", step + "-", 1);
-              case 2 -> {
-                // Half of the copies are snapshots of the running machine.
-                boolean cold = pair.world.chance(0.5);
-                if (cold) {
-                  node.crash();
-                }
-                copies.add(node.host().backUp());
-                if (cold) {
-                  start(home);
-                }
-              }
-              case 3 -> {
-                node.crash();
-                if (!copies.isEmpty()) {
-                  pair.world.pick(copies).run();
-                  home.cluster.replication().forgetHistory();
-                }
-                start(home);
-              }
-              case 4 -> {
-                sync(home, pair.target, "main", true);
-                pair.assertMirrored("main");
-                studies.add(pair.target.branch("origin/main").fork("s" + step).name());
-                pair.target.populate(studies.getLast(), "own" + step + "-", 1);
-              }
-              default -> {
-                if (!studies.isEmpty()) {
-                  mergeOnEitherSide(pair, pair.world.pick(studies));
-                }
-              }
-            }
+          Wandering wandering = new Wandering(pair);
+          for (int step = 0; step < 50; step++) {
+            wandering.step(step, restores);
           }
         });
   }
 
-  private static void start(Site site) {
-    site.cluster.node(0).start();
-    site.cluster.awaitHealthy();
-    site.world.sleep(site.world.pick(List.of(0, 0, 500, 3000)));
-  }
+  /** A source, the clusters that were restored from it, and one partner of them all. */
+  private static final class Wandering {
+    private final World world;
+    private final Site lab;
+    private final List<Site> homes = new ArrayList<>();
+    private final ListMultimap<Site, Runnable> copies = ArrayListMultimap.create();
+    private final List<String> mirrors = new ArrayList<>();
+    private final List<String> studies = new ArrayList<>();
 
-  private static void mergeOnEitherSide(Pair pair, String study) {
-    if (pair.world.chance(0.3)) {
-      assertRefusedOrWhole(pair.target, "origin/main", study);
-    } else {
-      sync(pair.target, pair.source, study, false);
-      assertRefusedOrWhole(pair.source, "origin/" + study, "main");
+    Wandering(Pair pair) {
+      world = pair.world;
+      lab = pair.target;
+      homes.add(pair.source);
+    }
+
+    void step(int step, int restores) {
+      Site home = world.pick(homes);
+      switch (world.random().nextInt(8)) {
+        case 0, 1 -> home.populate("main", step + "-", 1);
+        case 2 -> copy(home);
+        case 3 -> putBack(home);
+        case 4 -> study(home, "s" + step);
+        case 5 -> {
+          if (homes.size() <= restores) {
+            homes.add(home.restoredAs("heir" + step));
+          }
+        }
+        default -> merge(home);
+      }
+    }
+
+    /** Half of the copies are snapshots of the running machine. */
+    private void copy(Site home) {
+      SimNode node = home.cluster.node(0);
+      boolean cold = world.chance(0.5);
+      if (cold) {
+        node.crash();
+      }
+      copies.put(home, node.host().backUp());
+      if (cold) {
+        start(home);
+      }
+    }
+
+    private void putBack(Site home) {
+      home.cluster.node(0).crash();
+      if (copies.containsKey(home)) {
+        world.pick(copies.get(home)).run();
+        home.cluster.replication().forgetHistory();
+      }
+      start(home);
+    }
+
+    /** Some eras end before the catalog has recorded them. */
+    private void start(Site home) {
+      home.cluster.node(0).start();
+      home.cluster.awaitHealthy();
+      world.sleep(world.pick(List.of(0, 0, 500, 3000)));
+    }
+
+    private void study(Site home, String name) {
+      String origin = "home" + homes.indexOf(home);
+      new Pump(home.client.remote(), home.workers, true)
+          .sync(lab.client.remote(), origin, List.of("main"), 0, moved -> {});
+      mirrors.add(origin + "/main");
+      assertThat(lab.graph(mirrors.getLast())).isEqualTo(home.graph("main"));
+      studies.add(lab.branch(mirrors.getLast()).fork(name).name());
+      lab.populate(name, name + "-", 1);
+    }
+
+    private void merge(Site home) {
+      if (studies.isEmpty()) {
+        return;
+      }
+      String study = world.pick(studies);
+      if (world.chance(0.4)) {
+        assertRefusedOrWhole(lab, world.pick(world.chance(0.7) ? mirrors : studies), study);
+      } else {
+        sync(lab, home, study, false);
+        assertRefusedOrWhole(home, "origin/" + study, "main");
+      }
     }
   }
 
   private static void assertRefusedOrWhole(Site site, String source, String target) {
+    if (source.equals(target)) {
+      return;
+    }
     Set<String> expected = new TreeSet<>(site.graph(target).entities().keySet());
     var refusal = catchThrowable(() -> new Merges(site).merge(source, target));
     if (refusal == null) {

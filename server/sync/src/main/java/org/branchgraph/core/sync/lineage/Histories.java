@@ -97,7 +97,11 @@ public final class Histories {
       if (descent.getTimelineOfCount() > 0) {
         for (GlobalSnapshot name : descent.getAncestorsList()) {
           long stamp = name.getStamp();
-          Mark mark = new Mark(stamp, descent.getTimelineOfOrDefault(stamp, 0), descent.getPlannedAtOrDefault(stamp, 0));
+          Mark mark =
+              new Mark(
+                  stamp,
+                  descent.getTimelineOfOrDefault(stamp, 0),
+                  descent.getPlannedAtOrDefault(stamp, 0));
           all.add(new Placed(name, mark, Copies.originOf(catalog, branch), false));
         }
         break;

@@ -31,7 +31,9 @@ public final class Telling {
     stops.forEach(stop -> run.putTimelineOf(stop, histories.markOf(branch, stop).timeline()));
     Descent.Builder descent = run.getDescentBuilder();
     if (descent.getAncestorsCount() > 0 && branch.getDescent().getAncestorsCount() == 0) {
-      histories.ancestorsOf(Snapshots.inherited(catalog, branch)).forEach(each -> name(each, descent));
+      histories
+          .ancestorsOf(Snapshots.inherited(catalog, branch))
+          .forEach(each -> name(each, descent));
     }
     return run;
   }

@@ -243,7 +243,8 @@ public final class Bookings {
           || isStillNeeded(held.branch(), each)
           || bases.get().include(held.copy(), each.getStamp())) {
         // That a mirror ended at the stamp is all that an old one knows of its plan.
-        long plan = each.getTimeline() == 0 ? Mark.in(held.branch(), each.getStamp()).plannedAt() : 0;
+        long plan =
+            each.getTimeline() == 0 ? Mark.in(held.branch(), each.getStamp()).plannedAt() : 0;
         branch.addPublished(each.toBuilder().setPlannedAt(plan));
       } else {
         copy.setDroppedUntil(Math.max(copy.getDroppedUntil(), each.getStamp()));
