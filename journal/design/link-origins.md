@@ -39,6 +39,11 @@ listed for the user instead, all the rules can go.
 - **A merge takes a new link for another route if the removed link's table made it.** For links without origins it asks whether both sides used the same key, as old imports did. That also stops
   programs that give all links one key, where both sides replace the same link. Keeping their merges clean would have needed the old pattern of keys, or let two old forks merge into a forked river.
 
+## A wrong guess
+
+We looked for the readers of a link's value by the name of its message. `FrameWriter` walks the bytes instead, and took an origin for a prop, so `links_frame` failed on imported links. The tutorial's
+test showed it before any release. `MessagesTest` now covers both readers that walk bytes.
+
 ## What it costs
 
 A table of reaches between junctions reads the whole branch if some reach has no link where its props say. That includes new reaches, which used to be spared: the reach may have been deleted

@@ -57,8 +57,10 @@ public final class FrameWriter {
   /** From a live outgoing record. */
   public void addLink(PageCursor record) {
     int place = 0;
-    for (int prop = record.keyEnd; prop < record.valueEnd; prop = Encoder.end(record.array, prop)) {
-      addProp(record.array, prop, place++);
+    for (int at = record.keyEnd; at < record.valueEnd; at = Encoder.end(record.array, at)) {
+      if (Encoder.number(record.array, at) == LinkProps.PROPS_FIELD_NUMBER) {
+        addProp(record.array, at, place++);
+      }
     }
     addLinkName(record);
   }

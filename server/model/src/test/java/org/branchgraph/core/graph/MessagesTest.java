@@ -69,6 +69,19 @@ class MessagesTest {
         .build();
   }
 
+  @Test
+  void aLinksOriginsAreInItsMessageButNoColumnOfAFrame() throws InvalidProtocolBufferException {
+    Link.Builder link = Link.newBuilder().setSource("a").setType("flows").setTarget("b");
+    link.addPropsBuilder().setName("km").getValueBuilder().setInteger(2);
+    link.addOriginsBuilder().setTable("pipes").setRow("7");
+    Page page = Pages.of(List.of(Records.of(Keys.out(link.build()), Records.linkValue(link.build()))), ByteString.EMPTY);
+    var frame = new FrameWriter(_ -> true);
+    frame.addLink(PageCursor.of(page));
+
+    assertThat(LinkPage.parseFrom(Messages.links(page, Part.OUT)).getLinksList()).containsExactly(link.build());
+    assertThat(frame.build().getColumnsList()).extracting(column -> column.getName()).containsExactly("km");
+  }
+
   private List<Link> addLinks(String id, boolean outgoing, TreeMap<ByteString, Version> records) {
     var links = new TreeMap<ByteString, Link>(Spans.ORDER);
     for (int i = random.nextInt(4); i > 0; i--) {
