@@ -6,7 +6,7 @@
 
 **Cause.** Whatever was not Parquet or a zip archive was read as text.
 
-**Fix.** A file with a NUL among its first 32 characters is not text in the chosen encoding. The error names its format if the extension does, and otherwise both causes, since UTF-16 looks the same.
+**Fix.** A file with a NUL among its first 16 characters is not text in the chosen encoding. The error names its format if the extension does, and otherwise both causes, since UTF-16 looks the same.
 
 **Cost.** None.
 

@@ -50,7 +50,7 @@ record InputFile(
   static final int BYTE_ORDER_MARK = 0xFEFF;
 
   /** Binary formats have a NUL byte among their first counts and version numbers. */
-  private static final int BINARY_HEADER_CHARS = 32;
+  private static final int BINARY_HEADER_CHARS = 16;
 
   private static final Map<String, String> BINARY_FORMATS =
       Map.of(

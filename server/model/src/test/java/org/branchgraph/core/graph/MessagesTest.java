@@ -74,12 +74,18 @@ class MessagesTest {
     Link.Builder link = Link.newBuilder().setSource("a").setType("flows").setTarget("b");
     link.addPropsBuilder().setName("km").getValueBuilder().setInteger(2);
     link.addOriginsBuilder().setTable("pipes").setRow("7");
-    Page page = Pages.of(List.of(Records.of(Keys.out(link.build()), Records.linkValue(link.build()))), ByteString.EMPTY);
+    Page page =
+        Pages.of(
+            List.of(Records.of(Keys.out(link.build()), Records.linkValue(link.build()))),
+            ByteString.EMPTY);
     var frame = new FrameWriter(_ -> true);
     frame.addLink(PageCursor.of(page));
 
-    assertThat(LinkPage.parseFrom(Messages.links(page, Part.OUT)).getLinksList()).containsExactly(link.build());
-    assertThat(frame.build().getColumnsList()).extracting(column -> column.getName()).containsExactly("km");
+    assertThat(LinkPage.parseFrom(Messages.links(page, Part.OUT)).getLinksList())
+        .containsExactly(link.build());
+    assertThat(frame.build().getColumnsList())
+        .extracting(column -> column.getName())
+        .containsExactly("km");
   }
 
   private List<Link> addLinks(String id, boolean outgoing, TreeMap<ByteString, Version> records) {
