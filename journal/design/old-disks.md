@@ -2,6 +2,8 @@
 
 > Partly replaced. Elections no longer rest on these counters, and the last section is out of date: see [vouching.md](vouching.md).
 
+The traces in file times that this entry arrives at have since been [replaced by a tally in memory](boots.md).
+
 ## The problem
 
 A member that is restored from an old copy, or starts empty under its old name, has forgotten votes and

@@ -82,5 +82,7 @@ leapt over that count and told it so. Nothing was lost, since every voter had te
 
 ## The seal's override
 
+The seal has since [moved into memory](boots.md), and `retire --lost` has replaced this.
+
 Deleting `seal-*` did not work under `chown -R`, which looks like `cp -a` over `synced`. A file that the operator creates would come back with every backup
 taken meanwhile. So `synced` notes that the seal is broken, and that note with no seal beside it is the operator's word. It is gone after one start.

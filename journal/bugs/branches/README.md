@@ -8,6 +8,7 @@
 | [deleted-wide-fork-read](deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
 | [empty-list-of-writers-lifts-protection](empty-list-of-writers-lifts-protection.md) | `branch protect --writers ,` lifted the protection |
 | [erased-branchs-id-drawn-again](erased-branchs-id-drawn-again.md) | Backups and partners took a new branch for an erased one with its id |
+| [first-token-on-a-host](first-token-on-a-host.md) | The first host kept the admin's token |
 | [fork-without-root](fork-without-root.md) | A fork from before the founding had no root |
 | [former-holder-of-a-name](former-holder-of-a-name.md) | A cut-off node gave a name's former holder to any client |
 | [handle-dead-after-undelete](handle-dead-after-undelete.md) | The deleting client's handle stayed dead after an undeletion |

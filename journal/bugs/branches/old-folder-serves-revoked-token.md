@@ -7,8 +7,10 @@
 **Cause.** Tokens are checked against the node's own copy of the catalog. The [seal](../../design/old-disks.md) knew that the folder had been put back, but only the replicas asked it.
 
 **Fix.** While the seal is broken and the catalog has not answered since the start, the node serves only `status` and `revive`, which an operator needs when the catalog is lost.
-A revoked token can still make those two calls there, if its role allowed them, and read the metrics, as a second model saw. That stays open: the node cannot tell such a token from that of an operator whose catalog is lost. A restore that leaves no trace is not noticed.
+A revoked token could still make those two calls there and read the metrics, as a second model saw. After a rollback of the whole machine, which left no trace, it could read the graph.
 
-**Cost.** A node whose folder was only moved serves no weak reads if it also starts in a partition.
+**A second fix.** [Every boot breaks the seal](../../design/boots.md#tokens), and such a node accepts no token at all until it has heard the catalog, or a peer that is not in doubt. An operator shows the node's own key instead.
 
-**Test.** `ChangesTest.aNodeOnAnOldFolderServesNoTokenUntilItHasHeardFromTheCatalog`. `aNodeOnAnOldFolderTellsARevokedTokenNoStatus` is marked as expected to fail.
+**Cost.** A node that boots in a partition serves no weak reads, unless its side has such a peer.
+
+**Test.** `ChangesTest.aNodeOnAnOldFolderServesNoTokenUntilItHasHeardFromTheCatalog`. `aNodeOnAnOldFolderTellsARevokedTokenNoStatus`, `BootTest` and `PowerCutTest`.

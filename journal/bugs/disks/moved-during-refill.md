@@ -8,4 +8,6 @@ Found by a model, testing independently. Every folder looked restored, so every 
 
 **Cost.** A folder restored without its tally, beside a second disk that is lost, now goes on from what is left instead of waiting.
 
+**Taken back.** That cost was a loss, so the excuse [is gone](../../design/boots.md). A folder that is moved within one boot is no longer doubted. After a boot, `status` names the emptied node, and `retire --lost` ends the wait.
+
 **Test.** `LastCopyTest.aClusterWhoseFoldersAreMovedDuringARefillStarts`.

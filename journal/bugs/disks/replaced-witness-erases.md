@@ -13,9 +13,9 @@ If the silent voter has left the group, or a new replica needs the place, the st
 
 **Considered.** Keeping a copy of every replica that was removed while its node was away would fill disks in ordinary repairs. So would waiting without end for a voter that is down.
 
-**Cost.** A replica goes one round trip later, or 5 s later if a voter is down. A replaced node that returns while a former peer is gone leaves a `set-aside-*` folder. The commits are still erased if the rolled-back node answers that it has left the group, since the evidence went with its log.
+**Cost.** A replica goes one round trip later, or 5 s later if a voter is down. A replaced node that returns while a former peer is gone leaves a `set-aside-*` folder.
 
 **Test.** `LastCopyTest.aWitnessThatWasReplacedAfterARollbackHaltsWithItsCommits`, `aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackIsDown` and `aReplacedNodeThatReturnsWhileAPeerRestartsSetsNothingAside`.
 
-**Still open.** `LastCopyTest.aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackHasLeftItsGroups`, which is expected to fail, retires the rolled-back node and leaves it running.
-In 4 of 4 seeds the witness erased the commits and set nothing aside, since `Farewell.hear` takes the answer of a member that is gone for an all-clear. No fix has been tried.
+**A third fix.** The commits were still erased if the rolled-back node had left the group and said so: 4 of 4 seeds of `aReplacedWitnessKeepsItsCommitsIfTheMachineThatWasRolledBackHasLeftItsGroups`.
+`Farewell` took "gone" for an all-clear, although the evidence had gone with that log. It now does so only for a member that is in step. So a replaced node that returns also leaves a `set-aside-*` folder if a former peer has since left the shard.

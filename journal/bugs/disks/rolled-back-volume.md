@@ -6,13 +6,11 @@ Found by a model, testing independently. With its witness cut off, a node whose 
 
 **Fix.** The number of each synced batch also goes to a mapped file outside the folder. A log that ends before it waits for every voter, and `status` says so and names the way out.
 
-**Still open** if that file goes back too, as with a snapshot of the whole machine. Two executions then look the same to A and C, with C cut off until the end. In one, A loses power at time t and B dies for good. In the other, A and B commit after t, B is cut off, and A's machine goes back to t. The first must go on, or no cluster could restart with a node missing, so the second does too.
+**A second fix.** That file goes back too with a snapshot of the whole machine. Two executions then look the same to A and C, with C cut off until the end. In one, A loses power at time t and B dies for good. In the other, A and B commit after t, B is cut off, and A's machine goes back to t.
+It was first held that the former must go on, and so the latter too. Now [both wait](../../design/boots.md) until B returns or an operator names it as lost. The tally is kept in memory, and a folder that cannot show it is doubted.
 
-Waiting only after a reboot does not help, since a power cut is one too. Nor does a mark of a clean stop, which a snapshot of a stopped machine has. What can be told apart is a witness that is slow to start,
-and [that is now waited for](../recovery/lost-majority-returns.md) (`LastCopyTest.aMachineThatIsRolledBackWholeWaitsForAWitnessThatIsSlowToStart`).
+After a snapshot that includes memory, the shard still goes on. When the witness returns, it halts and leaves its data in place, [also if the cluster has replaced it meanwhile](replaced-witness-erases.md).
 
-When the witness returns, it halts and leaves its data in place, [also if the cluster has replaced it meanwhile](replaced-witness-erases.md).
+**Cost.** One store to a mapped page for each sync. A shard stops if one member boots while another is silent.
 
-**Cost.** One more store to a mapped page for each sync, and the option `--notes-dir`.
-
-**Test.** `ShortLogTest`, `LastCopyTest.aDiskThatHasLostWritesWaitsForAWitnessThatStartedOnAnEmptyFolder`. What is open: `OldDiskTest.aMachineThatIsRolledBackWholeWaitsForItsWitness`.
+**Test.** `ShortLogTest`, `LastCopyTest.aDiskThatHasLostWritesWaitsForAWitnessThatStartedOnAnEmptyFolder`. `OldDiskTest.aMachineThatIsRolledBackWholeWaitsForItsWitness`, `BootTest`, `SealTest`, and `torture --faults old-machine`.

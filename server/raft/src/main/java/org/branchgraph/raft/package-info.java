@@ -10,6 +10,11 @@
  * far they have come, and votes as if it had come as far: see {@code Vouching}. {@code Counters} on
  * every message find out a disk that did forget, so that it is replaced.
  *
+ * <p>Say that A and B hold a commit, and A's machine is rolled back while B is down. C cannot tell
+ * A of the commit, so an answer from a majority is not enough. Unless the {@code Seal} proves that
+ * the folder is current, which it cannot after a boot, each member waits for every voter: see
+ * {@code Doubts}.
+ *
  * <p>A snapshot is never stored. The store is the snapshot: a checkpoint flushes it and drops the
  * entries that it holds, and a member that needs those is streamed the leader's live state.
  */

@@ -2,14 +2,22 @@ package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.client.Config;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.LocalNode;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
+import org.branchgraph.server.Address;
+import org.branchgraph.server.Credentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,14 +37,17 @@ class PowerCutTest {
   }
 
   @Test
-  void theOthersWaitUntilAnOperatorWithANodesKeyDeclaresItLost() {
+  void theOthersWaitUntilAnOperatorWithANodesKeyDeclaresItLost() throws Exception {
     cutPowerAndStartTwo();
-    String key = "--node-key=" + dir.resolve("credentials/hosts/127.0.0.1/node-key.pem");
+    Path keyFile = dir.resolve("credentials/hosts/127.0.0.1/node-key.pem");
+    String key = "--node-key=" + keyFile;
 
     assertThat(
             Poll.until(PATIENCE, () -> run("status", key).out().contains("retire node-2 --lost")))
         .isTrue();
     assertThat(run("status").err()).contains("--node-key");
+    assertThat(askForMetrics(Config.load(cluster.clientConfig()).token())).isEqualTo(503);
+    assertThat(askForMetrics(Credentials.nodeToken(keyFile))).isEqualTo(200);
 
     Cli declared = run("retire", "node-2", "--lost", key);
 
@@ -78,6 +89,17 @@ class PowerCutTest {
                   return run("digest", "--branch", name).exitCode() == 0;
                 }))
         .isTrue();
+  }
+
+  private int askForMetrics(String token) throws IOException, InterruptedException {
+    int port = Address.parse(cluster.node(0).address()).httpSocket().getPort();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"))
+            .header("Authorization", "Bearer " + token)
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
   }
 
   private Cli run(String... command) {
