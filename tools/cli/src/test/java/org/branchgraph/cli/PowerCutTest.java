@@ -2,6 +2,7 @@ package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -16,7 +17,6 @@ import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.LocalNode;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
-import org.branchgraph.server.Address;
 import org.branchgraph.server.Credentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,7 @@ class PowerCutTest {
   }
 
   private int askForMetrics(String token) throws IOException, InterruptedException {
-    int port = Address.parse(cluster.node(0).address()).httpSocket().getPort();
+    int port = HostAndPort.fromString(cluster.node(0).address()).getPort() + 2;
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"))
             .header("Authorization", "Bearer " + token)
