@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
+import org.branchgraph.api.StatusQuery;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
@@ -25,6 +27,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
@@ -176,9 +179,11 @@ class LastCopyTest {
     SimNode heir = cluster.addNode();
     cluster.isolate(List.of(cluster.node(1)));
     cluster.world().await("the heir", 120_000, heir::isReady);
-    cluster.retire(cluster.node(0));
+    // Not through the witness, which may be running behind the cut.
+    SimClient admin = cluster.client(heir);
+    admin.call(ClusterGrpc.getRetireNodeMethod(), RetireRequest.newBuilder().setNode("n0").build());
     cluster.world().sleep(60_000);
-    assertThat(cluster.status().getShardsList())
+    assertThat(admin.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()).getShardsList())
         .noneMatch(shard -> shard.getReplicasList().contains("n0"));
   }
 
