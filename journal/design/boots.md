@@ -43,6 +43,11 @@ The same doubt holds for the copy of the catalog. Such a node accepts no token u
 cannot vouch for each other, since one hypervisor rolls back both. The earlier argument that an operator "has only a token" was wrong: an operator can read the node's key.
 A token that is derived from that key serves for `status`, metrics, `revive` and `retire --lost`. Clients have no certificates, and a bearer token needs no change to any of them.
 
+## On real processes
+
+`torture mixed --faults old-machine --seed 1200198899` rolls a node back with its tallies while its witness is down for 7 s. With the switch below turned on, acknowledged commits
+were lost and the witness halted. Without it, and with `power-cut` added, two faults of each kind broke no promise.
+
 ## What it costs
 
 | Event | Before | Now |

@@ -183,7 +183,10 @@ class LastCopyTest {
     SimClient admin = cluster.client(heir);
     admin.call(ClusterGrpc.getRetireNodeMethod(), RetireRequest.newBuilder().setNode("n0").build());
     cluster.world().sleep(60_000);
-    assertThat(admin.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()).getShardsList())
+    assertThat(
+            admin
+                .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())
+                .getShardsList())
         .noneMatch(shard -> shard.getReplicasList().contains("n0"));
   }
 
