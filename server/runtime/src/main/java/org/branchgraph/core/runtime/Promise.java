@@ -128,11 +128,25 @@ public final class Promise<T> {
   public boolean endsBy(Deadline deadline) {
     if (!isDone()) {
       Promise<Done> woken = new Promise<>();
-      onDone(unused -> woken.complete(Done.DONE));
+      Consumer<Promise<T>> waker = unused -> woken.complete(Done.DONE);
+      onDone(waker);
       deadline.lane().schedule(deadline.millisLeft(), new WakeUp(woken));
       woken.await();
+      forget(waker);
     }
     return isDone();
+  }
+
+  /** A promise that is polled for long would otherwise keep every wait that has timed out. */
+  private void forget(Consumer<Promise<T>> listener) {
+    if (listeners != null && listener.equals(firstListener)) {
+      firstListener = listeners.removeFirst();
+    } else if (listeners != null) {
+      listeners.remove(listener);
+    } else if (listener.equals(firstListener)) {
+      firstListener = null;
+    }
+    listeners = listeners == null || listeners.isEmpty() ? null : listeners;
   }
 
   private void notifyListeners() {
