@@ -26,7 +26,11 @@ public final class Outcomes {
 
   private static final long ANNOUNCE_MILLIS = 2000;
 
+  /** Each takes a fiber, which no request pays for. Beyond so many, a decision is sent only once. */
+  private static final int REPEATED_MAX = 2048;
+
   private final Router router;
+  private int announcing;
 
   public Outcomes(Router router) {
     this.router = router;
@@ -114,7 +118,15 @@ public final class Outcomes {
   public void announce(Decision decision, List<Integer> participants) {
     Deadline deadline = router.lane().deadline(ANNOUNCE_MILLIS);
     for (int shard : participants) {
-      router.lane().spawn(() -> router.leaderCall(shard, ShardCalls.DECIDE, decision, deadline));
+      if (announcing < REPEATED_MAX) {
+        announcing++;
+        router
+            .lane()
+            .spawn(() -> router.leaderCall(shard, ShardCalls.DECIDE, decision, deadline))
+            .onDone(unused -> announcing--);
+      } else if (router.lastLeaderOf(shard) instanceof String leader) {
+        router.send(leader, shard, ShardCalls.DECIDE, decision, deadline);
+      }
     }
   }
 
