@@ -4,9 +4,13 @@
 | --- | --- |
 | [cold-nodes-under-overload](cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
 | [crowd-at-one-entity](crowd-at-one-entity.md) | A crowd of strong transactions at one entity was refused |
+| [crowd-of-readers-exhausts-heap](crowd-of-readers-exhausts-heap.md) | A crowd of readers killed the nodes with replies that were under way |
 | [deep-fork-chain](deep-fork-chain.md) | A long chain of forks halted nodes |
 | [deep-request-halts-followers](deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
+| [diff-of-a-busy-fork-exhausts-heap](diff-of-a-busy-fork-exhausts-heap.md) | One `diff` of a busy fork killed a majority |
+| [forks-of-a-fork-exhaust-heap](forks-of-a-fork-exhaust-heap.md) | One commit on each of many forks of a fork killed the nodes |
 | [frame-of-flagged-fork-halts-nodes](frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
+| [frames-of-a-fork-chain-exhaust-heap](frames-of-a-fork-chain-exhaust-heap.md) | Frames at the end of a chain of forks killed the nodes |
 | [heartbeats-behind-backlog](heartbeats-behind-backlog.md) | A lane with a backlog lost its leaderships |
 | [heavy-commit-is-resent](heavy-commit-is-resent.md) | A commit that was too heavy for a node was sent again until the timeout |
 | [history-of-large-entity-refused](history-of-large-entity-refused.md) | On a fork, even the last revision of a large entity is refused |

@@ -27,6 +27,11 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
 
   private static final int LONG_JOBS_WAITING = 64;
 
+  /** Of the heap, one part in so many. */
+  private static final int TYPE_LISTS_SHARE = 32;
+
+  private static final int CHANGE_LISTS_SHARE = 8;
+
   void registerOnEveryLane() {
     new BranchApi(gateway).register(api);
     new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets(), host.store())
@@ -35,7 +40,9 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new ClusterApi(gateway.lane(), gateway.catalog(), gateway.clock(), membership).register(api);
     CollectorApi.register(api, gateway);
     new ActivityService(replicas, gateway.clock()).serve(gateway.rpc());
-    ChangeService.serve(gateway.rpc(), host.store(), replicas);
+    long lanesHeap = host.heap().heapBytes() / host.lanes().size();
+    replicas.typeLists().allow(lanesHeap / TYPE_LISTS_SHARE);
+    ChangeService.serve(gateway.rpc(), host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
     Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
     CompareApi.register(api, gateway, longJobs);
     SyncApi.register(api, gateway, longJobs, membership.vitals()::noteSyncSent);

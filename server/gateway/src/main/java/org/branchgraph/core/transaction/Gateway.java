@@ -57,7 +57,7 @@ public final class Gateway {
     this.clock = clock;
     this.router = router;
 
-    reader = new ViewReader(router, cache);
+    reader = new ViewReader(router, cache, heap);
     views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader));
     Outcomes outcomes = new Outcomes(router);
     Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);

@@ -1,18 +1,22 @@
 package org.branchgraph.core.view;
 
+import com.google.common.collect.AbstractIterator;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import org.branchgraph.api.Scan;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Fiber;
-import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerPages;
 import org.jspecify.annotations.Nullable;
 
-/** One read of the layers below a branch. It asks them all at once, for what the cache lacks. */
+/** One read of the layers below a branch. It asks them for what the cache lacks. */
 public final class InheritedRead {
   /** In a larger read, such as an import's checks, the rest of each entity is unlikely to help. */
   private static final int WIDENED_SPANS_MAX = 16;
@@ -30,10 +34,12 @@ public final class InheritedRead {
     /** Says that single entities were not in the cache, and are being read from the last layer. */
     void missed(Layer layer);
 
-    Promise<LayerPages> ask(Layer layer, List<Span> spans, int limit);
+    ScanQueue.Scan scan(Layer layer, List<Span> spans, int limit);
+
+    ScanQueue start(Iterator<ScanQueue.Scan> scans);
   }
 
-  private record Asked(int depth, List<Integer> indexes, Promise<LayerPages> reply) {}
+  private record Asked(int depth, List<Integer> indexes) {}
 
   private final List<Layer> layers;
   private final List<Span> wanted;
@@ -43,8 +49,13 @@ public final class InheritedRead {
   private final Span[] spans;
 
   private final Page[] pages;
-  private final List<Asked> asked = new ArrayList<>(0);
+  private final Queue<Asked> asked = new ArrayDeque<>(0);
+
+  /** Null if the cache had everything. */
+  private final @Nullable ScanQueue replies;
+
   private long cachedBytes;
+  private long repliedBytes;
 
   InheritedRead(
       List<Layer> layers,
@@ -66,61 +77,88 @@ public final class InheritedRead {
         missing.add(i);
       }
     }
-    int last = layers.size() - 1;
-    for (int depth = 0; depth < last && !missing.isEmpty(); depth++) {
-      askIfAny(depth, missing, limit, source);
-    }
-    if (last > 0) {
-      missing.removeIf(index -> takeFromCache(last, index));
-    }
-    if (!missing.isEmpty() && !layers.get(last).isUnborn()) {
-      ask(last, missing, limit, source);
-      if (cache != null && spans[missing.getFirst()].isWithinEntity()) {
-        source.missed(layers.get(last));
-      }
-    }
+    replies = missing.isEmpty() ? null : start(missing, limit, source);
   }
 
   long cachedWeight() {
     return Pages.COPIES * cachedBytes;
   }
 
-  /** Asks for those of the spans that the layer may have records in. */
-  private void askIfAny(int depth, List<Integer> missing, int limit, Source source) {
-    Layer layer = layers.get(depth);
-    LayerFilters.Filter filter = layer.isUnborn() ? null : source.filter(layer);
-    if (filter != null && !filter.isEmpty()) {
-      List<Integer> indexes = new ArrayList<>(missing);
-      indexes.removeIf(index -> !filter.mayHave(spans[index]));
-      if (!indexes.isEmpty()) {
-        ask(depth, indexes, limit, source);
-      }
-    }
+  /** What the layers have sent in all, of which the nearer ones may hide much. */
+  public long repliedBytes() {
+    return repliedBytes;
   }
 
-  private void ask(int depth, List<Integer> indexes, int limit, Source source) {
+  private @Nullable ScanQueue start(List<Integer> missing, int limit, Source source) {
+    int last = layers.size() - 1;
+    List<Integer> missingInLast = last == 0 ? missing : new ArrayList<>(missing);
+    if (last > 0) {
+      missingInLast.removeIf(index -> takeFromCache(last, index));
+    }
+    Iterator<ScanQueue.Scan> scans =
+        new AbstractIterator<>() {
+          private int depth = layers.size();
+
+          @Override
+          protected ScanQueue.@Nullable Scan computeNext() {
+            while (--depth >= 0) {
+              Layer layer = layers.get(depth);
+              List<Integer> indexes =
+                  layer.isUnborn()
+                      ? List.of()
+                      : depth == last ? missingInLast : mayBeIn(source.filter(layer), missing);
+              if (!indexes.isEmpty()) {
+                return scan(depth, indexes, limit, source);
+              }
+            }
+            return endOfData();
+          }
+        };
+    ScanQueue started = scans.hasNext() ? source.start(scans) : null;
+    if (cache != null
+        && !missingInLast.isEmpty()
+        && !layers.get(last).isUnborn()
+        && spans[missingInLast.getFirst()].isWithinEntity()) {
+      source.missed(layers.get(last));
+    }
+    return started;
+  }
+
+  /** Those of the spans that the layer may have records in, unless they are left unread anyway. */
+  private List<Integer> mayBeIn(LayerFilters.Filter filter, List<Integer> missing) {
+    if (filter.isEmpty()) {
+      return List.of();
+    }
+    List<Integer> indexes = new ArrayList<>(missing);
+    indexes.removeIf(index -> !filter.mayHave(spans[index]) || pages[index].isUnread(spans[index]));
+    return indexes;
+  }
+
+  /** Asks only as far as the farther layers have been read. */
+  private ScanQueue.Scan scan(int depth, List<Integer> indexes, int limit, Source source) {
     List<Span> some = new ArrayList<>(indexes.size());
     boolean widened = false;
     for (int index : indexes) {
-      some.add(spans[index]);
+      some.add(Spans.covered(spans[index], pages[index]));
       widened |= isWidened(index);
     }
-    Promise<LayerPages> reply =
-        source.ask(layers.get(depth), some, widened ? WIDENED_LIMIT : limit);
-    asked.add(new Asked(depth, indexes, reply));
+    asked.add(new Asked(depth, indexes));
+    return source.scan(layers.get(depth), some, widened ? WIDENED_LIMIT : limit);
   }
 
   /** Waits for the layers, and returns one page of live records for each span. */
   public List<Page> await() {
-    while (!asked.isEmpty()) {
-      Asked each = asked.removeLast();
-      LayerPages reply = each.reply().await();
+    while (replies != null && replies.hasNext()) {
+      LayerPages reply = replies.next();
+      Asked each = asked.remove();
       for (int i = 0; i < each.indexes().size(); i++) {
         int index = each.indexes().get(i);
         Page own = reply.pages().get(i);
+        repliedBytes += own.bytes();
         pages[index] = Pages.visible(Pages.inheritable(own), pages[index]);
         remember(each.depth(), index, own, reply.validUntil());
       }
+      replies.folded(Arrays.asList(pages), Arrays.asList(spans));
     }
     for (int i = 0; i < pages.length; i++) {
       if (isWidened(i)) {

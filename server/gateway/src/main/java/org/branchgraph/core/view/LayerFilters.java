@@ -2,27 +2,46 @@ package org.branchgraph.core.view;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.LayerPages;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which entities each small inherited layer has records of. A read far down a chain of forks then
- * asks only the few layers that have something to say.
+ * asks only the few layers that have something to say. One for each node, and thread-safe.
+ *
+ * <p>A layer has one filter for all its forks. A record that has a version at one stamp has one at
+ * every later stamp, if only a tombstone, so a filter also holds for all earlier stamps.
+ *
+ * <p>Filters only save time. So one fiber reads them, a layer at a time and only while the heap has
+ * room, and anything longer than a short page must first be earned by reads that lacked it.
  */
 final class LayerFilters {
+  private static final int FIRST_LOOK_RECORDS = 1024;
   private static final int PAGES_MAX = 16;
-  private static final int ENTRY_OVERHEAD_BYTES = 150;
+
+  /** Scanning so many entities costs about as much as asking for one. */
+  private static final int ENTITIES_PER_MISS = 64;
+
+  private static final int WANTED_MAX = 4096;
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final int LAYER_BYTES = 36;
 
   /** The hashes that a layer has, sorted, as far as it was read. */
@@ -43,19 +62,36 @@ final class LayerFilters {
     }
   }
 
+  /** A copy's versions arrive after their stamps, so each state of one has a filter of its own. */
+  private record Key(int layer, long settledAt) {
+    Key(Layer layer) {
+      this(layer.id(), layer.settledAt());
+    }
+  }
+
+  /**
+   * @param until the last stamp for which the filter holds
+   * @param partial it is from a first look, which did not reach the layer's end
+   * @param missesDue how many more reads must lack a better filter before that is read
+   */
+  private record Known(Filter filter, long until, boolean partial, AtomicInteger missesDue) {}
+
   /** The layers that a fork inherits, without the empty ones. */
   private record Chain(Branch fork, List<Layer> layers) {}
 
-  private final Cache<Layer, Filter> filters;
+  private final Cache<Key, Known> filters;
   private final Cache<Integer, Chain> chains;
+
+  /** The first is being read. Guarded by this. */
+  private final SequencedMap<Key, Layer> wanted = new LinkedHashMap<>();
 
   LayerFilters(long bytes) {
     filters =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(bytes)
-            .<Layer, Filter>weigher(
-                (layer, filter) -> ENTRY_OVERHEAD_BYTES + filter.hashes().length * Long.BYTES)
+            .<Key, Known>weigher(
+                (key, known) -> ENTRY_OVERHEAD_BYTES + known.filter().hashes().length * Long.BYTES)
             .build();
     chains =
         Caffeine.newBuilder()
@@ -94,32 +130,73 @@ final class LayerFilters {
     return filled;
   }
 
-  /** The first call starts reading the layer. */
-  Filter of(Layer layer, Lane lane, Function<Span, Page> reader) {
-    Filter filter = filters.getIfPresent(layer);
-    if (filter != null) {
-      return filter;
+  /** Never waits. If it has no filter for the layer, it may have one read in the background. */
+  Filter of(Layer layer, SpareReader reader) {
+    Known known = filters.getIfPresent(new Key(layer));
+    boolean holds = known != null && layer.stamp() <= known.until();
+    if ((known == null || ((!holds || known.partial()) && known.missesDue().decrementAndGet() < 0))
+        && want(layer)) {
+      readFrom(layer, reader);
     }
-    filters.put(layer, Filter.NONE);
-    lane.start(() -> filters.put(layer, read(reader)))
-        .onDone(
-            done -> {
-              if (done.failure() != null) {
-                filters.invalidate(layer);
-              }
-            });
-    return Filter.NONE;
+    return known != null && holds ? known.filter() : Filter.NONE;
   }
 
-  private static Filter read(Function<Span, Page> reader) {
-    LongStream.Builder hashes = LongStream.builder();
+  /** Whether it is the first in line, and so for the caller to start. */
+  private synchronized boolean want(Layer layer) {
+    boolean first = wanted.isEmpty();
+    if (wanted.size() < WANTED_MAX) {
+      wanted.merge(new Key(layer), layer, (one, other) -> one.stamp() < other.stamp() ? other : one);
+    }
+    return first;
+  }
+
+  private synchronized @Nullable Layer nextWanted() {
+    wanted.pollFirstEntry();
+    return wanted.isEmpty() ? null : wanted.firstEntry().getValue();
+  }
+
+  private void readFrom(Layer first, SpareReader reader) {
+    Lane lane = reader.lane();
+    lane.start(
+        () -> {
+          for (Layer layer = first; layer != null; layer = nextWanted()) {
+            Layer next = layer;
+            if (reader.start(account -> read(next, reader, account)).settle() != null) {
+              lane.sleep(Deadline.LONGEST_PAUSE_MILLIS);
+            }
+          }
+        });
+  }
+
+  private void read(Layer layer, SpareReader reader, Account account) {
+    Key key = new Key(layer);
+    boolean firstLook = filters.getIfPresent(key) == null;
+    List<long[]> parts = new ArrayList<>();
+    long until = Long.MAX_VALUE;
     Span rest = Spans.all();
-    for (int pages = 0; rest != null && pages < PAGES_MAX; pages++) {
-      Page page = reader.apply(rest);
-      Pages.versions(page).forEach(version -> hashes.add(Keys.hash(version.getKey())));
+    while (rest != null && parts.size() < (firstLook ? 1 : PAGES_MAX)) {
+      LayerPages reply = reader.page(layer, rest, firstLook ? FIRST_LOOK_RECORDS : 0, account);
+      Page page = reply.pages().getFirst();
+      parts.add(hashesIn(page));
+      account.take(2L * Long.BYTES * parts.getLast().length, reader.lane().deadline(0));
+      until = Math.min(until, reply.validUntil());
       rest = Spans.after(rest, page);
     }
-    long knownBelow = rest == null ? Spans.HASHES : rest.hash();
-    return new Filter(hashes.build().distinct().toArray(), knownBelow);
+    Filter filter =
+        new Filter(
+            Longs.concat(parts.toArray(long[][]::new)), rest == null ? Spans.HASHES : rest.hash());
+    boolean partial = firstLook && rest != null;
+    int missesDue = partial ? FIRST_LOOK_RECORDS : filter.hashes().length / ENTITIES_PER_MISS;
+    filters.put(key, new Known(filter, until, partial, new AtomicInteger(missesDue)));
+  }
+
+  private static long[] hashesIn(Page page) {
+    LongArrayList hashes = new LongArrayList();
+    for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      if (hashes.isEmpty() || hashes.topLong() != record.hash()) {
+        hashes.add(record.hash());
+      }
+    }
+    return hashes.toLongArray();
   }
 }

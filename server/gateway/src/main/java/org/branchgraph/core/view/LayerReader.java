@@ -4,19 +4,26 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 import static org.branchgraph.core.shard.route.Router.Patience.IMPATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
@@ -34,20 +41,28 @@ import org.branchgraph.core.shard.route.Router;
  */
 public final class LayerReader {
   /**
-   * What a client's read may bring from one shard, and from all, before it has drawn the memory.
+   * What a read may bring from one shard, and from all, before it has drawn the memory.
    */
   private static final int ROOM_ON_ONE_SHARD = 2 << 20;
 
   private static final int ROOM_ON_ALL_SHARDS = 8 << 20;
 
-  /** One shard's part of a read. A room of 0 has no limit. */
+  /** However many reads are under way. */
+  private static final int ROOM_MIN = 16 << 10;
+
+  /** A read of no more entities, without content, is nearly always small, and is not rationed. */
+  private static final int FEW_SPANS = 16;
+
+  /** One shard's part of a read. The room bounds its reply. */
   private interface Call {
     LayerPagesMessage ask(int shard, List<Span> spans, int room);
   }
 
   private final Router router;
+  private final HeapBudget heap;
 
-  LayerReader(Router router) {
+  LayerReader(Router router, HeapBudget heap) {
+    this.heap = heap;
     this.router = router;
   }
 
@@ -100,7 +115,8 @@ public final class LayerReader {
               ? router.leaderCall(shard, ShardCalls.GET, part, deadline)
               : router.replicaCall(shard, ShardCalls.GET, part, deadline, patience);
         };
-    return router.routed(deadline, map -> spread(map, request.getLayer(), spans, call, deadline));
+    return router.routed(
+        deadline, map -> spread(map, request.getLayer(), spans, call, new Tally(deadline), request.getContent()));
   }
 
   public Page scan(ScanSpec spec, Span span, Deadline deadline) {
@@ -113,6 +129,26 @@ public final class LayerReader {
 
   public LayerPages scan(
       ScanSpec spec, List<Span> spans, Deadline deadline, Router.Patience patience) {
+    return scan(spec, spans, deadline, patience, () -> new Tally(deadline));
+  }
+
+  /**
+   * Brings about so many bytes at most, so that even the first span may stay unread, and fails
+   * rather than wait for memory.
+   *
+   * @param besides the weight of what the caller holds together with the reply
+   */
+  LayerPages scanAhead(ScanQueue.Scan scan, int room, LongSupplier besides, Deadline deadline) {
+    return scan(
+        scan.spec(), scan.spans(), deadline, scan.patience(), () -> new AheadTally(room, besides, deadline));
+  }
+
+  private LayerPages scan(
+      ScanSpec spec,
+      List<Span> spans,
+      Deadline deadline,
+      Router.Patience patience,
+      Supplier<Payer> payers) {
     return router.routed(
         deadline,
         map -> {
@@ -125,7 +161,7 @@ public final class LayerReader {
                 ScanLayerRequest part = request(bounded.build(), some);
                 return router.replicaCall(shard, ShardCalls.SCAN, part, deadline, patience);
               };
-          return spread(map, spec.getLayer(), spans, call, deadline);
+          return spread(map, spec.getLayer(), spans, call, payers.get(), spec.getContent());
         });
   }
 
@@ -135,65 +171,110 @@ public final class LayerReader {
   }
 
   private LayerPages spread(
-      CatalogView map, int layer, List<Span> spans, Call call, Deadline deadline) {
+      CatalogView map, int layer, List<Span> spans, Call call, Payer payer, boolean content) {
     Fiber.giveWayIfDue();
-    LayerPages reply = askShards(map, layer, spans, call, deadline);
+    int first = router.shardToRead(map, spans.getFirst().position(layer));
+    Map<Integer, List<Integer>> parts = partsBeyond(first, map, layer, spans);
+    int shards = Math.max(1, parts.size());
+    int wanted = payer.room(shards);
+    boolean rationed = content || spans.size() > FEW_SPANS || !areWithinEntities(spans);
+    long paid = payer.deadline().account().covered() / Pages.COPIES;
+    long room = rationed ? Longs.max(ROOM_MIN, paid, heap.expect(wanted)) : wanted;
+    int each = Math.ceilDiv((int) Math.min(room, wanted), shards);
+    LayerPages reply;
+    try {
+      reply =
+          parts.isEmpty()
+              ? payer.ask(bytes -> call.ask(first, spans, bytes), each, true)
+              : askShards(parts, spans, call, payer, each);
+    } finally {
+      if (rationed) {
+        heap.arrived(wanted);
+      }
+    }
     if (reply.forgottenIn() > router.map().version()) {
       throw WRONG_SHARD.because("this node has not heard which branches have been erased");
     }
     return reply;
   }
 
-  private LayerPages askShards(
-      CatalogView map, int layer, List<Span> spans, Call call, Deadline deadline) {
-    int first = router.shardToRead(map, spans.getFirst().position(layer));
+  private static boolean areWithinEntities(List<Span> spans) {
+    return Iterables.all(spans, Span::isWithinEntity);
+  }
+
+  /** The indexes of each shard's spans, with the first shard first. Empty if that has them all. */
+  private Map<Integer, List<Integer>> partsBeyond(
+      int first, CatalogView map, int layer, List<Span> spans) {
     int together = 1;
     while (together < spans.size()
         && router.shardToRead(map, spans.get(together).position(layer)) == first) {
       together++;
     }
     if (together == spans.size()) {
-      return new Tally(call, deadline, 1).ask(first, spans, true);
+      return Map.of();
     }
     Map<Integer, List<Integer>> indexesByShard = new LinkedHashMap<>();
     for (int i = 0; i < spans.size(); i++) {
       int shard = router.shardToRead(map, spans.get(i).position(layer));
       indexesByShard.computeIfAbsent(shard, unused -> new ArrayList<>()).add(i);
     }
-    Tally tally = new Tally(call, deadline, indexesByShard.size());
+    return indexesByShard;
+  }
+
+  private LayerPages askShards(
+      Map<Integer, List<Integer>> parts, List<Span> spans, Call call, Payer payer, int room) {
     List<Promise<LayerPages>> replies = new ArrayList<>();
-    indexesByShard.forEach(
+    parts.forEach(
         (shard, indexes) -> {
           List<Span> some = Lists.transform(indexes, spans::get);
-          replies.add(router.lane().spawn(() -> tally.ask(shard, some, shard == first)));
+          IntFunction<LayerPagesMessage> part = bytes -> call.ask(shard, some, bytes);
+          boolean leading = replies.isEmpty();
+          replies.add(router.lane().spawn(() -> payer.ask(part, room, leading)));
         });
-    return combine(spans.size(), List.copyOf(indexesByShard.values()), Promise.awaitAll(replies));
+    return combine(spans.size(), List.copyOf(parts.values()), Promise.awaitAll(replies));
   }
 
   /** Charges the replies of one read to its caller's account. */
-  private static final class Tally {
-    private final Call call;
+  private interface Payer {
+    Deadline deadline();
+
+    /** What so many shards may send together, if the node has room. */
+    int room(int shards);
+
+    /**
+     * @param part asks one shard, given the room for its reply
+     * @param leading whether that shard has the read's first span
+     */
+    LayerPages ask(IntFunction<LayerPagesMessage> part, int room, boolean leading);
+  }
+
+  /** Waits for memory. Only the read's first span, which must move on, is given more room. */
+  private static final class Tally implements Payer {
     private final Deadline deadline;
-    private final int room;
     private long weight;
 
-    Tally(Call call, Deadline deadline, int shards) {
-      this.call = call;
+    Tally(Deadline deadline) {
       this.deadline = deadline;
-      room = Math.min(ROOM_ON_ONE_SHARD, ROOM_ON_ALL_SHARDS / shards);
     }
 
-    /** Only the part with the read's first span, which must move on, is given more room. */
-    LayerPages ask(int shard, List<Span> spans, boolean leading) {
+    @Override
+    public Deadline deadline() {
+      return deadline;
+    }
+
+    @Override
+    public int room(int shards) {
+      return (int) Math.min((long) ROOM_ON_ONE_SHARD * shards, ROOM_ON_ALL_SHARDS);
+    }
+
+    @Override
+    public LayerPages ask(IntFunction<LayerPagesMessage> part, int room, boolean leading) {
       Account account = deadline.account();
-      if (!account.isMetered()) {
-        return LayerPages.of(call.ask(shard, spans, 0));
-      }
       for (int bytes = room; ; ) {
         int bound = bytes;
         LayerPages reply =
             account.fetch(
-                () -> LayerPages.of(call.ask(shard, spans, bound)),
+                () -> LayerPages.of(part.apply(bound)),
                 each -> weight + Pages.weight(each.pages()),
                 deadline);
         if (reply.roomNeeded() == 0 || !leading) {
@@ -201,8 +282,43 @@ public final class LayerReader {
           return reply;
         }
         bytes = reply.roomNeeded();
-        account.cover(weight + (long) Pages.COPIES * (bytes + ROOM_ON_ONE_SHARD), deadline);
+        long before = Math.min(bytes, ROOM_ON_ONE_SHARD);
+        account.cover(weight + Pages.COPIES * (before + bytes), deadline);
       }
+    }
+  }
+
+  /** See {@link #scanAhead}. */
+  private static final class AheadTally implements Payer {
+    private final int room;
+    private final LongSupplier besides;
+    private final Deadline deadline;
+    private long weight;
+
+    AheadTally(int room, LongSupplier besides, Deadline deadline) {
+      this.room = room;
+      this.besides = besides;
+      this.deadline = deadline;
+    }
+
+    @Override
+    public Deadline deadline() {
+      return deadline;
+    }
+
+    @Override
+    public int room(int shards) {
+      return room;
+    }
+
+    @Override
+    public LayerPages ask(IntFunction<LayerPagesMessage> part, int room, boolean leading) {
+      LayerPages reply = LayerPages.of(part.apply(room));
+      weight += Pages.weight(reply.pages());
+      if (!deadline.account().tryCover(besides.getAsLong() + weight)) {
+        throw Failure.Kind.UNAVAILABLE.because("there is no room to read ahead");
+      }
+      return reply;
     }
   }
 

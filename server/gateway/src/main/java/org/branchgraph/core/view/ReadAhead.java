@@ -3,14 +3,13 @@ package org.branchgraph.core.view;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.shard.LayerPages;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * first page tells the layer's size, and of a layer far larger than the cache no more is read.
  */
 final class ReadAhead {
-  static final int PAGE_RECORDS = 4096;
+  private static final int PAGE_RECORDS = 4096;
 
   private static final int MISSES_BEFORE_FIRST_PAGE = 32;
   private static final int MISSES_PER_PAGE = 2;
@@ -56,13 +55,12 @@ final class ReadAhead {
     return Spans.hashes(from, from + pass.width);
   }
 
-  /** The reader gives a span's first page at the layer's stamp. */
-  void missed(Layer layer, Lane lane, Function<Span, LayerPages> reader) {
+  void missed(Layer layer, SpareReader reader) {
     Pass pass = passes.computeIfAbsent(layer.id(), unused -> new Pass());
     if (pass.isWorthRepeating(layer)) {
       passes.replace(layer.id(), pass, new Pass());
     } else if (pass.claimPage()) {
-      lane.start(() -> pass.readPage(layer, reader)).onDone(unused -> pass.endPage());
+      reader.start(account -> pass.readPage(layer, reader, account)).onDone(unused -> pass.endPage());
     }
   }
 
@@ -103,8 +101,8 @@ final class ReadAhead {
       }
     }
 
-    void readPage(Layer layer, Function<Span, LayerPages> reader) {
-      LayerPages reply = reader.apply(Spans.hashes(next, pageEnd()));
+    void readPage(Layer layer, SpareReader reader, Account account) {
+      LayerPages reply = reader.page(layer, Spans.hashes(next, pageEnd()), PAGE_RECORDS, account);
       Page stored = reply.pages().getFirst();
       long reached = stored.isLast() ? pageEnd() : Keys.hash(stored.getResume());
       pages++;

@@ -4,23 +4,23 @@ import static org.branchgraph.core.shard.route.Router.Patience.HEDGED;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.POOLED;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Fiber;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.LayerPages;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
 
@@ -29,16 +29,14 @@ import org.branchgraph.core.shard.route.Router;
  * also be empty and yet not the last; of the spans read together, at least the first moves on.
  */
 public final class ViewReader {
-  private static final long PAGE_MILLIS = 30_000;
-
-  private final Lane lane;
   private final LayerReader layers;
   private final InheritedCache cache;
+  private final SpareReader spare;
 
-  public ViewReader(Router router, InheritedCache cache) {
+  public ViewReader(Router router, InheritedCache cache, HeapBudget heap) {
     this.cache = cache;
-    lane = router.lane();
-    layers = new LayerReader(router);
+    layers = new LayerReader(router, heap);
+    spare = new SpareReader(router.lane(), layers, heap);
   }
 
   /** One page of live records for each span. */
@@ -55,15 +53,12 @@ public final class ViewReader {
 
   /** As {@link #read}, but from the replicas' stores and never from a cache. */
   public List<Page> readUncached(View view, List<Span> spans, Deadline deadline) {
-    List<Page> pages = new ArrayList<>(Collections.nCopies(spans.size(), Pages.EMPTY));
-    for (Layer layer : view.layers().reversed()) {
-      List<Page> stored =
-          layers.scan(layer.spec(0, false).setUncached(true).build(), spans, deadline);
-      for (int i = 0; i < pages.size(); i++) {
-        pages.set(i, Pages.visible(stored.get(i), pages.get(i)));
-      }
-    }
-    return pages;
+    return fold(
+        view,
+        layer -> layer.spec(0, false).setUncached(true).build(),
+        spans,
+        Pages::visible,
+        deadline);
   }
 
   /**
@@ -71,25 +66,44 @@ public final class ViewReader {
    */
   public List<Page> readStored(
       View view, List<Span> spans, int limit, boolean content, Deadline deadline) {
-    List<Page> pages = Collections.nCopies(spans.size(), Pages.EMPTY);
-    for (Layer layer : view.layers()) {
-      ScanSpec.Builder spec = layer.spec(limit, content);
-      if (layer.pinned() && !layer.isUnborn()) {
-        spec.setCatalogVersion(0);
+    Function<Layer, ScanSpec> specs =
+        layer -> {
+          ScanSpec.Builder spec = layer.spec(limit, content);
+          return (layer.pinned() && !layer.isUnborn() ? spec.setCatalogVersion(0) : spec).build();
+        };
+    return fold(view, specs, spans, Pages::overlay, deadline);
+  }
+
+  /** Reads every layer from its replicas, and lays each one's pages over the farther ones'. */
+  public List<Page> fold(
+      View view,
+      Function<Layer, ScanSpec> specs,
+      List<Span> spans,
+      BinaryOperator<Page> over,
+      Deadline deadline) {
+    List<Page> pages = new ArrayList<>(Collections.nCopies(spans.size(), Pages.EMPTY));
+    Iterator<ScanQueue.Scan> scans =
+        Iterators.transform(
+            view.layers().reversed().iterator(),
+            layer -> new ScanQueue.Scan(specs.apply(layer), covered(spans, pages), PATIENT));
+    ScanQueue replies = new ScanQueue(layers, scans, view.layers().size(), deadline);
+    while (replies.hasNext()) {
+      List<Page> stored = replies.next().pages();
+      for (int i = 0; i < pages.size(); i++) {
+        pages.set(i, over.apply(stored.get(i), pages.get(i)));
       }
-      List<Page> below = layers.scan(spec.build(), spans, deadline);
-      pages = Streams.zip(pages.stream(), below.stream(), Pages::overlay).toList();
+      replies.folded(pages, spans);
     }
     return pages;
   }
 
-  /** Visits every live record of a span, however large. The visitor may wait. */
-  public void forEach(View view, Span whole, boolean content, Consumer<Version> visitor) {
-    for (Span span = whole; span != null; ) {
-      Page page = read(view, List.of(span), 0, content, lane.deadline(PAGE_MILLIS)).getFirst();
-      Pages.versions(page).forEach(visitor);
-      span = Spans.after(span, page);
-    }
+  /** The spans, as far as their pages reach. One that was not begun stays whole. */
+  private static List<Span> covered(List<Span> spans, List<Page> pages) {
+    return Streams.zip(
+            spans.stream(),
+            pages.stream(),
+            (span, page) -> page.isUnread(span) ? span : Spans.covered(span, page))
+        .toList();
   }
 
   public LayerReader layers() {
@@ -114,17 +128,21 @@ public final class ViewReader {
 
           @Override
           public void missed(Layer layer) {
-            cache.readAhead.missed(
-                layer, lane, span -> firstPage(layer, span, ReadAhead.PAGE_RECORDS));
+            cache.readAhead.missed(layer, spare);
           }
 
           @Override
-          public Promise<LayerPages> ask(Layer layer, List<Span> missing, int most) {
+          public ScanQueue.Scan scan(Layer layer, List<Span> missing, int most) {
             // What is asked for often is in the gateways' caches, so the replicas' would only miss.
             ScanSpec spec = layer.spec(most, content).setUncached(true).build();
             Router.Patience patience =
                 !missing.getFirst().isWithinEntity() ? PATIENT : content ? HEDGED : POOLED;
-            return lane.spawn(() -> layers.scan(spec, missing, deadline, patience));
+            return new ScanQueue.Scan(spec, missing, patience);
+          }
+
+          @Override
+          public ScanQueue start(Iterator<ScanQueue.Scan> scans) {
+            return new ScanQueue(layers, scans, below.size(), deadline);
           }
         };
     return deadline
@@ -136,11 +154,6 @@ public final class ViewReader {
   }
 
   private LayerFilters.Filter filterOf(Layer layer) {
-    return cache.filters.of(layer, lane, span -> firstPage(layer, span, 0).pages().getFirst());
-  }
-
-  private LayerPages firstPage(Layer layer, Span span, int limit) {
-    return layers.scan(
-        layer.spec(limit, false).build(), List.of(span), lane.deadline(PAGE_MILLIS), PATIENT);
+    return cache.filters.of(layer, spare);
   }
 }

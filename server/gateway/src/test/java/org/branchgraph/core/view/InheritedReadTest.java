@@ -3,6 +3,7 @@ package org.branchgraph.core.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.Iterator;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -11,8 +12,6 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.LayerPages;
 import org.junit.jupiter.api.Test;
 
 class InheritedReadTest {
@@ -47,7 +46,12 @@ class InheritedReadTest {
     public void missed(Layer layer) {}
 
     @Override
-    public Promise<LayerPages> ask(Layer layer, List<Span> spans, int limit) {
+    public ScanQueue.Scan scan(Layer layer, List<Span> spans, int limit) {
+      throw new AssertionError("the cache has all that there is");
+    }
+
+    @Override
+    public ScanQueue start(Iterator<ScanQueue.Scan> scans) {
       throw new AssertionError("the cache has all that there is");
     }
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one shard's part of a layer may have versions above some stamp. Immutable. */
 sealed interface ChangeIndex {
-  int RECORDS_MAX = 200_000;
-  int HASHES_MAX = 2_000_000;
+  /** What a changed entity takes while it is collected: a set that doubles, and a sorted copy. */
+  int BYTES_PER_HASH = 40;
 
   /** With more changed entities, finding their records first would only double the work. */
   int ENTITIES_MAX = 20_000;
@@ -31,16 +31,21 @@ sealed interface ChangeIndex {
   /** About the bytes that it takes. */
   long weight();
 
+  /** With more changed entities than this, a list of them is too large or does not pay. */
+  static int hashesMax(long layerBytes, long room) {
+    long useful = Math.max(ENTITIES_MAX, layerBytes / BYTES_SCANNED_PER_SEEK);
+    return (int) Math.min(useful, room / BYTES_PER_HASH);
+  }
+
   /**
-   * Builds the finest index that stays small. Slow: call it off the lane.
+   * Builds the finest index that fits in so many bytes. Slow: call it off the lane.
    *
    * @param hashes of the entities that may have changed; null to scan the whole span
    */
   static ChangeIndex build(
-      Store store, int layer, Span held, long since, long @Nullable [] hashes) {
+      Store store, int layer, Span held, long since, long @Nullable [] hashes, long room) {
     boolean sparse =
         hashes != null
-            && hashes.length <= HASHES_MAX
             && hashes.length * BYTES_SCANNED_PER_SEEK
                 < store.approximateBytes(Spans.stored(layer, held));
     ChangeIndex coarse = hashes != null && sparse ? new Entities(hashes) : new Everything();
@@ -48,28 +53,30 @@ sealed interface ChangeIndex {
       return coarse;
     }
     List<Stamped> found = new ArrayList<>();
+    long weight = 0;
     for (Span span : coarse.spans(held, since, Long.MAX_VALUE, Integer.MAX_VALUE)) {
       try (Cursor cursor = store.scan(Spans.stored(layer, span))) {
         for (; cursor.valid(); cursor.next()) {
           byte[] key = cursor.key();
           if (Keys.stamp(key) > since) {
             found.add(new Stamped(Keys.recordKey(key), Keys.stamp(key)));
-            if (found.size() > RECORDS_MAX) {
+            weight += Versions.ENTRY_BYTES + key.length;
+            if (weight > room) {
               return coarse;
             }
           }
         }
       }
     }
-    return new Versions(found);
+    return new Versions(found, weight);
   }
 
   /** A version without its value. */
   record Stamped(ByteString key, long stamp) {}
 
   /** Every version, in key order. */
-  record Versions(List<Stamped> versions) implements ChangeIndex {
-    private static final int ENTRY_BYTES = 128;
+  record Versions(List<Stamped> versions, long weight) implements ChangeIndex {
+    private static final int ENTRY_BYTES = 96;
 
     @Override
     public List<Span> spans(Span span, long since, long until, int limit) {
@@ -91,11 +98,6 @@ sealed interface ChangeIndex {
       Comparator<Stamped> boundFirst =
           (each, sought) -> Spans.ORDER.compare(each.key(), sought.key()) < 0 ? -1 : 1;
       return -Collections.binarySearch(versions, new Stamped(bound, 0), boundFirst) - 1;
-    }
-
-    @Override
-    public long weight() {
-      return (long) versions.size() * ENTRY_BYTES;
     }
   }
 

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageMessage;
@@ -15,6 +17,9 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
@@ -27,14 +32,25 @@ import org.jspecify.annotations.Nullable;
  * The shard's side of {@link Delta}. A small layer is simply scanned. For a large one, the leader
  * finds the changed records once, through the journal or else by one scan, and keeps the list for
  * the pages and intervals that follow.
+ *
+ * <p>A list draws on the heap's budget while it is made and while it is kept, and gives way to
+ * clients. Without room for one, the layer is scanned, which is slower and as right.
  */
 public final class ChangeService {
   static final Method<ChangesRequest, PageMessage> CHANGES =
       new Method<>("compare.changes", ChangesRequest.parser(), PageMessage.parser());
 
   private static final long SMALL_LAYER_BYTES = 256 << 10;
-  private static final long KEPT_BYTES_MAX = 64 << 20;
-  private static final long ENTRY_BYTES = 32 << 10;
+  private static final long INDEX_BYTES_MAX = 64 << 20;
+  private static final long ENTRY_BYTES = 8 << 10;
+  private static final int BUILDS_AT_ONCE = 2;
+
+  /** Comparisons side by side must not push out each other's lists with every page. */
+  private static final int LISTS_KEPT_MIN = 4;
+
+  /** A list of all of a layer's versions takes up to 8 times what the store needs for them. */
+  private static final int GROWTH = 8 * LISTS_KEPT_MIN;
+
   private static final long KEPT_MILLIS = 30_000;
   private static final int SPANS_MAX = 1000;
 
@@ -42,7 +58,7 @@ public final class ChangeService {
   private static final long BUILD_WAIT_MILLIS = 250;
 
   /** Covers the versions above {@code since} that the store had once {@code settled} was closed. */
-  private record Kept(int shard, int layer, long since, long settled, Promise<ChangeIndex> index) {
+  private record Kept(int shard, int layer, long since, long settled, Promise<ChangeIndex> index, Account memory) {
     boolean serves(ScanSpec read) {
       // A coarse index would make a narrower interval cost as much as its own.
       return index.failure() == null
@@ -59,19 +75,27 @@ public final class ChangeService {
   private final Lane lane;
   private final Store store;
   private final Replicas replicas;
+  private final HeapBudget heap;
+  private final long keptBytesMax;
+  private final AtomicBoolean makingRoom = new AtomicBoolean();
+  private final Gate builds = new Gate(BUILDS_AT_ONCE, Integer.MAX_VALUE);
 
   /** The least recently used first, each with whether it has been used in this period. */
   private final SequencedMap<Kept, Boolean> kept = new LinkedHashMap<>();
 
-  private ChangeService(Rpc rpc, Store store, Replicas replicas) {
+  private ChangeService(Rpc rpc, Store store, Replicas replicas, HeapBudget heap, long keptBytesMax) {
+    this.heap = heap;
+    this.keptBytesMax = keptBytesMax;
 
     this.store = store;
     this.replicas = replicas;
     lane = rpc.lane();
   }
 
-  public static void serve(Rpc rpc, Store store, Replicas replicas) {
-    ChangeService service = new ChangeService(rpc, store, replicas);
+  /** The lane keeps lists of up to so many bytes in all. */
+  public static void serve(Rpc rpc, Store store, Replicas replicas, HeapBudget heap, long keptBytesMax) {
+    ChangeService service = new ChangeService(rpc, store, replicas, heap, keptBytesMax);
+    heap.onShortage(service::makeRoom);
     rpc.serve(CHANGES, (shard, request) -> service.changes(shard, request).toMessage());
     rpc.lane().every(KEPT_MILLIS, service::forgetUnused);
   }
@@ -87,8 +111,7 @@ public final class ChangeService {
       return Pages.unread(span);
     }
     Span held = Spans.before(span, read.getLayer(), replica.shard().getTo());
-    if (store.approximateBytes(Spans.stored(read.getLayer(), heldPart(replica, read.getLayer())))
-        <= SMALL_LAYER_BYTES) {
+    if (layerBytes(replica, read.getLayer()) <= SMALL_LAYER_BYTES) {
       return read(shard, read, List.of(span));
     }
     ChangeIndex index = index(replica, request);
@@ -130,7 +153,9 @@ public final class ChangeService {
             .findFirst()
             .or(() -> known.stream().filter(each -> !each.index().isDone()).findFirst())
             .orElseGet(() -> begin(replica, request));
-    kept.putLast(best, true);
+    if (kept.containsKey(best)) {
+      kept.putLast(best, true);
+    }
     best.index().endsBy(lane.deadline(BUILD_WAIT_MILLIS));
     if (best.index().failure() != null) {
       throw best.index().failure();
@@ -141,10 +166,11 @@ public final class ChangeService {
   private Kept begin(Replica replica, ChangesRequest request) {
     ScanSpec read = request.getRead();
     long settled = Math.max(settled(read), replica.status(read.getLayer()).getSafe());
-    Kept next = new Kept(replica.id(), read.getLayer(), read.getSince(), settled, new Promise<>());
+    Kept next = new Kept(replica.id(), read.getLayer(), read.getSince(), settled, new Promise<>(), heap.openForExtras());
     boolean journaled = read.getSince() >= request.getJournaledSince();
-    next.index().follow(lane.spawn(() -> build(replica, next, journaled)));
-    next.index().onDone(unused -> forgetOldest());
+    kept.put(next, true);
+    next.index().follow(lane.spawn(() -> builds.pass(() -> build(replica, next, journaled))));
+    next.index().onDone(unused -> settle(next));
     return next;
   }
 
@@ -154,9 +180,16 @@ public final class ChangeService {
     Span held = heldPart(replica, layer);
     long term = replica.status(layer).getTerm();
     replica.awaitReadable(layer, held, wanted.settled(), true);
-    long[] hashes = journaled ? replica.changedHashes(layer, since) : null;
+    long layerBytes = layerBytes(replica, layer);
+    long room = Math.min(Math.min(INDEX_BYTES_MAX, keptBytesMax - ENTRY_BYTES), GROWTH * layerBytes);
+    if (!wanted.memory().tryCover(room + ENTRY_BYTES)) {
+      return new ChangeIndex.Everything();
+    }
+    int most = ChangeIndex.hashesMax(layerBytes, room);
+    // The journal has all the shard's layers, so reading a small one itself may be less work.
+    long[] hashes = journaled ? replica.changedHashes(layer, since, most, layerBytes) : null;
     ChangeIndex index =
-        lane.offload(() -> ChangeIndex.build(store, layer, held, since, hashes)).await();
+        lane.offload(() -> ChangeIndex.build(store, layer, held, since, hashes, room / LISTS_KEPT_MIN)).await();
     // A replica that led throughout has not had its records replaced by a snapshot, or moved away.
     if (term == 0 || term != replica.status(layer).getTerm()) {
       throw WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");
@@ -164,20 +197,53 @@ public final class ChangeService {
     return index;
   }
 
-  private void forgetOldest() {
+  /** Keeps only what the finished list takes. One that found no room is tried anew next time. */
+  private void settle(Kept made) {
+    ChangeIndex index = made.built();
+    Account memory = made.memory();
+    if (index == null || memory.used() == 0) {
+      forget(made::equals);
+      return;
+    }
+    memory.giveBack(memory.used() - index.weight() - ENTRY_BYTES);
     long bytes = 0;
     for (Kept each : List.copyOf(kept.keySet()).reversed()) {
-      ChangeIndex index = each.built();
-      bytes += ENTRY_BYTES + (index == null ? 0 : index.weight());
-      if (bytes > KEPT_BYTES_MAX) {
+      bytes += each.index().isDone() ? each.memory().used() : 0;
+      if (bytes > keptBytesMax && each.index().isDone()) {
+        each.memory().close();
         kept.remove(each);
       }
     }
   }
 
+  /** Any thread may call. */
+  private void makeRoom() {
+    if (!makingRoom.getAndSet(true)) {
+      lane.execute(
+          () -> {
+            makingRoom.set(false);
+            forget(each -> true);
+          });
+    }
+  }
+
   private void forgetUnused() {
-    kept.values().removeIf(used -> !used);
+    forget(each -> !kept.getOrDefault(each, false));
     kept.replaceAll((each, used) -> false);
+  }
+
+  /** Those that are still being made stay. */
+  private void forget(Predicate<Kept> unwanted) {
+    for (Kept each : List.copyOf(kept.keySet())) {
+      if (each.index().isDone() && unwanted.test(each)) {
+        each.memory().close();
+        kept.remove(each);
+      }
+    }
+  }
+
+  private long layerBytes(Replica replica, int layer) {
+    return store.approximateBytes(Spans.stored(layer, heldPart(replica, layer)));
   }
 
   private static Span heldPart(Replica replica, int layer) {

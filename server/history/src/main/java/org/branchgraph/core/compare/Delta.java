@@ -1,7 +1,9 @@
 package org.branchgraph.core.compare;
 
+import static java.util.Objects.requireNonNull;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
@@ -26,7 +29,6 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
@@ -171,8 +173,15 @@ public final class Delta {
                   .setSpan(span.toMessage())
                   .setJournaledSince(journaled);
           int shard = map.shardAt(span.position(read.getLayer())).getId();
-          return Page.of(
-              router.leaderCall(shard, ChangeService.CHANGES, request.build(), deadline));
+          return deadline
+              .account()
+              .fetch(
+                  () ->
+                      Page.of(
+                          router.leaderCall(
+                              shard, ChangeService.CHANGES, request.build(), deadline)),
+                  page -> Pages.weight(List.of(page)),
+                  deadline);
         });
   }
 
@@ -234,11 +243,28 @@ public final class Delta {
 
   /** The nearest layer's version wins. Only the last stretch can start inside a shared layer. */
   private Side side(List<Stretch> stretches, Span span, int limit, Deadline deadline) {
-    return Parallel.map(
-            gateway.lane(), stretches, stretches.size(), each -> side(each, span, limit, deadline))
-        .stream()
-        .reduce((upper, lower) -> new Side(Pages.overlay(upper.own(), lower.own()), lower.shared()))
-        .orElse(new Side(Pages.EMPTY, Pages.EMPTY));
+    if (stretches.isEmpty()) {
+      return new Side(Pages.EMPTY, Pages.EMPTY);
+    }
+    Stretch last = stretches.getLast();
+    List<Stretch> whole = stretches.subList(0, stretches.size() - (last.since() == 0 ? 0 : 1));
+    Promise<Side> reading =
+        last.since() == 0
+            ? Promise.of(new Side(Pages.EMPTY, Pages.EMPTY))
+            : gateway.lane().spawn(() -> side(last, span, limit, deadline));
+    Page upper = whole.isEmpty() ? Pages.EMPTY : overlaid(whole, span, limit, deadline);
+    Side lower = reading.await();
+    return new Side(Pages.overlay(upper, lower.own()), lower.shared());
+  }
+
+  private Page overlaid(List<Stretch> upper, Span span, int limit, Deadline deadline) {
+    View view = new View(Lists.transform(upper, Stretch::layer));
+    Map<Layer, Stretch> byLayer = Maps.uniqueIndex(upper, Stretch::layer);
+    Function<Layer, ScanSpec> specs =
+        layer -> layer.spec(limit, false).setSince(requireNonNull(byLayer.get(layer)).since()).build();
+    return lookups
+        .inTurn(() -> gateway.reader().fold(view, specs, List.of(span), Pages::overlay, deadline))
+        .getFirst();
   }
 
   /** A superseded version lies right after its successor, so it comes without a look-up. */
@@ -246,11 +272,8 @@ public final class Delta {
 
     long since = stretch.since();
     ScanSpec asked =
-        stretch.layer().spec(limit, false).setSince(since).setSuperseded(since != 0).build();
+        stretch.layer().spec(limit, false).setSince(since).setSuperseded(true).build();
     Page page = lookups.inTurn(() -> read(gateway, asked, span, deadline));
-    if (since == 0) {
-      return new Side(page, Pages.EMPTY);
-    }
     PageWriter own = new PageWriter();
     List<Version> superseded = new ArrayList<>();
     boolean inherits = shared.layers().size() > 1;

@@ -162,7 +162,7 @@ public final class Difference {
     Uncollected reader = uncollected;
     return reader == null
         ? lookups.reader(view, spans, deadline)
-        : lookups.reader(spans, some -> reader.read(view, some, 0, false, deadline));
+        : lookups.reader(spans, some -> reader.read(view, some, 0, false, deadline), deadline);
   }
 
   /** A summary is small, but took long to read. */

@@ -101,11 +101,11 @@ public final class Lookups {
 
   /** The live records of spans that may be large: only the first are read ahead. */
   public SpanReader reader(View view, List<Span> spans, Deadline deadline) {
-    return reader(spans, source(view, deadline));
+    return reader(spans, source(view, deadline), deadline);
   }
 
-  SpanReader reader(List<Span> spans, Function<List<Span>, List<Page>> source) {
-    return new SpanReader(spans, source, firstPages(spans, source));
+  SpanReader reader(List<Span> spans, Function<List<Span>, List<Page>> source, Deadline deadline) {
+    return new SpanReader(spans, source, firstPages(spans, source, deadline));
   }
 
   private Function<List<Span>, List<Page>> stored(View view, Deadline deadline) {
@@ -126,7 +126,7 @@ public final class Lookups {
 
   /** Null for the spans that there was no room for. */
   private List<@Nullable Page> firstPages(
-      List<Span> spans, Function<List<Span>, List<Page>> source) {
+      List<Span> spans, Function<List<Span>, List<Page>> source, Deadline deadline) {
     List<@Nullable Page> pages =
         new ArrayList<@Nullable Page>(Collections.<@Nullable Page>nCopies(spans.size(), null));
     LongAdder bytes = new LongAdder();
@@ -135,7 +135,7 @@ public final class Lookups {
         Lists.partition(IntStream.range(0, spans.size()).boxed().toList(), SPANS_PER_REQUEST),
         REQUESTS_AT_ONCE,
         some -> {
-          if (bytes.sum() < AHEAD_BYTES) {
+          if (bytes.sum() < AHEAD_BYTES && deadline.account().tryCover(Pages.COPIES * bytes.sum())) {
             int index = some.getFirst();
             for (Page page : source.apply(List.copyOf(spans.subList(index, index + some.size())))) {
               pages.set(index++, page);
@@ -158,7 +158,8 @@ public final class Lookups {
     JointKeys keys =
         gateway.lane().offload(() -> new JointKeys(Lists.transform(all, Wanted::keys))).await();
     List<Span> spans = Lists.transform(keys.distinct(), Spans::of);
-    return new Found(keys, firstPages(spans, stored(view, all.getLast().deadline())));
+    Deadline deadline = all.getLast().deadline();
+    return new Found(keys, firstPages(spans, stored(view, deadline), deadline));
   }
 
   /** The live records of each span. */

@@ -69,11 +69,15 @@ public final class Pages {
 
   /** The memory that it takes to read them: they are merged with other layers', and encoded. */
   public static long weight(List<Page> pages) {
+    return COPIES * bytes(pages);
+  }
+
+  public static long bytes(List<Page> pages) {
     long bytes = 0;
     for (int i = 0; i < pages.size(); i++) {
       bytes += pages.get(i).bytes();
     }
-    return COPIES * bytes;
+    return bytes;
   }
 
   /** The stamp of the newest record, or 0. */
@@ -216,6 +220,26 @@ public final class Pages {
         record.at,
         limit,
         ByteString.copyFrom(record.key().asReadOnlyByteBuffer()));
+  }
+
+  /**
+   * Ends the spans' pages early, in place, where they pass so many bytes in all. The first keeps at
+   * least one record.
+   */
+  public static void cutTo(long bytes, List<Page> pages, List<Span> spans) {
+    long left = bytes;
+    for (int i = 0; i < pages.size(); i++) {
+      Page page = pages.get(i);
+      if (page.bytes() > Math.max(0, left)) {
+        int count = 0;
+        PageCursor record = PageCursor.of(page);
+        for (; record.recordEnd - page.from <= left; record.next()) {
+          count++;
+        }
+        pages.set(i, count == 0 && i > 0 ? unread(spans.get(i)) : cut(page, Math.max(1, count)));
+      }
+      left -= page.bytes();
+    }
   }
 
   /** What a fork sees of a layer that it inherits. */

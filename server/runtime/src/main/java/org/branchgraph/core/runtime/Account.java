@@ -54,6 +54,11 @@ public final class Account implements AutoCloseable {
     return used;
   }
 
+  /** What it holds for things that are used and dropped again. */
+  public long covered() {
+    return covered;
+  }
+
   /** The time for which to wait for memory. */
   public static Deadline patience(Deadline deadline) {
     return deadline.within(deadline.millisLeft() / WAITS_PER_TIMEOUT);
@@ -152,13 +157,17 @@ public final class Account implements AutoCloseable {
       return true;
     }
     long more = lacking(bytes - covered);
-    requirePossible(more);
-    if (more > 0 && !budget.tryDraw(more, drawn + more)) {
+    if (more > 0 && (closed || !isPossible(more) || !budget.tryDraw(more, drawn + more))) {
       return false;
     }
     note(bytes - covered, more);
     covered = bytes;
     return true;
+  }
+
+  /** As {@link #tryCover}, for work that can stop here, and should while others wait for room. */
+  public boolean tryCoverSpare(long bytes) {
+    return !budget.hasWaiters() && tryCover(bytes);
   }
 
   /** Only what was taken or added. */
@@ -212,11 +221,15 @@ public final class Account implements AutoCloseable {
       return;
     } else if (closed) {
       throw UNAVAILABLE.because("the request has ended");
-    } else if (withTransaction() + more > budget.accountLimit()) {
+    } else if (!isPossible(more)) {
       throw INVALID_ARGUMENT.because(
           "this needs more than the %s MiB that a node with this heap has for one request; split or narrow it, or give the nodes larger heaps"
               .formatted(budget.accountLimit() >> 20));
     }
+  }
+
+  private boolean isPossible(long more) {
+    return withTransaction() + more <= budget.accountLimit();
   }
 
   private long withTransaction() {

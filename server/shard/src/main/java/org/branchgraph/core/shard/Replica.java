@@ -8,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.branchgraph.api.CommitId;
@@ -34,6 +35,7 @@ import org.branchgraph.core.shard.leader.Leader;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.TypeIndex;
+import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.read.Watches;
 import org.branchgraph.core.shard.state.Changes;
 import org.branchgraph.core.shard.state.Footprint;
@@ -62,7 +64,7 @@ public final class Replica implements StateMachine {
   public final Rows rows;
   public final Headroom headroom;
   public final LongConsumer tokenCheck;
-  public final TypeIndex types = new TypeIndex(this);
+  public final TypeIndex types;
   public final Watches watches = new Watches(this);
 
   private final int id;
@@ -98,6 +100,7 @@ public final class Replica implements StateMachine {
       Replicas.Listener listener,
       RowCache cache,
       RecentPast past,
+      TypeLists typeLists,
       Headroom headroom,
       LongConsumer tokenCheck) {
     this.id = id;
@@ -109,6 +112,7 @@ public final class Replica implements StateMachine {
     this.tokenCheck = tokenCheck;
     openedNanos = lane.nanos();
     rows = new Rows(this, cache, past);
+    types = new TypeIndex(this, typeLists);
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
     journal = stored;
@@ -247,13 +251,20 @@ public final class Replica implements StateMachine {
 
   /**
    * The sorted hashes of at least the layer's entities that commits (not rewrites) have changed
-   * above the stamp; null if the journal does not reach back that far. Waits.
+   * above the stamp. Null if they are more than so many, or if the journal does not reach back that
+   * far or has more than so many bytes to read. Waits.
    */
-  public long @Nullable [] changedHashes(int layer, long since) {
+  public long @Nullable [] changedHashes(int layer, long since, int most, long bytesMax) {
     int before = restores;
-    long[] hashes = lane.offload(() -> journal.changedHashes(layer, since)).await();
+    Optional<long[]> hashes =
+        lane.offload(
+                () ->
+                    journal.bytesAbove(since) > bytesMax
+                        ? Optional.<long[]>empty()
+                        : journal.changedHashes(layer, since, most))
+            .await();
     boolean complete = since >= Math.max(shard().getBornAt(), horizon().getJournal());
-    return complete && hasState() && before == restores ? hashes : null;
+    return complete && hasState() && before == restores ? hashes.orElse(null) : null;
   }
 
   /**

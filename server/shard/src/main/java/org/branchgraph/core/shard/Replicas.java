@@ -24,6 +24,7 @@ import org.branchgraph.core.shard.leader.IdChecks;
 import org.branchgraph.core.shard.leader.Leader;
 import org.branchgraph.core.shard.leader.ReadLeases;
 import org.branchgraph.core.shard.leader.Recovery;
+import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.shard.state.Footprint;
@@ -44,6 +45,7 @@ public final class Replicas {
   private final Clock clock;
   private final RowCache cache;
   private final RecentPast past;
+  private final TypeLists typeLists = new TypeLists();
 
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
@@ -76,6 +78,10 @@ public final class Replicas {
     idChecks = new IdChecks(rpc.lane(), outcomes);
     serve();
     rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
+  }
+
+  public TypeLists typeLists() {
+    return typeLists;
   }
 
   /** The check throws for a token that may commit no more. */
@@ -179,6 +185,7 @@ public final class Replicas {
             listener,
             cache,
             past,
+            typeLists,
             headroom,
             token -> tokenCheck.accept(token));
     replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));

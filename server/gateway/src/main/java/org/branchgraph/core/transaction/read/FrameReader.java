@@ -52,6 +52,7 @@ public final class FrameReader {
   private final Set<String> props;
   private final RecordSource source;
   private final ScanAhead inherited;
+  private final Deadline pause;
 
   FrameReader(
       Transaction transaction, Supplier<@Nullable Inheritance> inheritances, ReadFrame query) {
@@ -68,6 +69,7 @@ public final class FrameReader {
 
     this.query = query;
     props = Set.copyOf(query.getPropsList());
+    pause = transaction.deadline().within(transaction.deadline().millisLeft() / 8);
     BranchReader layers = transaction.layers();
     inherited = new ScanAhead(layers, transaction.deadline());
     source =
@@ -128,33 +130,34 @@ public final class FrameReader {
     return query.getPart() == ReadFrame.Part.INHERITED;
   }
 
-  /** Reads until it has enough, or has used a good part of its time, and notes how far it came. */
+  /** Reads as long as it {@linkplain #mayReadOn may}, and notes how far it came. */
   private @Nullable List<Promise<Piece>> readPieces(FramePage.Builder progress, Step step) {
-    Deadline pause = transaction.deadline().within(transaction.deadline().millisLeft() / 8);
     progress.setCursor(query.getCursor()).setIdsLeft(query.getIdsCount());
     List<Promise<Piece>> pieces = new ArrayList<>();
     long bytes = 0;
+    long pageBytes;
     do {
       int dropped = progress.getDroppedCount();
       List<Page> pages = step.read(progress);
       if (pages == null) {
         return null;
       }
-      bytes += size(pages);
+      pageBytes = Pages.bytes(pages);
+      bytes += pageBytes;
       if (progress.getDroppedCount() > dropped) {
         bytes += progress.getDropped(dropped).getSerializedSize();
       }
       transaction.work().cover(Pages.DECODED_GROWTH * bytes);
       pieces.add(pause.lane().offload(() -> encode(pages)));
-    } while (!isLast(progress.build())
-        && bytes < READ_BYTES
-        && !inherited.isSpent()
-        && !pause.passed());
+    } while (!isLast(progress.build()) && !inherited.isSpent() && mayReadOn(bytes, pageBytes));
     return pieces;
   }
 
-  private static long size(List<Page> pages) {
-    return pages.stream().mapToLong(page -> page.bytes()).sum();
+  /** Not once it has enough, has used a good part of its time, or finds memory short. */
+  private boolean mayReadOn(long bytes, long nextBytes) {
+    return bytes < READ_BYTES
+        && !pause.passed()
+        && pause.account().tryCoverSpare(Pages.DECODED_GROWTH * (bytes + nextBytes));
   }
 
   private static Span rest(ByteString cursor) {
@@ -187,13 +190,13 @@ public final class FrameReader {
     return query.getLinks() ? List.of(changes.links()) : readFound(entities, progress);
   }
 
-  /** The entities with these header keys. If they are large, the cursor goes back to the rest. */
+  /** The entities with these header keys. If it stops early, the cursor goes back to the rest. */
   private List<Page> readFound(List<ByteString> headers, FramePage.Builder progress) {
     List<Span> spans = headers.stream().map(header -> Spans.upTo(header, Part.CONDEMNED)).toList();
     List<Page> pages = new ArrayList<>();
-    for (long bytes = 0; pages.size() < spans.size() && bytes < READ_BYTES; ) {
+    for (long bytes = 0; pages.size() < spans.size() && (pages.isEmpty() || mayReadOn(bytes, 0)); ) {
       List<Page> more = source.readLeading(spans.subList(pages.size(), spans.size()), Part.OUT);
-      bytes += size(more);
+      bytes += Pages.bytes(more);
       pages.addAll(more);
     }
     if (pages.size() < spans.size()) {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.graph.Keys;
@@ -88,20 +89,30 @@ public final class Journal {
     return null;
   }
 
-  public long[] changedHashes(int layer, long since) {
+  /** The sorted hashes of the layer's entities that changed above the stamp, if at most so many. */
+  public Optional<long[]> changedHashes(int layer, long since, int most) {
     LongSet hashes = new LongOpenHashSet();
-    scan(
-        since + 1,
-        record -> {
-          for (int i = 0; i < record.getPositionsCount(); i++) {
-            if (Keys.layerAt(record.getPositions(i)) == layer) {
-              hashes.add(record.getPositions(i) - Keys.firstPosition(layer));
-            }
+    try (Cursor cursor = store.scanOnce(from(since + 1))) {
+      for (; cursor.valid(); cursor.next()) {
+        JournalRecord record = Protos.parse(JournalRecord.parser(), cursor.value());
+        for (int i = 0; i < record.getPositionsCount(); i++) {
+          long position = record.getPositions(i);
+          if (Keys.layerAt(position) == layer
+              && hashes.add(position - Keys.firstPosition(layer))
+              && hashes.size() > most) {
+            return Optional.empty();
           }
-        });
+        }
+      }
+    }
     long[] sorted = hashes.toLongArray();
     Arrays.sort(sorted);
-    return sorted;
+    return Optional.of(sorted);
+  }
+
+  /** About what {@link #changedHashes} has to read, whatever the layer. */
+  public long bytesAbove(long since) {
+    return store.approximateBytes(from(since + 1));
   }
 
   public Changes changes(long after, long until, int positionsMax) {
@@ -150,9 +161,11 @@ public final class Journal {
   }
 
   private void scan(long from, Consumer<JournalRecord> visitor) {
-    byte[] end = keys.all(MetaKeys.JOURNAL).to();
     store.forEachValue(
-        new KeyRange(Column.META, keys.journal(from), end),
-        value -> visitor.accept(Protos.parse(JournalRecord.parser(), value)));
+        from(from), value -> visitor.accept(Protos.parse(JournalRecord.parser(), value)));
+  }
+
+  private KeyRange from(long stamp) {
+    return new KeyRange(Column.META, keys.journal(stamp), keys.all(MetaKeys.JOURNAL).to());
   }
 }

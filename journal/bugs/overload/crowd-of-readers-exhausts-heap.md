@@ -1,0 +1,11 @@
+# A crowd of readers killed the nodes with replies that were under way
+
+**Found by** reading the code, while looking for memory outside the budget. 1,000 threads then each asked for a frame of a fork with 2.5 MB of records, and all three nodes of 512 MiB died.
+
+**Cause.** A reply of up to 2 MiB is charged when it arrives, and dropped if there is no room. Until then it lies in a lane's queue, and workers make pages faster than one lane takes them.
+
+**Fix.** The large reads that are under way on a node share a 64th of its heap (`HeapBudget.expect`). Each asks for its share, or for what its account has paid for already.
+
+**Cost.** In a crowd, pages are shorter and a record that is larger than the share takes a second round trip. Reads of up to 16 entities without content are not rationed, so that hubs keep their one round trip.
+
+**Test.** `ForkMemoryTest.aCrowdOfReadersDoesNotHaveAFullPageUnderWayForEach`.
