@@ -87,13 +87,15 @@ public final class SimNode implements Server {
     SimProcess process = host.boot();
     List<Lane> lanes = Stream.generate(process::newLane).limit(laneCount).toList();
     SplittableRandom secrets = new SplittableRandom(host.world().random().nextLong());
+    HeapBudget heap = new HeapBudget(heapBytes);
+    process.heap().holdTo(heap);
     node =
         new Node(
             new org.branchgraph.core.node.Host(
                 process.network(Traffic.CALLS),
                 process.network(Traffic.REJOIN),
                 lanes,
-                new HeapBudget(heapBytes),
+                heap,
                 host.store(),
                 host.setAside(),
                 replication.on(process, this::startAfresh),

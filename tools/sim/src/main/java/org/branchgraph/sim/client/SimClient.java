@@ -139,7 +139,15 @@ public final class SimClient {
         lane.on(
             frontend.lane(),
             () -> frontend.call(method, token, request, frontend.lane().deadline(millis)));
-    door.process().ended().onDone(unused -> reply.fail(Failure.Kind.NO_REPLY.because("node died")));
+    // A reply may share a node's pages, which must not stay in memory until that node ends.
+    List<Promise<R>> awaited = new ArrayList<>(List.of(reply));
+    reply.onDone(unused -> awaited.clear());
+    door.process()
+        .ended()
+        .onDone(
+            unused ->
+                List.copyOf(awaited)
+                    .forEach(each -> each.fail(Failure.Kind.NO_REPLY.because("node died"))));
     try {
       return reply.await(lane.deadline(millis + GRACE_MILLIS), "a reply");
     } catch (Failure failure) {

@@ -63,7 +63,7 @@ final class SimLane implements Lane {
   @Override
   public <T> Promise<T> spawn(Supplier<T> body) {
     owedNanos += process.host().messageMicros() * MICROSECOND;
-    return Lane.super.spawn(body);
+    return process.heap().watchFiber(body, Lane.super.spawn(body));
   }
 
   @Override
@@ -109,6 +109,7 @@ final class SimLane implements Lane {
     try {
       world.stepMeter().exemptStep();
       T value = work.get();
+      process.heap().watchResult(work.getClass(), value);
       schedule(delayMillis, () -> result.complete(value));
     } catch (Failure failure) {
       schedule(delayMillis, () -> result.fail(failure));

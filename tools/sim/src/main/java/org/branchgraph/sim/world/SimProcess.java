@@ -22,6 +22,7 @@ public final class SimProcess {
   private long nanosOrigin;
   private final Map<Traffic, SimPort> ports = new EnumMap<>(Traffic.class);
   private final SimBackground background;
+  private final HeapWatch heap;
   private UnaryOperator<byte[]> filter = frame -> frame;
   private @Nullable Identity identity;
   private boolean paused;
@@ -31,6 +32,7 @@ public final class SimProcess {
     this.host = host;
     nanosOrigin = host.world().random().nextLong(-(1L << 50), 1L << 50);
     background = new SimBackground(this);
+    heap = new HeapWatch(host.world());
   }
 
   public Host host() {
@@ -101,6 +103,10 @@ public final class SimProcess {
     }
     identity.turnedAway(node);
     return true;
+  }
+
+  public HeapWatch heap() {
+    return heap;
   }
 
   public Background background() {
