@@ -42,7 +42,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new ActivityService(replicas, gateway.clock()).serve(gateway.rpc());
     long lanesHeap = host.heap().heapBytes() / host.lanes().size();
     replicas.typeLists().allow(lanesHeap / TYPE_LISTS_SHARE);
-    ChangeService.serve(gateway.rpc(), host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
+    ChangeService.serve(
+        gateway.rpc(), host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
     Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
     CompareApi.register(api, gateway, longJobs);
     SyncApi.register(api, gateway, longJobs, membership.vitals()::noteSyncSent);

@@ -145,7 +145,8 @@ final class LayerFilters {
   private synchronized boolean want(Layer layer) {
     boolean first = wanted.isEmpty();
     if (wanted.size() < WANTED_MAX) {
-      wanted.merge(new Key(layer), layer, (one, other) -> one.stamp() < other.stamp() ? other : one);
+      wanted.merge(
+          new Key(layer), layer, (one, other) -> one.stamp() < other.stamp() ? other : one);
     }
     return first;
   }

@@ -40,9 +40,7 @@ import org.branchgraph.core.shard.route.Router;
  * and puts the answers together.
  */
 public final class LayerReader {
-  /**
-   * What a read may bring from one shard, and from all, before it has drawn the memory.
-   */
+  /** What a read may bring from one shard, and from all, before it has drawn the memory. */
   private static final int ROOM_ON_ONE_SHARD = 2 << 20;
 
   private static final int ROOM_ON_ALL_SHARDS = 8 << 20;
@@ -116,7 +114,10 @@ public final class LayerReader {
               : router.replicaCall(shard, ShardCalls.GET, part, deadline, patience);
         };
     return router.routed(
-        deadline, map -> spread(map, request.getLayer(), spans, call, new Tally(deadline), request.getContent()));
+        deadline,
+        map ->
+            spread(
+                map, request.getLayer(), spans, call, new Tally(deadline), request.getContent()));
   }
 
   public Page scan(ScanSpec spec, Span span, Deadline deadline) {
@@ -140,7 +141,11 @@ public final class LayerReader {
    */
   LayerPages scanAhead(ScanQueue.Scan scan, int room, LongSupplier besides, Deadline deadline) {
     return scan(
-        scan.spec(), scan.spans(), deadline, scan.patience(), () -> new AheadTally(room, besides, deadline));
+        scan.spec(),
+        scan.spans(),
+        deadline,
+        scan.patience(),
+        () -> new AheadTally(room, besides, deadline));
   }
 
   private LayerPages scan(

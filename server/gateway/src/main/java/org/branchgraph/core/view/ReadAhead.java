@@ -60,7 +60,9 @@ final class ReadAhead {
     if (pass.isWorthRepeating(layer)) {
       passes.replace(layer.id(), pass, new Pass());
     } else if (pass.claimPage()) {
-      reader.start(account -> pass.readPage(layer, reader, account)).onDone(unused -> pass.endPage());
+      reader
+          .start(account -> pass.readPage(layer, reader, account))
+          .onDone(unused -> pass.endPage());
     }
   }
 

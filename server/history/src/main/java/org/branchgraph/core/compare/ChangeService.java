@@ -58,7 +58,8 @@ public final class ChangeService {
   private static final long BUILD_WAIT_MILLIS = 250;
 
   /** Covers the versions above {@code since} that the store had once {@code settled} was closed. */
-  private record Kept(int shard, int layer, long since, long settled, Promise<ChangeIndex> index, Account memory) {
+  private record Kept(
+      int shard, int layer, long since, long settled, Promise<ChangeIndex> index, Account memory) {
     boolean serves(ScanSpec read) {
       // A coarse index would make a narrower interval cost as much as its own.
       return index.failure() == null
@@ -83,7 +84,8 @@ public final class ChangeService {
   /** The least recently used first, each with whether it has been used in this period. */
   private final SequencedMap<Kept, Boolean> kept = new LinkedHashMap<>();
 
-  private ChangeService(Rpc rpc, Store store, Replicas replicas, HeapBudget heap, long keptBytesMax) {
+  private ChangeService(
+      Rpc rpc, Store store, Replicas replicas, HeapBudget heap, long keptBytesMax) {
     this.heap = heap;
     this.keptBytesMax = keptBytesMax;
 
@@ -93,7 +95,8 @@ public final class ChangeService {
   }
 
   /** The lane keeps lists of up to so many bytes in all. */
-  public static void serve(Rpc rpc, Store store, Replicas replicas, HeapBudget heap, long keptBytesMax) {
+  public static void serve(
+      Rpc rpc, Store store, Replicas replicas, HeapBudget heap, long keptBytesMax) {
     ChangeService service = new ChangeService(rpc, store, replicas, heap, keptBytesMax);
     heap.onShortage(service::makeRoom);
     rpc.serve(CHANGES, (shard, request) -> service.changes(shard, request).toMessage());
@@ -166,7 +169,14 @@ public final class ChangeService {
   private Kept begin(Replica replica, ChangesRequest request) {
     ScanSpec read = request.getRead();
     long settled = Math.max(settled(read), replica.status(read.getLayer()).getSafe());
-    Kept next = new Kept(replica.id(), read.getLayer(), read.getSince(), settled, new Promise<>(), heap.openForExtras());
+    Kept next =
+        new Kept(
+            replica.id(),
+            read.getLayer(),
+            read.getSince(),
+            settled,
+            new Promise<>(),
+            heap.openForExtras());
     boolean journaled = read.getSince() >= request.getJournaledSince();
     kept.put(next, true);
     next.index().follow(lane.spawn(() -> builds.pass(() -> build(replica, next, journaled))));
@@ -181,7 +191,8 @@ public final class ChangeService {
     long term = replica.status(layer).getTerm();
     replica.awaitReadable(layer, held, wanted.settled(), true);
     long layerBytes = layerBytes(replica, layer);
-    long room = Math.min(Math.min(INDEX_BYTES_MAX, keptBytesMax - ENTRY_BYTES), GROWTH * layerBytes);
+    long room =
+        Math.min(Math.min(INDEX_BYTES_MAX, keptBytesMax - ENTRY_BYTES), GROWTH * layerBytes);
     if (!wanted.memory().tryCover(room + ENTRY_BYTES)) {
       return new ChangeIndex.Everything();
     }
@@ -189,7 +200,9 @@ public final class ChangeService {
     // The journal has all the shard's layers, so reading a small one itself may be less work.
     long[] hashes = journaled ? replica.changedHashes(layer, since, most, layerBytes) : null;
     ChangeIndex index =
-        lane.offload(() -> ChangeIndex.build(store, layer, held, since, hashes, room / LISTS_KEPT_MIN)).await();
+        lane.offload(
+                () -> ChangeIndex.build(store, layer, held, since, hashes, room / LISTS_KEPT_MIN))
+            .await();
     // A replica that led throughout has not had its records replaced by a snapshot, or moved away.
     if (term == 0 || term != replica.status(layer).getTerm()) {
       throw WRONG_REPLICA.because("the leader of shard " + replica.id() + " has changed");

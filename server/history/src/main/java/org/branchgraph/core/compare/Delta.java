@@ -261,7 +261,8 @@ public final class Delta {
     View view = new View(Lists.transform(upper, Stretch::layer));
     Map<Layer, Stretch> byLayer = Maps.uniqueIndex(upper, Stretch::layer);
     Function<Layer, ScanSpec> specs =
-        layer -> layer.spec(limit, false).setSince(requireNonNull(byLayer.get(layer)).since()).build();
+        layer ->
+            layer.spec(limit, false).setSince(requireNonNull(byLayer.get(layer)).since()).build();
     return lookups
         .inTurn(() -> gateway.reader().fold(view, specs, List.of(span), Pages::overlay, deadline))
         .getFirst();
@@ -271,8 +272,7 @@ public final class Delta {
   private Side side(Stretch stretch, Span span, int limit, Deadline deadline) {
 
     long since = stretch.since();
-    ScanSpec asked =
-        stretch.layer().spec(limit, false).setSince(since).setSuperseded(true).build();
+    ScanSpec asked = stretch.layer().spec(limit, false).setSince(since).setSuperseded(true).build();
     Page page = lookups.inTurn(() -> read(gateway, asked, span, deadline));
     PageWriter own = new PageWriter();
     List<Version> superseded = new ArrayList<>();

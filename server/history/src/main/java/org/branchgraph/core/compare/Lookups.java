@@ -135,7 +135,8 @@ public final class Lookups {
         Lists.partition(IntStream.range(0, spans.size()).boxed().toList(), SPANS_PER_REQUEST),
         REQUESTS_AT_ONCE,
         some -> {
-          if (bytes.sum() < AHEAD_BYTES && deadline.account().tryCover(Pages.COPIES * bytes.sum())) {
+          if (bytes.sum() < AHEAD_BYTES
+              && deadline.account().tryCover(Pages.COPIES * bytes.sum())) {
             int index = some.getFirst();
             for (Page page : source.apply(List.copyOf(spans.subList(index, index + some.size())))) {
               pages.set(index++, page);

@@ -88,9 +88,9 @@ public final class HeapBudget {
   }
 
   /**
-   * A reply is charged only when it arrives, and until then it lies in queues. So the reads that are
-   * under way share a small part of the heap. Returns how many of the wanted bytes this one may ask
-   * for. Call {@link #arrived} with the wanted bytes once it has ended.
+   * A reply is charged only when it arrives, and until then it lies in queues. So the reads that
+   * are under way share a small part of the heap. Returns how many of the wanted bytes this one may
+   * ask for. Call {@link #arrived} with the wanted bytes once it has ended.
    */
   public long expect(long wanted) {
     long all = expected.addAndGet(wanted);

@@ -194,7 +194,8 @@ public final class FrameReader {
   private List<Page> readFound(List<ByteString> headers, FramePage.Builder progress) {
     List<Span> spans = headers.stream().map(header -> Spans.upTo(header, Part.CONDEMNED)).toList();
     List<Page> pages = new ArrayList<>();
-    for (long bytes = 0; pages.size() < spans.size() && (pages.isEmpty() || mayReadOn(bytes, 0)); ) {
+    for (long bytes = 0;
+        pages.size() < spans.size() && (pages.isEmpty() || mayReadOn(bytes, 0)); ) {
       List<Page> more = source.readLeading(spans.subList(pages.size(), spans.size()), Part.OUT);
       bytes += Pages.bytes(more);
       pages.addAll(more);

@@ -38,7 +38,9 @@ public final class TypeIndex {
     this.lists = lists;
   }
 
-  /** Starts the list that would serve the request, if the lane can afford to, and waits a little. */
+  /**
+   * Starts the list that would serve the request, if the lane can afford to, and waits a little.
+   */
   void prepare(int layer, List<Span> spans) {
     Key key = keyOf(layer, spans);
     if (key == null) {

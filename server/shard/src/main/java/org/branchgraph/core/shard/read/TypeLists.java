@@ -14,8 +14,8 @@ import org.branchgraph.core.shard.Replica;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lists that the {@linkplain TypeIndex type indexes} of one lane's replicas keep. They share one
- * bound on their memory, and one on the scans that are under way for them.
+ * The lists that the {@linkplain TypeIndex type indexes} of one lane's replicas keep. They share
+ * one bound on their memory, and one on the scans that are under way for them.
  */
 public final class TypeLists {
   /** A type with more entities than this in one layer of a shard is left to scans. */

@@ -26,7 +26,9 @@ public final class Outcomes {
 
   private static final long ANNOUNCE_MILLIS = 2000;
 
-  /** Each takes a fiber, which no request pays for. Beyond so many, a decision is sent only once. */
+  /**
+   * Each takes a fiber, which no request pays for. Beyond so many, a decision is sent only once.
+   */
   private static final int REPEATED_MAX = 2048;
 
   private final Router router;
