@@ -2,6 +2,7 @@ package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -13,6 +14,7 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.PackedLists;
 import org.branchgraph.core.graph.Records;
 import org.jspecify.annotations.Nullable;
@@ -107,10 +109,21 @@ final class Conflicts {
   }
 
   void link(Change change, @Nullable ByteString target) {
+    List<@Nullable ByteString> values = Arrays.asList(change.before(), change.after(), target);
+    // One side may have removed a link of which the other has changed only the origins.
+    boolean propsDiffer = values.stream().map(Conflicts::props).distinct().count() == values.size();
     add(
         "link",
         change.key(),
-        List.of(props(change.before()), props(change.after()), props(target)));
+        values.stream().map(link -> props(link) + (propsDiffer ? "" : tables(link))).toList());
+  }
+
+  private static String tables(@Nullable ByteString link) {
+    return link == null || Bases.UNCLEAR_BYTES.equals(link)
+        ? ""
+        : Origins.of(link).stream()
+            .map(origin -> " in the table " + origin.getTable())
+            .collect(Collectors.joining(" and"));
   }
 
   /** The source differs thus from the target, and either may have put a value back. */

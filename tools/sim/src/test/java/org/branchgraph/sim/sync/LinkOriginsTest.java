@@ -94,8 +94,8 @@ class LinkOriginsTest {
           write(site, "main", 1, "river", "canals");
 
           assertThat(new Merges(site).merge("study", "main").getConflictsList())
-              .extracting(MergeConflict::getKind)
-              .containsExactly("link");
+              .extracting(MergeConflict::getTarget)
+              .containsExactly("{km: 1.0} in the table canals and in the table river");
         });
   }
 
