@@ -51,7 +51,15 @@ It holds 1,024 at most, of about 50 bytes each. A run lists the timelines since 
 - Folders of an earlier release count as one history only if they end in the same commit. So a rescue onto a copy from some time before the upgrade is refused too.
 - The code did not shrink. The inference is gone, but the ranges that earlier releases stored still have to be read and handed on, and the tree is new.
 
+## What it does not cover
+
+- `parted_at` is one stamp for all shards. If two histories start from copies in which the shards stopped at different moments, as with snapshots of running nodes, a commit between those moments can pass for shared.
+  Only a stamp for each shard would tell. This was seen by reading, and not staged.
+- A machine that is rolled back together with its memory never starts, so it draws no timeline. The source still refuses a mirror whose plan is missing from its last 128, but after a take-over merges do not notice, where 0.3.2's did at the source.
+  Drawing one after each suspected suspension was rejected by reading: any client with a wrong clock raises that suspicion, and would use up the list.
+
 ## Tests
 
 `TimelinesTest` lets a source and its restored heirs wander between cold and hot copies, and merges studies of all their histories on both sides. Each merge must be refused, or keep every entity of both.
+It passed 190 seeds with heirs and 190 without. With the check of the base left out, 4 of 24 seeds fail.
 `RivalHistoriesTest`, `RestoredRescueTest`, `AfterRecoveryTest`, `LostStampTest` and `TwoHistoriesTest` have the staged cases.

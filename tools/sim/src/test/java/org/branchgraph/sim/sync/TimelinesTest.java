@@ -184,8 +184,9 @@ class TimelinesTest {
         });
   }
 
-  @Test
-  void aDeletionOfTheNewerHistoryIsNotUndoneOnceItIsPastRetention() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionOfTheNewerHistoryIsNotUndoneOnceItIsPruned(boolean beforeTheStudy) {
     Pair.play(
         2,
         SPEC.withRetention(60_000),
@@ -194,13 +195,18 @@ class TimelinesTest {
           home.populate("main", "r", 3);
           Runnable toOlder = TwoHistoriesTest.coldCopy(home);
           home.remove("main", "r1");
+          if (beforeTheStudy) {
+            home.age();
+          }
           Runnable toNewer = TwoHistoriesTest.coldCopy(home);
           toOlder.run();
           pair.sync(0, "main");
           pair.target.branch("origin/main").fork("study");
           toNewer.run();
-          sync(home, pair.target, "main", true);
-          home.age();
+          if (!beforeTheStudy) {
+            sync(home, pair.target, "main", true);
+            home.age();
+          }
           sync(pair.target, home, "study", false);
 
           var refusal = catchThrowable(() -> new Merges(home).merge("origin/study", "main"));
