@@ -3,10 +3,10 @@
 ## The problem
 
 Each copy of a branch prunes [remains](remains.md) at its own time. A merge that finds them on one side and nothing on the other must know whether the other has pruned them, never had the entity, or deleted it.
-Remains that a merge has carried have that merge's stamp, so nothing said where they came from. Two guesses stood in for that:
+Remains that a merge has carried have that merge's stamp, so nothing said where they came from. Two things stood in for that:
 
 - If the other side held every snapshot that this side had merged, the remains had to be from the common past. One merge of a third branch spoiled that, and a limited merge fooled it.
-- `main` kept the remains of all that it had sent, for as long as the partner had an older study. That cost space, and missed a scenario at home that merged a study.
+- `main` kept the remains of all that it had sent, for as long as the partner had an older study. That (`Studies`) missed a scenario at home that merged a study.
 
 ## What is stored
 
@@ -25,22 +25,23 @@ Remains count for nothing if both sides hold their sweep, no base has the entity
 
 1. Every base. There is then no deletion to lose.
 2. A snapshot that descends from the sweep. It had these very remains, so only pruning can have taken them.
-3. A side that merged the sweep on the cluster that made it, where the base is a mirror. That cluster may have pruned before the merge, while the mirror kept the remains.
 
 **Wrong guess:** *any side that holds the sweep and lacks the remains has pruned them.* A side that only merged the sweep may have had the entity and deleted it, and its tombstone is pruned too in time.
-`NamedSweepsTest.deletionStillCountsOnceItsTombstoneIsPruned` stages that on one cluster, where case 3 never applies.
+`NamedSweepsTest.deletionStillCountsOnceItsTombstoneIsPruned` stages that.
 
-**Wrong guess:** *case 3 is needed only where the other side has used the id again.* With two bases, of which one had the remains, garbage that nobody had touched became a conflict. `CopiedBasesTest` showed that as soon as `Studies` was gone.
+**What failed: deleting `Studies`.** Without it, `main` prunes what a mirror keeps, and a scenario that merges `main` afterwards never gets those remains. Against a base in the mirror it seems to have deleted them.
+I covered that with a third case: a side that merged the sweep on the sweep's own cluster, where the base is a mirror. It passed 2,500 fresh histories, and then three of the next 190 failed.
+Two missed a conflict, since the side had really deleted the entity (7310011 and 7310033 of `withAPartner`). One had a conflict too many, since the lack had passed on to a fork on the partner (6300084 of `variedWithAPartner`).
+The stored records of the two situations are the same, so the case is gone and `Studies` is back. Keeping users' tombstones would not tell them apart: neither a sync nor a merge passes on the deletion of what its base lacks.
 
-**What case 3 cannot tell.** Its side may have got the entity by a merge, deleted it, and pruned the tombstone. If the other side has the entity from before the sweep, the lack counts as a deletion. If it has only remains, or has made
-or revived the entity since, the entity stays and no conflict is listed. The other choice would report a deletion that nobody made in the common case, and `--prefer` would then remove a user's new entity.
-Keeping such tombstones would not settle it: neither a sync nor a merge passes on the deletion of what its base lacks.
+**Still open.** `Studies` keeps the remains only if the partner has something older than the sweep. If not, and a newer study uses the id again, a scenario that merged `main` after the pruning seems to have deleted that entity.
+The merge stops, and loses nothing unless the scenario is preferred. `NamedSweepsTest.scenarioThatMergedMainAfterPruning…` is expected to fail. Having a synced `main` keep its remains while an older scenario lives would close it, at the cost of that space.
 
 A named sweep also proves that every later revival has its mark. So an id that both sides used again, and one deleted, needs no look at what they have merged.
 
 ## What went, and what stays
 
-`Studies` and `Ancestry.holdsAllMergedBy` are gone, and with the first the space that a synced `main` kept for a partner's old studies.
+The guess from what the sides have merged is gone, with `Ancestry.holdsAllMergedBy`.
 
 | Stays | Why |
 | --- | --- |

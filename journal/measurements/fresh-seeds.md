@@ -88,3 +88,17 @@ All were traced later, the last two on 2c0366c5, since they no longer deal the s
 | 5200500 | [A put's former header](../bugs/merge/restored-merges-differ.md) counted only once the base had been pruned. Fixed. |
 | 5240253, 5240373 | [A restored mirror](../bugs/merge/restored-partner-doubts-a-deletion.md) was not trusted. Fixed. |
 | 5220240 | There were two bases, and one had no record of the entity. In the twin that base had private garbage under the same id, whose prop by chance had the other base's value. Both list the same five conflicts, and only the base shown for that prop differs. No store that frees garbage can show the twin's value. The test is unchanged, so such a seed still fails. |
+
+## With named sweeps
+
+The first build lacked `Studies`, and had [a third case](../design/named-sweeps.md) in its place.
+
+| Test | Seeds | Failed |
+| --- | --- | --- |
+| `MergeTwinsTest.variedWithAPartner` | 300 from 6100000, 500 from 6200000, 150 from 6300000 | 6300084 |
+| `MergeTwinsTest.withAPartner` | 500 from 6210000, and 40 more | 7310011, 7310033 |
+| `RoundTripTest` | 400 from 6220000 | 0 |
+| `MergeTwinsTest.variedOnOneCluster` | 300 from 6230000 | 0 |
+| `ReusedIdsModelTest` | 300 from 6240000 | 0 |
+| `MergeTwinsTest.onOneCluster` | 200 from 6250000 | 0 |
+| `LimitedMergeTest`, the random one | 300 from 6260000 | 0 |

@@ -1,6 +1,6 @@
 # Two kinds of merge differ after a restore
 
-Found by the model that wrote `RoundTripTest`. The false conflicts over garbage were closed when [remains got the name of their sweep](../../design/named-sweeps.md). The steps before that are told here, and their code is gone.
+Found by the model that wrote `RoundTripTest`. The false conflicts over garbage below were closed when [remains got the name of their sweep](../../design/named-sweeps.md). That entry has the one case that is still open. The steps before it are told here.
 
 **Old remains.** An id was collected, and its remains were pruned between two backups of a chain. Later both sides created that id again. The restored cluster still had the remains, took them for the base, and
 missed a conflict. The cause was in the merge: see [ids that are used again](reused-ids-in-merges.md).
@@ -32,7 +32,7 @@ A limited merge leaves no marker, so garbage that one brought from a third branc
 - Having `main` keep the remains that it has sent would keep all of its garbage for as long as any partner has an older study.
 - Remains could name their sweep's branch and stamp, but that is a new format for folders and sync files.
 
-The second was built first, as `Studies`. On one cluster the same history never went wrong, because an older branch that has merged keeps the remains. A source does not hear of a partner's merges, so it takes each partner for one such branch: as old as
+The second was built first, and stays, as `Studies`. On one cluster the same history never went wrong, because an older branch that has merged keeps the remains. A source does not hear of a partner's merges, so it takes each partner for one such branch: as old as
 its oldest pin, and merging whenever it is synced. Backups do not count, and nor do the snapshots that a partner merely still has, since one tag there would then keep all later garbage.
 
 **Cost.** A synced `main` keeps the remains of its garbage, content too, for as long as the partner has an older study or the mirror of an older scenario that still exists. The partner's mirror kept them already.

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -56,27 +55,18 @@ final class Bygones {
   private final Party source;
   private final Party target;
   private final long partedAt;
-  private final boolean hasMirroredBase;
   private final MergeRequest.Side prefer;
   private final SortedMap<String, MergeRequest.Side> unproven = new TreeMap<>();
 
   /**
    * @param partedAt the sides descend from the bases up to this stamp. A later sweep may have
    *     passed a side by
-   * @param hasMirroredBase whether a base may have remains that another cluster has pruned
    */
-  Bygones(
-      List<Party> bases,
-      Party source,
-      Party target,
-      long partedAt,
-      boolean hasMirroredBase,
-      MergeRequest.Side prefer) {
+  Bygones(List<Party> bases, Party source, Party target, long partedAt, MergeRequest.Side prefer) {
     this.bases = bases;
     this.source = source;
     this.target = target;
     this.partedAt = partedAt;
-    this.hasMirroredBase = hasMirroredBase;
     this.prefer = prefer;
   }
 
@@ -143,20 +133,10 @@ final class Bygones {
       return false;
     }
     Predicate<Party> lacks = party -> header.apply(party).getKey().isEmpty();
-    // A side that has only merged the sweep may have had the entity, and deleted it. But while any
-    // branch has that entity live its remains stay, and only a mirror has them for longer.
-    Predicate<Version> isOldEntity = each -> each.hasValue() && each.getStamp() < sweep.getStamp();
-    BiPredicate<Party, Party> mergedAfterPruning =
-        (side, other) ->
-            hasMirroredBase
-                && lacks.test(side)
-                && side.sharesClusterWith(sweep)
-                && !isOldEntity.test(header.apply(other));
+    // A side that has only merged the sweep may have had the entity, and deleted it.
     return bases.stream().allMatch(lacks)
         || Stream.concat(bases.stream(), Stream.of(source, target))
-            .anyMatch(lacks.and(party -> party.descendsFrom(sweep)))
-        || mergedAfterPruning.test(source, target)
-        || mergedAfterPruning.test(target, source);
+            .anyMatch(lacks.and(party -> party.descendsFrom(sweep)));
   }
 
   /** What a merge of an earlier release has carried may be common garbage, or a third branch's. */

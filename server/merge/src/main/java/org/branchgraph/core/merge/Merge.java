@@ -20,7 +20,6 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
@@ -371,15 +370,11 @@ final class Merge {
   private Bygones bygones(View source, List<View> bases) {
     Ancestry ancestry = new Ancestry(gateway, deadline);
     View into = targetRead.get();
-    CatalogView catalog = gateway.catalog().view();
     return new Bygones(
         bases.stream().map(view -> new Party(ancestry, view, stored(() -> view))).toList(),
         new Party(ancestry, source, stored(() -> source)),
         new Party(ancestry, into, stored(targetRead)),
         ancestry.partedAt(Stream.concat(bases.stream(), Stream.of(source, into)).toList()),
-        bases.stream()
-            .flatMap(base -> base.layers().stream().limit(1))
-            .anyMatch(top -> Snapshots.branch(catalog, top.id()).getMirror()),
         request.getPrefer());
   }
 

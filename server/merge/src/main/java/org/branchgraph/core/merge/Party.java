@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +40,5 @@ final class Party {
       held.put(branch, ancestry.held(view, List.of(branch)).getOrDefault(branch, 0L));
     }
     return descendsFrom(sweep) || sweep.getStamp() <= held.getOrDefault(branch, 0L);
-  }
-
-  /** Whether its newest commits are made on the cluster that made the sweep. */
-  boolean sharesClusterWith(GlobalSnapshot sweep) {
-    return Collections.max(line.entrySet(), Map.Entry.comparingByValue()).getKey().cluster()
-        == sweep.getCluster();
   }
 }

@@ -59,7 +59,7 @@ class CopiedBasesTest {
   }
 
   @Test
-  void garbageThatMainHasSentLosesItsRemainsThoughThePartnerHasAnOlderStudy() {
+  void garbageThatMainHasSentKeepsItsRemainsOnlyWhileThePartnerHasAnOlderStudy() {
     play(
         1,
         home -> {
@@ -68,8 +68,13 @@ class CopiedBasesTest {
           lab.fork("basin/main", "study");
           collectScrap(home.site, "main");
           home.sync("main", lab, "basin");
+          home.age();
           assertThat(home.site.hasRemainsOf("scrap")).isTrue();
 
+          lab.delete("study");
+          lab.age();
+          assertThat(lab.storedBranches()).isEqualTo(2);
+          home.sync("main", lab, "basin");
           home.age();
           assertThat(home.site.hasRemainsOf("scrap")).isFalse();
         });

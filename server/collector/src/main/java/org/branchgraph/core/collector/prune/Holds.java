@@ -47,6 +47,7 @@ final class Holds {
   Holds(CatalogView catalog) {
     this.catalog = catalog;
     List<Relative> merging = new ArrayList<>();
+    Studies studies = new Studies(catalog);
 
     for (Branch branch : catalog.branches().toList()) {
       if (!Burials.isErased(catalog, branch)) {
@@ -66,6 +67,7 @@ final class Holds {
               add(pin.getBranch(), pin.getStamp());
               if (Pins.isForPartner(key)) {
                 lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max);
+                studies.add(key, pin);
               }
               BasePin base = BasePin.in(catalog, key);
               if (base != null) {
@@ -81,7 +83,9 @@ final class Holds {
         .forEach(pin -> add(abroad, pin.getBranch(), pin.getStamp()));
     merged = new Relatives(merging.stream());
     for (Branch trunk : trunks) {
-      Stream<Relative> others = merging.stream().filter(each -> each.layer() != trunk.getId());
+      Stream<Relative> others =
+          Stream.concat(
+              merging.stream().filter(each -> each.layer() != trunk.getId()), studies.of(trunk));
       // It stands for all that the mirror's source has.
       Relative source = new Relative(0, trunk.getDescent().getRemainsKeptAfter(), Long.MAX_VALUE);
       relatives.put(
