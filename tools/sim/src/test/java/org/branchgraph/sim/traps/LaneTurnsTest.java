@@ -1,5 +1,16 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Version;
+import java.util.stream.LongStream;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -123,6 +134,59 @@ class LaneTurnsTest {
               .noneMatch(link -> link.getKey().equals(keys.get(17)));
           assertThat(stage.node(2).host().store().steps() - steps).isLessThan(keys.size() / 2);
         });
+  }
+
+  @Test
+  void conditionsAndSetsDoNotWalkAllRemovedProps() {
+    Stage.playOnce(
+        stage -> {
+          SimBranch fork = stage.main.fork("churn");
+          List<Version> removed =
+              IntStream.range(0, LINKS)
+                  .mapToObj(i -> Records.tombstone(Keys.prop(stage.left, "a" + i)))
+                  .toList();
+          long stamp = fork.write(tx -> tx.set(stage.left, Map.of("z", 1)));
+          for (long version = stamp - 3; version < stamp; version++) {
+            long at = version;
+            store(stage, fork, Lists.transform(removed, each -> each.toBuilder().setStamp(at).build()));
+          }
+          Consumer<SimTransaction> conditions =
+              tx -> IntStream.range(0, 20).forEach(i -> tx.add(stage.left, Map.of("n" + i, 1)));
+          fork.write(conditions.andThen(tx -> tx.requireEqual(stage.left, "z", 1)));
+          fork.write(conditions.andThen(tx -> tx.set(stage.left, Map.of("z", 2))));
+
+          assertThat(fork.strong().number(stage.left, "n19")).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void longHistoryOfOneRecordIsReadByAWorker() {
+    Stage.playOnce(
+        stage -> {
+          long stamp = stage.main.write(tx -> tx.set(stage.left, Map.of("level", 1)));
+          Version level = Records.tombstone(Keys.prop(stage.left, "level"));
+          store(
+              stage,
+              stage.main,
+              LongStream.range(stamp - LINKS, stamp)
+                  .mapToObj(at -> level.toBuilder().setStamp(at).build())
+                  .toList());
+          Gateway gateway = stage.node(0).gateway();
+          ScanSpec all =
+              ScanSpec.newBuilder().setLayer(stage.main.id()).setStamp(stamp).setHistory(true).build();
+          Supplier<Page> read =
+              () ->
+                  gateway.reader().layers().scan(all, Spans.of(level.getKey()), gateway.lane().deadline(5000));
+
+          assertThat(stage.world.lane().on(gateway.lane(), read).await().getCount()).isEqualTo(LINKS + 1);
+        });
+  }
+
+  /** Stores versions of the left entity as they are, which is quicker than committing each. */
+  private static void store(Stage stage, SimBranch branch, List<Version> versions) {
+    Rewrite.Builder rewrite = Rewrite.newBuilder().setLayer(branch.id()).addAllPuts(versions);
+    int shard = stage.cluster.shardOf(branch, stage.left).getId();
+    stage.upkeep(shard, Upkeep.newBuilder().setRewrite(rewrite).build(), 5000).await();
   }
 
   private static Edit link(Stage stage, String key, boolean removes) {

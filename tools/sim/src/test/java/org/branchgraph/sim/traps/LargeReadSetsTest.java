@@ -1,5 +1,7 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.api.Get;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -91,6 +93,26 @@ class LargeReadSetsTest {
             long written = storm.write(other -> other.set(stage.world.pick(ids()), Map.of("q", 1)));
             assertThat(commit.await()).isLessThan(written);
           }
+        });
+  }
+
+  /** Its decision is late, so the left shard has only its locks to keep a writer out. */
+  @Test
+  void prepareThatHasReadVeryManyEntitiesLocksThem() {
+    Stage.playOnce(
+        stage -> {
+          SimTransaction tx = stage.via(2).strong();
+          Get.Builder many = Get.newBuilder().addIds(stage.left);
+          IntStream.range(0, 40_000).forEach(i -> many.addIds("absent/" + i));
+          tx.get(many.build());
+          tx.set(stage.right, Map.of("level", 1));
+          stage.delay(2, ShardCalls.DECIDE, stage.leftShard, 500);
+          tx.commit();
+          long began = stage.world.millis();
+          stage.via(0).write(other -> other.create(Stage.idIn(0, "beside/"), "T", Map.of()));
+          assertThat(stage.world.millis() - began).isLessThan(200);
+          stage.via(0).write(other -> other.set(stage.left, Map.of("level", 1)));
+          assertThat(stage.world.millis() - began).isGreaterThan(400);
         });
   }
 

@@ -149,9 +149,13 @@ public final class Committer {
   }
 
   private List<Share> split(CatalogView map, CommitRequest whole) {
+    long entries = whole.getRecordCount();
+    for (int i = 0; i < whole.getReadsCount(); i++) {
+      entries += whole.getReads(i).getSpansCount();
+    }
     return new Work(deadline)
         .compute(
-            (long) Weights.ENTRY * whole.getRecordCount(),
+            Weights.ENTRY * entries,
             () -> requireSmallEnough(Participants.split(map, whole)));
   }
 

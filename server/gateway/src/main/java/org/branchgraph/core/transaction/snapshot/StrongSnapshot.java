@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.snapshot;
 
+import java.util.function.Supplier;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class StrongSnapshot implements Snapshot {
   /** Beyond this many spans, a fixed stamp is better than checking them again and again. */
   private static final int FEW_SPANS = 64;
 
+  private static final int SPANS_ENCODED_ON_LANE = 8192;
   private static final int RETRIES_BEFORE_BARRIER = 3;
 
   /** About what a small transaction makes, with its leases and its commit. */
@@ -240,12 +242,12 @@ public final class StrongSnapshot implements Snapshot {
     read.narrow(whole, parts);
   }
 
+  /** It may wait. */
   public Reads reads() {
-    return Reads.newBuilder()
-        .setSince(stamp)
-        .addAllSpans(Span.toMessages(read.toList()))
-        .setCollector(collector)
-        .build();
+    Reads.Builder reads = Reads.newBuilder().setSince(stamp).setCollector(collector);
+    List<Span> spans = read.toList();
+    Supplier<Reads> encode = () -> reads.addAllSpans(Span.toMessages(spans)).build();
+    return spans.size() > SPANS_ENCODED_ON_LANE ? router.lane().offload(encode).await() : encode.get();
   }
 
   @Override

@@ -56,6 +56,11 @@ final class LayerRows {
   private final int layer;
   private final LayerFilter filter;
   private @Nullable Loading loading;
+
+  /** The last load that was too long for the lane, so that a run of look-ups tries it only once. */
+  private long lastLongPosition;
+
+  private Set<Side> lastLongSides = Set.of();
   private boolean hasLongRows;
   private boolean hasHeaderKeys;
 
@@ -103,10 +108,12 @@ final class LayerRows {
   /** Empty if the rows are long. A worker then loads them, for later reads. */
   private Map<Side, byte[]> loadIfShort(
       long position, Set<Side> sides, Function<KeyRange, Cursor> source) {
-    if (loading != null && loading.position() == position && sides.equals(loading.sides())) {
-      return Map.of();
+    boolean isLong = position == lastLongPosition && sides.equals(lastLongSides);
+    Map<Side, byte[]> rows = isLong ? Map.of() : load(position, sides, source, LANE_STEPS_MAX);
+    if (rows.isEmpty()) {
+      lastLongPosition = position;
+      lastLongSides = sides;
     }
-    Map<Side, byte[]> rows = load(position, sides, source, LANE_STEPS_MAX);
     if (rows.isEmpty() && loading == null) {
       loading = new Loading(position, sides, new ArrayList<>());
       lane.offload(() -> loadLong(position, sides)).onDone(this::finishLoading);

@@ -95,6 +95,10 @@ public final class Leader {
    * wait: a commit that has to gets a fiber.
    */
   public Promise<Stamped> commit(CommitRequest request) {
+    if (Footprint.isLarge(request)) {
+      Promise<Footprint> large = replica.lane.offload(() -> Footprint.of(request));
+      return replica.lane.spawn(() -> commitInTurn(request, large.await()).await());
+    }
     Footprint footprint = Footprint.of(request);
     return admitsAtOnce(request, footprint)
         ? append(request, footprint, Map.of())

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.leader;
 
+import org.branchgraph.core.runtime.Fiber;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +37,11 @@ final class PropValues {
 
   private String createdOf = "";
 
-  /** The props' records of the entity that was last asked about, once it has been scanned. */
+  /** The first props' records of the entity that was last asked about, once it has been scanned. */
   private @Nullable Map<ByteString, Version> scanned;
+
+  /** Where that scan stopped; empty if it reached the end. */
+  private ByteString unscanned = ByteString.EMPTY;
 
   private String askedOf = "";
   private int lookUps;
@@ -100,14 +104,19 @@ final class PropValues {
     if (scanned == null && ++lookUps > LOOK_UPS_MAX) {
       scanned = storedProps(id);
     }
-    return scanned == null ? stored(key) : scanned.get(key);
+    boolean passed = unscanned.isEmpty() || Spans.ORDER.compare(key, unscanned) < 0;
+    return scanned != null && passed ? scanned.get(key) : stored(key);
   }
 
   private Map<ByteString, Version> storedProps(String id) {
     Map<ByteString, Version> records = new HashMap<>();
-    for (Span span = Spans.entity(id, Part.PROP, Part.PROP); span != null; ) {
+    long counted = Fiber.recordsCounted();
+    Span span = Spans.entity(id, Part.PROP, Part.PROP);
+    // Any number of removed props may lie among them.
+    while (span != null && Fiber.recordsCounted() - counted < LayerScan.LANE_STEPS_MAX) {
       Page page = LayerScan.present(replica, layer, span);
       Pages.versions(page).forEach(record -> records.put(record.getKey(), record));
+      unscanned = page.getResume();
       span = Spans.after(span, page);
     }
     return records;

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Validation implements AutoCloseable {
   /** More are looked up ahead of the step that admits the commit. */
-  private static final int CHECKS_AT_ONCE = 4;
+  private static final int CHECKS_AT_ONCE = 2;
 
   private final Replica replica;
   private final CommitRequest request;

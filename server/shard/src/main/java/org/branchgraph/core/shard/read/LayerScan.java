@@ -71,6 +71,7 @@ public final class LayerScan {
 
   private boolean usesRows;
   private boolean mayWait = true;
+  private long stepsMax = Long.MAX_VALUE;
   private @Nullable SpanWalk walk;
   private long since;
   private long newest;
@@ -151,7 +152,9 @@ public final class LayerScan {
   /** The span's first page, as of everything applied. */
   public static Page present(Replica replica, int layer, Span span) {
     ScanSpec spec = ScanSpec.newBuilder().setLayer(layer).build();
-    return new LayerScan(replica, spec, Long.MAX_VALUE, null).page(span);
+    LayerScan scan = new LayerScan(replica, spec, Long.MAX_VALUE, null);
+    scan.stepsMax = LANE_STEPS_MAX;
+    return scan.page(span);
   }
 
   /** The newest version met above the stamp, or 0. */
@@ -167,6 +170,7 @@ public final class LayerScan {
   /** For a lane: it throws {@link CacheMiss} where it might wait, and keeps its replies short. */
   void forbidWaiting() {
     mayWait = false;
+    stepsMax = LANE_STEPS_MAX;
   }
 
   /** The same scan from its start, safe on a worker thread. */
@@ -421,6 +425,10 @@ public final class LayerScan {
   private void count(int more) {
     steps += more;
     Fiber.countRecords(more);
+    if (!mayWait && steps > 2 * stepsMax) {
+      // A page cannot end inside a record, so a long history is left to a worker.
+      throw new CacheMiss();
+    }
   }
 
   private long stopBelow(long version) {
@@ -526,7 +534,7 @@ public final class LayerScan {
     int bytesMax = spec.getRoom() > 0 ? Math.min(spec.getRoom(), REPLY_BYTES) : REPLY_BYTES;
     return bytes >= bytesMax
         || visited >= REPLY_RECORDS_VISITED
-        || (!mayWait && steps >= LANE_STEPS_MAX);
+        || steps >= stepsMax;
   }
 
   private static byte[] keyAt(Cursor cursor) {

@@ -45,6 +45,9 @@ public final class Footprint {
 
   private static final long[] NO_BYTES = {};
 
+  /** Working on so many entries takes a millisecond or more. */
+  private static final int LARGE = 16_384;
+
   private record Range(long first, long last) {}
 
   private final int layer;
@@ -121,6 +124,19 @@ public final class Footprint {
     footprint.merge();
     footprint.countPropBytes(request);
     return footprint;
+  }
+
+  /** Whether {@link #of} should run on a worker. */
+  public static boolean isLarge(CommitRequest request) {
+    int entries = request.getChecksCount() + request.getRecordCount();
+    for (int i = 0; i < request.getReadsCount(); i++) {
+      entries += request.getReads(i).getSpansCount();
+    }
+    return entries > LARGE;
+  }
+
+  boolean isLarge() {
+    return size > LARGE;
   }
 
   private void operate(List<PropOperation> all) {

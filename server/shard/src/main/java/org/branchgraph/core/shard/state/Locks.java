@@ -113,6 +113,10 @@ public final class Locks {
   private final Bag<Hold> all = new Bag<>();
   private final List<Hold> scanning = new ArrayList<>();
   private final List<Hold> total = new ArrayList<>();
+
+  /** Those that are not in {@link #byPosition}, since entering them would hold up the lane. */
+  private final List<Hold> large = new ArrayList<>();
+
   private int leases;
 
   public Hold take(CommitRequest request, Footprint footprint, long stamp) {
@@ -134,6 +138,10 @@ public final class Locks {
     if (footprint.hasScans() && hold.guardsReads()) {
       scanning.add(hold);
     }
+    if (footprint.isLarge()) {
+      large.add(hold);
+      return hold;
+    }
     for (int i = 0; i < footprint.size(); i++) {
       byPosition.computeIfAbsent(footprint.position(i), unused -> new ArrayList<>(2)).add(hold);
     }
@@ -147,7 +155,8 @@ public final class Locks {
     leases -= hold.isLease ? 1 : 0;
     scanning.remove(hold);
     total.remove(hold);
-    for (int i = 0; i < hold.footprint.size(); i++) {
+    int entered = large.remove(hold) ? 0 : hold.footprint.size();
+    for (int i = 0; i < entered; i++) {
       long position = hold.footprint.position(i);
       List<Hold> holds = byPosition.get(position);
       Invariants.check(holds.remove(hold), "a hold is at each of its positions");
@@ -242,7 +251,14 @@ public final class Locks {
   }
 
   public List<Hold> at(long position) {
-    return byPosition.getOrDefault(position, List.of());
+    List<Hold> holds = byPosition.getOrDefault(position, List.of());
+    for (int i = 0; i < large.size(); i++) {
+      if (large.get(i).footprint.has(position)) {
+        holds = new ArrayList<>(holds);
+        holds.add(large.get(i));
+      }
+    }
+    return holds;
   }
 
   public @Nullable Hold anyPrepare() {
