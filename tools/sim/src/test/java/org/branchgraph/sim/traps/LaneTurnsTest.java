@@ -1,16 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.shard.Upkeep;
-import org.branchgraph.core.shard.Rewrite;
-import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.graph.Version;
-import java.util.stream.LongStream;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,15 +8,26 @@ import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -118,21 +118,29 @@ class LaneTurnsTest {
     Stage.playWithAmpleCaches(
         stage -> {
           List<String> keys = IntStream.range(0, 6000).mapToObj("%05d"::formatted).toList();
-          long linked =
-              stage.main.write(tx -> keys.forEach(key -> tx.edit(link(stage, key, false))));
-          SimBranch atFollower = stage.via(2);
-          stage.world.sleep(2000);
-          stage.node(2).host().process().setWorkerMillis(500);
-          assertThat(atFollower.weakAfter(linked).linksFrom(stage.left)).hasSize(keys.size());
-          stage.main.write(tx -> tx.edit(link(stage, keys.get(17), true)));
-          long changed = stage.main.write(tx -> tx.link(stage.left, "is_later", "root"));
-          stage.world.sleep(2000);
-          long steps = stage.node(2).host().store().steps();
+          stage.main.write(tx -> keys.forEach(key -> tx.edit(link(stage, key, false))));
+          List<SimNode> nodes = stage.cluster.nodes();
+          // That empties the caches.
+          nodes.forEach(SimNode::crash);
+          nodes.forEach(SimNode::start);
+          stage.cluster.awaitHealthy();
+          stage.world.sleep(5000);
+          SimBranch main = stage.via(2);
+          nodes.forEach(node -> node.host().process().setWorkerMillis(2000));
+          Promise<Done> loading = stage.world.start(() -> main.strong().linksFrom(stage.left));
+          stage.world.sleep(50);
+          nodes.forEach(node -> node.host().process().setWorkerMillis(0));
+          main.write(tx -> tx.edit(link(stage, keys.get(17), true)));
+          main.write(tx -> tx.link(stage.left, "is_later", "root"));
+          loading.await();
+          stage.world.sleep(3000);
+          SimStore store = stage.cluster.leaderOf(stage.leftShard).host().store();
+          long steps = store.steps();
 
-          assertThat(atFollower.weakAfter(changed).linksFrom(stage.left))
+          assertThat(main.strong().linksFrom(stage.left))
               .hasSize(keys.size())
               .noneMatch(link -> link.getKey().equals(keys.get(17)));
-          assertThat(stage.node(2).host().store().steps() - steps).isLessThan(keys.size() / 2);
+          assertThat(store.steps() - steps).isLessThan(keys.size() / 2);
         });
   }
 
@@ -148,7 +156,10 @@ class LaneTurnsTest {
           long stamp = fork.write(tx -> tx.set(stage.left, Map.of("z", 1)));
           for (long version = stamp - 3; version < stamp; version++) {
             long at = version;
-            store(stage, fork, Lists.transform(removed, each -> each.toBuilder().setStamp(at).build()));
+            store(
+                stage,
+                fork,
+                Lists.transform(removed, each -> each.toBuilder().setStamp(at).build()));
           }
           Consumer<SimTransaction> conditions =
               tx -> IntStream.range(0, 20).forEach(i -> tx.add(stage.left, Map.of("n" + i, 1)));
@@ -173,12 +184,20 @@ class LaneTurnsTest {
                   .toList());
           Gateway gateway = stage.node(0).gateway();
           ScanSpec all =
-              ScanSpec.newBuilder().setLayer(stage.main.id()).setStamp(stamp).setHistory(true).build();
+              ScanSpec.newBuilder()
+                  .setLayer(stage.main.id())
+                  .setStamp(stamp)
+                  .setHistory(true)
+                  .build();
           Supplier<Page> read =
               () ->
-                  gateway.reader().layers().scan(all, Spans.of(level.getKey()), gateway.lane().deadline(5000));
+                  gateway
+                      .reader()
+                      .layers()
+                      .scan(all, Spans.of(level.getKey()), gateway.lane().deadline(5000));
 
-          assertThat(stage.world.lane().on(gateway.lane(), read).await().getCount()).isEqualTo(LINKS + 1);
+          assertThat(stage.world.lane().on(gateway.lane(), read).await().getCount())
+              .isEqualTo(LINKS + 1);
         });
   }
 

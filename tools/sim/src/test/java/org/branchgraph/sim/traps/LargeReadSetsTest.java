@@ -1,7 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.api.Get;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,10 +8,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Get;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;

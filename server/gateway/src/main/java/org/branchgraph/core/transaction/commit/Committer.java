@@ -154,9 +154,7 @@ public final class Committer {
       entries += whole.getReads(i).getSpansCount();
     }
     return new Work(deadline)
-        .compute(
-            Weights.ENTRY * entries,
-            () -> requireSmallEnough(Participants.split(map, whole)));
+        .compute(Weights.ENTRY * entries, () -> requireSmallEnough(Participants.split(map, whole)));
   }
 
   private long attempt(CatalogView map, CommitRequest whole) {

@@ -1,10 +1,10 @@
 package org.branchgraph.core.transaction.snapshot;
 
-import java.util.function.Supplier;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -247,7 +247,9 @@ public final class StrongSnapshot implements Snapshot {
     Reads.Builder reads = Reads.newBuilder().setSince(stamp).setCollector(collector);
     List<Span> spans = read.toList();
     Supplier<Reads> encode = () -> reads.addAllSpans(Span.toMessages(spans)).build();
-    return spans.size() > SPANS_ENCODED_ON_LANE ? router.lane().offload(encode).await() : encode.get();
+    return spans.size() > SPANS_ENCODED_ON_LANE
+        ? router.lane().offload(encode).await()
+        : encode.get();
   }
 
   @Override

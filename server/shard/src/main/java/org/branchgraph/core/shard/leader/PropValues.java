@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.leader;
 
-import org.branchgraph.core.runtime.Fiber;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.shard.PropOperation;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.read.LayerScan;

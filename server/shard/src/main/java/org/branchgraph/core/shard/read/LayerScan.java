@@ -532,9 +532,7 @@ public final class LayerScan {
 
   private boolean isSpent() {
     int bytesMax = spec.getRoom() > 0 ? Math.min(spec.getRoom(), REPLY_BYTES) : REPLY_BYTES;
-    return bytes >= bytesMax
-        || visited >= REPLY_RECORDS_VISITED
-        || steps >= stepsMax;
+    return bytes >= bytesMax || visited >= REPLY_RECORDS_VISITED || steps >= stepsMax;
   }
 
   private static byte[] keyAt(Cursor cursor) {
