@@ -1,5 +1,7 @@
 package org.branchgraph.cli;
 
+import picocli.CommandLine.Mixin;
+import java.io.IOException;
 import com.google.common.collect.Iterables;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -56,7 +58,14 @@ final class ReviveCommand extends ClientCommand {
       description = "Put a quarantined branch back into use as it is. May be repeated.")
   private List<String> accepted = List.of();
 
+  @Mixin private NodeKeyOptions nodeKey;
+
   private boolean done;
+
+  @Override
+  Database connect(ClientOptions client) throws IOException {
+    return nodeKey.connect(client);
+  }
 
   @Override
   void run(Database db) {
