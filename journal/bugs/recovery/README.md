@@ -3,6 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [fork-gets-a-lost-id](fork-gets-a-lost-id.md) | After `revive`, a new fork showed the records of a lost one |
+| [half-a-commit](half-a-commit.md) | `revive` left half a commit, and readers saw it |
 | [id-of-a-lost-fork](id-of-a-lost-fork.md) | A new fork passed for the lost one whose id it had |
 | [lost-majority-returns](lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
 | [revival-brings-back-pruned](revival-brings-back-pruned.md) | After `revive`, a deleted tag or branch comes back and is read wrongly |

@@ -1,6 +1,6 @@
 # Lost nodes that return together serve the state from before a revival
 
-**Still open.** Found by a model, testing independently. Two nodes were off during `revive`, and were started on their old folders while the survivor was paused.
+Found by a model, testing independently. Two nodes were off during `revive`, and were started on their old folders while the survivor was paused.
 They gave old strong reads, and acknowledged commits that were erased when they heard of the revival.
 
 **Cause.** They are a majority of the old groups, and nothing that they can reach knows better. To them, two executions are the same: this one, and one in which all three
@@ -21,4 +21,7 @@ A model that tested the copy found two gaps: [a second revival](rival-revivals.m
 
 **Cost.** If two nodes restart together while the third is frozen, the shards serve after 30 s.
 
-**Test.** `RevivalOfShardsTest.lostNodesThatStartWhileTheSurvivorIsSilentServeNothingOld`, which is expected to fail. `…WhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased` and `LastCopyTest.twoNodesThatStartTogetherGoOnWithoutOneThatStaysFrozen` show the wait and its end. `whatLostNodesAcknowledgeBeforeTheyHearOfTheRevivalIsSetAside` and `SetAsideFoldersTest` show the copy.
+**Closed, as far as it can be.** After a boot a replica now waits for every silent voter, which replaced the 30 s wait. And a revival has an id that every connection checks, so a lost node [learns of it](../../design/revival.md#second-design-collect-plan-apply) from any node that it reaches, and not only from the catalog.
+If the catalog was revived, the whole folder is set aside. What is left is nodes that have not booted and reach nobody who knows. To them nothing has happened but the silence of one peer, so that case is outside the fault model.
+
+**Test.** `LostNodesReturnTest`, above all `lostNodesThatBootWhileTheSurvivorIsSilentServeNothingOld` and `aShardsLostNodesThatReachOnlyItsSurvivorAcknowledgeNothingThatIsLost`.

@@ -11,6 +11,8 @@ A revival leaps to a higher version from an older state.
 **Earlier releases.** 0.3.1 (b2a09857) gives the same wrong answers, since its versions leap too. If the deletion was made under a first revival that the second missed, 0.3.1 answered `Expired` and `NotFound` in 2 of 2 seeds.
 Since 87ab3e29 the later revival prevails, and that case is read wrongly too.
 
-**Not fixed,** and no fix has been tried. A shard that is confirmed could tell the catalog how far it has pruned, but it does not remember which tags and layers that took.
+**Fix.** Two rules of [collect, plan, apply](../../design/revival.md#second-design-collect-plan-apply). Every node must answer or be named as lost, so the copies that know of the deletion are found. And each replica reports the newest version by which it has pruned, also from the unapplied end of its log. If that is above the newest catalog found, the command refuses.
 
-**Test.** `MissedByRevivalTest.aTagThatComesBackAfterItWasPrunedIsReadRightOrRefused` and `aBranchThatComesBackAfterItWasErasedIsReadRightOrRefused`, both expected to fail.
+**Cost.** A survivor whose shards have heard more than any catalog that is left needs a lost node or a backup, even if nothing was deleted in between. The shard remembers only the version, not what it pruned.
+
+**Test.** `MissedByRevivalTest.aTagThatWasDeletedAndPrunedDoesNotComeBack`, `aBranchThatWasDeletedAndErasedDoesNotComeBack` and `aCatalogThatIsOlderThanAReplicasPruningIsNotRevived`.

@@ -15,3 +15,5 @@ The stamp that `revive` names is the lowest of the parent's and its children's, 
 **Cost.** The child is unavailable for one more change of the catalog.
 
 **Test.** `RevivalOfShardsTest.aSplitThatOnlyTheSurvivorsCatalogMissedLeavesEveryEntityReadable`, and `MissedByRevivalTest.splitsThatOnlyTheSurvivorsShardsKnowAreListedAndRefilled` for several splits and a crash.
+
+**Since then.** [Collect, plan, apply](../../design/revival.md#second-design-collect-plan-apply) lists such children in the revival itself, and `Relisting` is gone. The tests of returning nodes are in `LostNodesReturnTest`.

@@ -7,6 +7,6 @@
 
 **Cause.** The row still has the positions of the child, which no node holds any more. `Reviver.examine` wants the survivor's replicas to cover the row, and cannot tell a child that was dropped from one that moved away with its data.
 
-**Not fixed,** and no fix has been tried. Narrowing the row would be right only if the child was dropped.
+**Fix.** With [collect, plan, apply](../../design/revival.md#second-design-collect-plan-apply) the survivor's own copy of the catalog is found, and usually knows of the drop. If none does, positions without a replica are given up only if no branch has its layer there, which is the steward's condition for dropping a shard.
 
-**Test.** `MissedByRevivalTest.aShardIsRevivedAlthoughTheCatalogMissedThatItsChildCameAndWent`, expected to fail.
+**Test.** `MissedByRevivalTest.aShardIsRevivedAlthoughAMemberOfTheCatalogMissedThatItsChildCameAndWent`, and `ShardPlannerTest` for the case in which no copy knows.

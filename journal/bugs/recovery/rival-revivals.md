@@ -31,6 +31,9 @@ While both histories of a shard have a leader and neither is confirmed, both can
 
 **Test.** `RevivalOfShardsTest.aSecondRevivalFromAnotherSurvivorSetsTheFirstOnesStoreAside` and `MissedByRevivalTest`. `aNodeThatMissedOnlyTheLaterOfTwoRevivalsInARowKeepsItsFolder` shows that revivals in a row are no rivals.
 
-**Still open.** Two histories of an unconfirmed shard both take commits. `MissedByRevivalTest.commitsAfterASecondRevivalAreKeptWhicheverHistoryOfTheShardTookThem`, which is expected to fail, keeps both leaders from the catalog and gives each a gateway.
-Both acknowledged a commit in 4 of 4 seeds, and the old members' was then gone. No fix has been tried. A leader could wait for its confirmation, but it would first have to know of the revival.
-The order of revivals also made [a pruned tag or branch come back](revival-brings-back-pruned.md) in one more case.
+**What stayed open.** Two histories of an unconfirmed shard both took commits, in 4 of 4 seeds, and two revivals in one second mixed.
+
+**The fix that replaced all this.** In [collect, plan, apply](../../design/revival.md#second-design-collect-plan-apply) a folder that missed a revival cannot revive again while any node is unaccounted for, or any shard would have no replica. If it truly has all shards, its revival gets another random id, and the two never connect. No clock decides.
+The attempt in 19596b2e had the right idea, but gave up folders that nobody had named. Now every folder that is given up was named.
+
+**Test now.** `MissedByRevivalTest.commitsAfterAnAttemptAtASecondRevivalAreKept`, `LostNodesReturnTest.rivalRevivalsStayApartUntilTheFoldersOfOneAreEmptied` and `ApplyingARevivalTest`. The tests named further up went with the rules that they checked.

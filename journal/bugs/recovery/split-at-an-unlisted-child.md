@@ -8,6 +8,6 @@ The new shard had no leader, also five minutes after all nodes were back. Withou
 **Cause.** `Leader.split` takes a split at the shard's end for a repeat, whichever child it names. So the catalog writes a row for a child that no replica has founded.
 `Hosting.coverToSplit` then does not list the real child, since a row starts where it does.
 
-**Not fixed,** and no fix has been tried. The parent could remember the id of its last child, and refuse another.
+**Fix.** No child stays unlisted: [collect, plan, apply](../../design/revival.md#second-design-collect-plan-apply) lists them all before the catalog serves, or refuses. A leader also checks that its split is still in the catalog before it logs it.
 
-**Test.** `MissedByRevivalTest.aSplitWhereAnUnlistedChildBeginsLeavesThatChildReadable`, expected to fail.
+**Test.** `MissedByRevivalTest.aChildThatAMemberOfTheCatalogMissedIsListedWhereItHasMoved` and `splitsOfAShardThatKeptItsMajorityAreListed`.

@@ -14,3 +14,5 @@ So is any replica that a newly revived catalog does not list. A revived catalog 
 **Cost.** Shard ids have a gap after a revival of the catalog.
 
 **Test.** `RevivalOfShardsTest.lostNodesWithASplitThatTheSurvivorMissedSetItsChildAsideAndGetTheShardBack`.
+
+**Since then.** [Collect, plan, apply](../../design/revival.md#second-design-collect-plan-apply) lists such children in the revival itself, and `Relisting` is gone. The tests of returning nodes are in `LostNodesReturnTest`.

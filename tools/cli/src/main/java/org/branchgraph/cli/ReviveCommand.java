@@ -41,7 +41,8 @@ final class ReviveCommand extends ClientCommand {
       """
       A quarantined branch takes no commits, and is read only up to its stamp. Later commits may be left in part.
       To go on from a whole state:       branchgraph branch fork NEW --from BRANCH --at STAMP
-      To go on with all that is left:    branchgraph revive --accept-branch BRANCH, and then `check`""";
+      To go on with all that is left:    branchgraph revive --accept-branch BRANCH
+      Once `status` is healthy, `check` finds any links that partial commits have left dangling.""";
 
   @Parameters(
       paramLabel = "NODE",
