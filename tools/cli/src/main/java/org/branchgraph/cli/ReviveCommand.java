@@ -1,8 +1,7 @@
 package org.branchgraph.cli;
 
-import picocli.CommandLine.Mixin;
-import java.io.IOException;
 import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

@@ -15,6 +15,7 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.cluster.hosting.RoomCheck;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -159,6 +160,7 @@ public final class MergeApi {
       throw INVALID_ARGUMENT.because(
           "'" + target.getName() + "' is a read-only mirror; fork it, and merge into the fork");
     }
+    Quarantine.requireInUse(target);
   }
 
   /** Empty if the merge is large and has been begun, or if it has to wait for another. */

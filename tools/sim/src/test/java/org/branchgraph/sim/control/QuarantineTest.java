@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.sim.Seeds;
@@ -68,6 +70,9 @@ class QuarantineTest {
           SimBranch whole = main.forkAt("whole", kept);
           whole.write(tx -> tx.set(stage.from(), Map.of("v", 99)));
           assertThat(whole.read(stage::amounts)).containsExactly(99L, 0L);
+          var merge = MergeRequest.newBuilder().setSource("whole").setTarget("main");
+          assertRefused(
+              () -> stage.cluster().client().call(MergesGrpc.getMergeMethod(), merge.build()));
 
           stage.operator().accept("main");
           assertThat(main.read(stage::amounts)).containsExactly(100L, 100L);

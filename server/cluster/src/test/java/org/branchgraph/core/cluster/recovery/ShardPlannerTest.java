@@ -1,21 +1,22 @@
 package org.branchgraph.core.cluster.recovery;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import org.branchgraph.core.cluster.Groups;
-import org.branchgraph.core.cluster.Roster;
-import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.graph.Keys;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import org.branchgraph.core.graph.Part;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.junit.jupiter.api.Test;
-import org.branchgraph.core.log.Member;
-import org.branchgraph.core.catalog.Branch;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.log.Member;
+import org.junit.jupiter.api.Test;
 
 /** A row has layers 10 to 30. Nodes b and c are lost, and the replica on a ends at layer 20. */
 class ShardPlannerTest {
@@ -58,7 +59,8 @@ class ShardPlannerTest {
     Delta catalog =
         Draft.first(
             update -> {
-              MEMBERS.forEach(each -> Roster.put(update, NodeRow.newBuilder().setAddress(each.getNode())));
+              MEMBERS.forEach(
+                  each -> Roster.put(update, NodeRow.newBuilder().setAddress(each.getNode())));
               Groups.put(update, ROW.toBuilder());
               update.put(Branch.newBuilder().setId(branch).setName("study"));
             });
