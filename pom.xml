@@ -229,6 +229,11 @@
         <version>2026.08.1</version>
       </dependency>
       <dependency>
+        <groupId>com.google.re2j</groupId>
+        <artifactId>re2j</artifactId>
+        <version>1.8</version>
+      </dependency>
+      <dependency>
         <groupId>org.opencypher</groupId>
         <artifactId>tck</artifactId>
         <version>1.0.0-M23</version>

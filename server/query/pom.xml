@@ -18,6 +18,10 @@
       <artifactId>branchgraph-gateway</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.neo4j</groupId>
       <artifactId>cypher-v25-antlr-parser</artifactId>
     </dependency>

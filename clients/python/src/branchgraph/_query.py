@@ -41,10 +41,11 @@ class Result:
     so can be read only once. Use it from one thread at a time.
     """
 
-    def __init__(self, columns: Sequence[str], source: _Source, stamp: int | None) -> None:
+    def __init__(
+        self, columns: Sequence[str], source: _Source, transaction: "Transaction | None"
+    ) -> None:
         self.columns: list[str] = list(columns)
-        self.stamp = stamp
-        """Of a lone query's commit, or else of its snapshot. None if it read many branches."""
+        self._transaction = transaction
         self._source = source
         self._kept: list[_Page] = []
         self._fetched = 0
@@ -70,6 +71,12 @@ class Result:
             width = range(len(self.columns) - len(front))
             while length_hint(data):
                 yield (*front, *[_data.decode(data) for _ in width])
+
+    @property
+    def stamp(self) -> int | None:
+        """Of its transaction's commit, or else of its snapshot. None if it read many branches."""
+        transaction = self._transaction
+        return None if transaction is None else transaction.stamp or transaction.snapshot
 
     def frame(self) -> Any:
         """All rows as a pandas DataFrame. Ints and bools with nulls get pandas' nullable types."""
@@ -180,7 +187,7 @@ def request(text: str, params: Parameters | None) -> Request:
 
 def within(transaction: "Transaction", query: Request, timeout: float | None) -> Result:
     cursor = _Cursor(transaction, query, timeout)
-    return Result(cursor.first.columns, cursor, transaction.snapshot)
+    return Result(cursor.first.columns, cursor, transaction)
 
 
 def alone(transaction: "Transaction", query: Request, timeout: float | None) -> Result:
@@ -189,12 +196,13 @@ def alone(transaction: "Transaction", query: Request, timeout: float | None) -> 
     try:
         cursor = _Cursor(transaction, query, timeout)
         if not cursor.first.edits:
-            return Result(cursor.first.columns, cursor, transaction.snapshot)
+            return Result(cursor.first.columns, cursor, transaction)
         cursor.fetch_all()
     except BaseException:
         transaction.rollback()
         raise
-    return Result(cursor.first.columns, cursor, transaction.commit())
+    transaction.commit()
+    return Result(cursor.first.columns, cursor, transaction)
 
 
 class _Across:

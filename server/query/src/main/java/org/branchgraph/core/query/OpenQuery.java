@@ -15,6 +15,7 @@ import org.branchgraph.api.QueryPage;
 import org.branchgraph.core.query.check.QueryChecker;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.function.Regexes;
 import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.StoredGraph;
 import org.branchgraph.core.query.parse.QueryParser;
@@ -65,7 +66,10 @@ final class OpenQuery {
     RandomGenerator random = transaction.deadline().lane().random();
     environment =
         new Environment(
-            new EditedGraph(new StoredGraph(host.reader(), meter), meter, random), meter, random);
+            new EditedGraph(new StoredGraph(host.reader(), meter), meter, random),
+            meter,
+            random,
+            new Regexes());
     data = new Data(environment.graph(), meter);
   }
 
@@ -83,8 +87,10 @@ final class OpenQuery {
     }
     rows = compiled.execution().open();
     QueryPage.Builder first = compiled.writes() ? write() : next();
-    // Also a query that reads nothing has a stamp.
-    transaction.fixSnapshot();
+    if (first.getEdits() == 0) {
+      // Also a query that reads nothing has a stamp.
+      transaction.fixSnapshot();
+    }
     return first.addAllColumns(compiled.execution().columns());
   }
 

@@ -1,13 +1,16 @@
 package org.branchgraph.sim.client;
 
+import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
 import static org.branchgraph.api.ErrorCode.OUTCOME_UNKNOWN;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.branchgraph.api.Anchors;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Commit;
+import org.branchgraph.api.Datum;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entities;
 import org.branchgraph.api.Entity;
@@ -17,6 +20,8 @@ import org.branchgraph.api.IdPage;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.LinkPage;
 import org.branchgraph.api.ListLinks;
+import org.branchgraph.api.Query;
+import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
@@ -139,6 +144,48 @@ public final class SimTransaction implements Edits {
       scan.setCursor(page.getCursor());
     } while (!scan.getCursor().isEmpty());
     return entities;
+  }
+
+  /**
+   * All rows of a query that returns no maps, entities, links or paths. An error leaves it open.
+   */
+  public List<List<Object>> query(String text) {
+    Query.Builder query = Query.newBuilder().setText(text);
+    QueryPage page = queryPage(query);
+    int columns = page.getColumnsCount();
+    List<Datum> data = new ArrayList<>(page.getValuesList());
+    while (page.getCursor() != 0) {
+      page = queryPage(query.setCursor(page.getCursor()));
+      data.addAll(page.getValuesList());
+    }
+    List<List<Object>> rows = new ArrayList<>();
+    for (Iterator<Datum> left = data.iterator(); left.hasNext(); ) {
+      rows.add(values(columns, left));
+    }
+    return rows;
+  }
+
+  public QueryPage queryPage(Query.Builder query) {
+    QueryPage page = send(Request.newBuilder().setQuery(query)).getQuery();
+    if (page.hasProblem()) {
+      throw new ClientError(INVALID_ARGUMENT, page.getProblem().getMessage());
+    } else if (page.getEdits() > 0 && !edited) {
+      edited = true;
+      resolve.setAnchor(page.getAnchor());
+    }
+    return page;
+  }
+
+  private static List<Object> values(int count, Iterator<Datum> data) {
+    List<Object> values = new ArrayList<>();
+    while (values.size() < count) {
+      Datum datum = data.next();
+      values.add(
+          datum.hasList()
+              ? values(datum.getList(), data)
+              : datum.getAllFields().values().stream().findAny().orElse(Props.NONE));
+    }
+    return values;
   }
 
   /** Returns the stamp. If the answer is lost it asks for the outcome, up to the timeout. */

@@ -37,6 +37,8 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Garbage that comes back to life at each step of its sweep, and marks that are simply wrong. */
 class RevivalTest {
@@ -195,6 +197,27 @@ class RevivalTest {
           sweepChain(scene, () -> tx.send(Request.newBuilder().setFrame(frame)));
           tx.rollback();
           assertThat(entities(scene.main)).containsExactly(left);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "MATCH (n:T) RETURN count(*); a b c hub",
+        "MATCH (n {`~id`: 'b'}) RETURN 1; b c hub",
+        "MATCH ({`~id`: 'hub'})<--(n) RETURN count(*); c hub",
+        "MATCH ({`~id`: 'hub'})<-[*..2]-(n) RETURN count(DISTINCT n); b c hub",
+        "MATCH (n:None) RETURN count(*); hub"
+      })
+  void queryHoldsWhatItReads(String query, String left) {
+    Scene.play(
+        scene -> {
+          SimTransaction tx = scene.main.strong();
+          sweepChain(scene, () -> tx.query(query));
+          tx.rollback();
+          assertThat(entities(scene.main)).containsExactly(left.split(" "));
         });
   }
 

@@ -5,4 +5,5 @@ import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.value.Meter;
 
 /** What a running query can use. */
-public record Environment(EditedGraph graph, Meter meter, RandomGenerator random) {}
+public record Environment(
+    EditedGraph graph, Meter meter, RandomGenerator random, Regexes regexes) {}

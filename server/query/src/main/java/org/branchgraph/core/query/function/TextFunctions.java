@@ -10,15 +10,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Type;
 
 /** Functions of strings. Positions and lengths count code points. */
 final class TextFunctions {
-  private static final int PATTERN_CHARS_MAX = 2000;
 
   /** A search that compares no more characters than this, at worst, need not give way. */
   private static final int SHORT_SEARCH = 1 << 20;
@@ -52,7 +49,7 @@ final class TextFunctions {
     test(table, "STARTS WITH", it -> it.text(0).startsWith(it.text(1)));
     test(table, "ENDS WITH", it -> it.text(0).endsWith(it.text(1)));
     test(table, "CONTAINS", it -> indexOf(it.text(0), it.text(1), 0, it.meter()) >= 0);
-    test(table, "=~", TextFunctions::matches);
+    test(table, "=~", it -> it.environment().regexes().matches(it.text(0), it.text(1), it.meter()));
   }
 
   static long length(String text) {
@@ -130,44 +127,5 @@ final class TextFunctions {
       }
     }
     return -1;
-  }
-
-  private static boolean matches(Arguments it) {
-    String expression = it.text(1);
-    if (expression.length() > PATTERN_CHARS_MAX) {
-      throw new QueryError("a regular expression may have " + PATTERN_CHARS_MAX + " characters");
-    }
-    it.meter().tick(expression.length());
-    try {
-      return Pattern.compile(expression).matcher(new MeteredText(it.text(0), it.meter())).matches();
-    } catch (PatternSyntaxException malformed) {
-      throw new QueryError("the regular expression is malformed: " + malformed.getDescription());
-    } catch (StackOverflowError deep) {
-      throw new QueryError("the regular expression repeats a group too often for this string");
-    }
-  }
-
-  /** Makes a match that backtracks give way, and end with its query. */
-  private record MeteredText(String text, Meter meter) implements CharSequence {
-    @Override
-    public char charAt(int index) {
-      meter.tick(1);
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.subSequence(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
   }
 }

@@ -2,6 +2,7 @@ package org.branchgraph.core.query.graph;
 
 import static org.branchgraph.core.query.value.Null.NULL;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
@@ -152,7 +153,9 @@ public final class EditedGraph implements Graph {
       own = newLinks.get(side.otherEnd());
     }
     Iterator<Relationship> old =
-        isStored(side.node()) ? stored.links(side) : Collections.emptyIterator();
+        isStored(side.node())
+            ? Iterators.filter(stored.links(side), this::remainsStored)
+            : Collections.emptyIterator();
     return Iterators.filter(
         Iterators.concat(old, own.iterator()),
         link -> {
@@ -181,10 +184,15 @@ public final class EditedGraph implements Graph {
 
   public boolean isDeleted(Relationship link) {
     LinkChange change = links.get(link);
-    boolean detached =
-        (change == null || change.stored)
-            && (isDetached(link.source()) || isDetached(link.target()));
-    return detached || (change != null && change.props == null);
+    return change != null && change.created ? change.props == null : !remainsStored(link);
+  }
+
+  /** Whether the stored link of this name is still there. */
+  private boolean remainsStored(Relationship link) {
+    LinkChange change = links.get(link);
+    return (change == null || !change.deletesStored)
+        && !isDetached(link.source())
+        && !isDetached(link.target());
   }
 
   private boolean isDetached(Node node) {
@@ -245,20 +253,11 @@ public final class EditedGraph implements Graph {
     if (key != null && Iterators.contains(links(new Side(source, false, type, target)), link)) {
       throw new QueryError("the relationship " + link.elementId() + " exists already");
     }
-    LinkChange earlier = links.get(link);
-    // One that was stored, and has been deleted by itself, is simply given new props.
-    boolean restores =
-        earlier != null
-            && earlier.stored
-            && !isDetached(source)
-            && !isDetached(target)
-            && isStored(source)
-            && isStored(target);
-    change(link, restores).props = new TreeMap<>();
-    if (!restores) {
-      newLinks.put(source, link);
-      newLinks.put(target, link);
-    }
+    LinkChange change = change(link);
+    change.created = true;
+    change.props = new TreeMap<>();
+    newLinks.put(source, link);
+    newLinks.put(target, link);
     return link;
   }
 
@@ -281,7 +280,7 @@ public final class EditedGraph implements Graph {
     if (props == null) {
       props = props(link);
       meter.memory().add(meter.weigh(props));
-      change(link, true).props = props;
+      change(link).props = props;
     }
     keep(name, value, value == NULL ? props.remove(name) : props.put(name, value));
   }
@@ -320,8 +319,9 @@ public final class EditedGraph implements Graph {
 
   public void delete(Relationship link) {
     if (!isDeleted(link)) {
-      LinkChange change = links.get(link);
-      change(link, change == null || change.stored).props = null;
+      LinkChange change = change(link);
+      change.deletesStored |= !change.created;
+      change.props = null;
     }
   }
 
@@ -356,16 +356,11 @@ public final class EditedGraph implements Graph {
     for (List<Node> batch : Lists.partition(deleted, BatchReader.SPANS_MAX)) {
       stored.fetchLinks(batch.stream().flatMap(node -> sidesToCheck(node).stream()).toList());
       for (Node node : batch) {
-        Iterator<Relationship> left =
-            change(node).exists ? Collections.emptyIterator() : newLinks.get(node).iterator();
-        for (Side side : sidesToCheck(node)) {
-          left =
-              Iterators.concat(
-                  left,
-                  Iterators.filter(
-                      stored.links(side), link -> !newLinks.containsEntry(node, link)));
-        }
-        if (Iterators.any(left, link -> !isDeleted(link))) {
+        boolean hasNew =
+            !change(node).exists && !Iterables.all(newLinks.get(node), this::isDeleted);
+        if (hasNew
+            || sidesToCheck(node).stream()
+                .anyMatch(side -> Iterators.any(stored.links(side), this::remainsStored))) {
           throw change(node)
               .at
               .error(
@@ -393,10 +388,12 @@ public final class EditedGraph implements Graph {
     return change;
   }
 
-  private LinkChange change(Relationship link, boolean isStored) {
-    LinkChange change = new LinkChange(isStored);
-    if (links.put(link, change) == null) {
+  private LinkChange change(Relationship link) {
+    LinkChange change = links.get(link);
+    if (change == null) {
       admitChange(link);
+      change = new LinkChange();
+      links.put(link, change);
     }
     return change;
   }

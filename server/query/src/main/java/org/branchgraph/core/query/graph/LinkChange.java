@@ -5,13 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a query has done to one link. */
 final class LinkChange {
-  /** Whether the transaction had it before the query. */
-  final boolean stored;
+  /** The stored link is deleted. It stays so if the query creates one of its name. */
+  boolean deletesStored;
+
+  boolean created;
 
   /** All of them; absent once it is deleted. */
   @Nullable Map<String, Object> props;
-
-  LinkChange(boolean stored) {
-    this.stored = stored;
-  }
 }

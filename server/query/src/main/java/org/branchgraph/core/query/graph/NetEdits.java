@@ -28,7 +28,7 @@ final class NetEdits {
   List<Edit> of(Map<Node, NodeChange> nodes, Map<Relationship, LinkChange> links) {
     links.forEach(
         (link, change) -> {
-          if (change.stored && change.props == null) {
+          if (change.deletesStored) {
             add(Edit.newBuilder().setUnlink(link.name()));
           }
         });

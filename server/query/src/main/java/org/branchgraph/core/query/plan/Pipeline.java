@@ -7,35 +7,22 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
 import org.jspecify.annotations.Nullable;
 
 /** A plan that is being made. */
 final class Pipeline {
-  /** Each takes some frames of the stack. */
-  private static final int STEPS_MAX = 1000;
-
   private final List<Step> steps = new ArrayList<>();
   private final Set<String> bound;
-
-  /** Of this and the enclosing plans. */
-  private int depth;
 
   Pipeline(Collection<String> bound) {
     this.bound = new LinkedHashSet<>(bound);
   }
 
   /** For a plan that runs for each of this one's rows. */
-  Pipeline nested(Collection<String> visible) {
-    Pipeline nested = new Pipeline(visible);
-    nested.depth = depth;
-    return nested;
-  }
-
   Pipeline nested() {
-    return nested(bound);
+    return new Pipeline(bound);
   }
 
   /** The variables that its rows have so far. */
@@ -52,10 +39,7 @@ final class Pipeline {
   }
 
   void add(Step step, Collection<String> variables) {
-    if (++depth > STEPS_MAX) {
-      throw new QueryError(
-          "a query may have " + STEPS_MAX + " steps; pass data as parameters, and use UNWIND");
-    }
+    Plan.requireFewSteps(steps.size() + 1);
     steps.add(step);
     bound.addAll(variables);
   }

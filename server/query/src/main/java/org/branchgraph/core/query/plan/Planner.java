@@ -167,7 +167,7 @@ public final class Planner {
             part ->
                 new Planner(
                     part,
-                    pipeline.nested(call.importsByWith(part) ? pipeline.bound() : imports),
+                    new Pipeline(call.importsByWith(part) ? pipeline.bound() : imports),
                     imports,
                     query.distinct()));
     if (query.returns()) {

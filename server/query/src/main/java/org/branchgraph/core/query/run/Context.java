@@ -4,18 +4,42 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.plan.Plan;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.runtime.Invariants;
 
 /** What all operators and expressions of one query share. */
-record Context(Environment environment, Map<String, Object> parameters) {
+final class Context {
+  private final Environment environment;
+  private final Map<String, Object> parameters;
+  private int steps;
+
+  Context(Environment environment, Map<String, Object> parameters) {
+    this.environment = environment;
+    this.parameters = parameters;
+  }
+
+  Environment environment() {
+    return environment;
+  }
+
+  Object parameter(String name) {
+    return Invariants.present(parameters.get(name), "a parameter");
+  }
+
   Meter meter() {
     return environment.meter();
   }
 
   EditedGraph graph() {
     return environment.graph();
+  }
+
+  /** Call it for each step of the query and of its subqueries. */
+  void countStep() {
+    Plan.requireFewSteps(++steps);
   }
 
   Formula compile(Expr expr, Layout layout) {
@@ -30,6 +54,7 @@ record Context(Environment environment, Map<String, Object> parameters) {
   Prefetch bodiesAt(int slot) {
     return rows -> {
       if (rows.size() > 1) {
+        meter().tick(rows.size());
         graph()
             .fetchBodies(
                 rows.stream()

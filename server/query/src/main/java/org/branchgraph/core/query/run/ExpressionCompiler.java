@@ -25,7 +25,6 @@ import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.Relationship;
-import org.branchgraph.core.runtime.Invariants;
 
 /** Turns an expression into a function of a row, and notes what that will read. */
 final class ExpressionCompiler {
@@ -84,15 +83,10 @@ final class ExpressionCompiler {
     return switch (expr) {
       case Expr.Literal it -> _ -> it.value();
       case Expr.Parameter it -> {
-        Object value = Invariants.present(context.parameters().get(it.name()), "a parameter");
+        Object value = context.parameter(it.name());
         yield _ -> value;
       }
-      case Expr.Variable it ->
-          throw it.at()
-              .error(
-                  "the variable "
-                      + QueryError.quote(it.name())
-                      + " is not known yet where it is used");
+      case Expr.Variable it -> throw Layout.unknown(it.name()).at(it.at());
       case Expr.Property it -> {
         Evaluator subject =
             it.key().equals(Graph.ID) ? compile(it.subject()) : withBody(it.subject());

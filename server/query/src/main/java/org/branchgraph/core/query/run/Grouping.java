@@ -14,7 +14,7 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.value.Comparisons;
+import org.branchgraph.core.query.value.Key;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 
@@ -42,7 +42,7 @@ final class Grouping {
         argument.withComputed(distinct.keys()),
         prefetch,
         (rows, first, memory) -> {
-          Set<Object> seen = new HashSet<>();
+          Set<Key> seen = new HashSet<>();
           FlatMap.Expansion once =
               (row, _, batch) -> {
                 Object[] values = Formula.keptIn(batch, row, keys);
@@ -58,19 +58,14 @@ final class Grouping {
     return values.length == 1 ? values[0] : Arrays.asList(values);
   }
 
-  private Object keyOf(Object value) {
-    Memory scratch = context.meter().scratch();
-    long mark = scratch.bytes();
-    Object key = Comparisons.key(value, context.meter());
-    scratch.shrinkTo(mark);
-    return key;
+  private Key keyOf(Object value) {
+    return new Key(value, context.meter());
   }
 
   /** Says whether it is new. */
-  private boolean addKey(Set<Object> seen, Object value, Memory memory) {
-    Object key = keyOf(value);
-    boolean isNew = seen.add(key);
-    memory.add(isNew ? Meter.ENTRY_BYTES + context.meter().weigh(key) : 0);
+  private boolean addKey(Set<Key> seen, Object value, Memory memory) {
+    boolean isNew = seen.add(keyOf(value));
+    memory.add(isNew ? Key.BYTES + context.meter().weigh(value) : 0);
     return isNew;
   }
 
@@ -95,9 +90,9 @@ final class Grouping {
         (rows, first, memory) ->
             new Buffered(
                 () -> {
-                  Map<Object, Group> groups = new LinkedHashMap<>();
+                  Map<Key, Group> groups = new LinkedHashMap<>();
                   if (keys.isEmpty()) {
-                    groups.put(List.of(), new Group(new Object[0], aggregates, memory));
+                    groups.put(keyOf(List.of()), new Group(new Object[0], aggregates, memory));
                   }
                   for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
                     prefetch.forRows(batch);
@@ -126,7 +121,7 @@ final class Grouping {
     private final List<Aggregate> aggregates;
     private final Memory memory;
     private final List<Aggregates.Accumulator> accumulators = new ArrayList<>();
-    private final List<Set<Object>> seen = new ArrayList<>();
+    private final List<Set<Key>> seen = new ArrayList<>();
 
     Group(Object[] keys, List<Aggregate> aggregates, Memory memory) {
       this.keys = keys;

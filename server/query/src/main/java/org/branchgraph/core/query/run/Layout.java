@@ -1,9 +1,9 @@
 package org.branchgraph.core.query.run;
 
-import com.google.common.collect.Iterables;
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,50 +12,89 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Names;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the columns of some rows hold: variables, and after a grouping also the expressions that it
- * has evaluated. A later column hides an earlier one. Immutable.
+ * has evaluated. A later column hides an earlier one. Immutable, and shared with wider layouts.
  */
 final class Layout {
-  static final Layout EMPTY = new Layout(List.of());
+  static final Layout EMPTY = new Layout(null, false, 0);
 
-  private static final Expr HIDDEN = new Expr.Variable(Names.hidden(""), Position.START);
+  /**
+   * @param rebinds whether it gives a variable a new value, so that what was computed from the old
+   *     one means something else
+   */
+  private record Column(Expr content, boolean rebinds, int slot, @Nullable Column previous) {}
 
-  private final List<Expr> columns;
+  private final @Nullable Column last;
+
+  /** Whether any column but a variable's can be found. */
   private final boolean hasComputed;
 
-  private Layout(List<Expr> columns) {
-    this.columns = columns;
-    hasComputed = !columns.stream().allMatch(Expr.Variable.class::isInstance);
+  private final int firstOfScope;
+
+  private Layout(@Nullable Column last, boolean hasComputed, int firstOfScope) {
+    this.last = last;
+    this.hasComputed = hasComputed;
+    this.firstOfScope = firstOfScope;
   }
 
   int width() {
-    return columns.size();
+    return last == null ? 0 : last.slot() + 1;
   }
 
   /** Negative if no column holds it. */
   int find(Expr expr) {
-    return hasComputed || expr instanceof Expr.Variable ? columns.lastIndexOf(expr) : -1;
+    boolean isVariable = expr instanceof Expr.Variable;
+    if (!isVariable && !hasComputed) {
+      return -1;
+    }
+    Set<String> rebound = new HashSet<>();
+    for (Column column = last;
+        column != null && (isVariable || column.slot() >= firstOfScope);
+        column = column.previous()) {
+      if (column.content().equals(expr)) {
+        return isVariable
+                || Aggregates.isAggregate(expr)
+                || Collections.disjoint(rebound, Names.in(expr))
+            ? column.slot()
+            : -1;
+      } else if (!isVariable
+          && column.rebinds()
+          && column.content() instanceof Expr.Variable variable) {
+        rebound.add(variable.name());
+      }
+    }
+    return -1;
   }
 
   int slot(String variable) {
     int slot = find(new Expr.Variable(variable, Position.START));
     if (slot < 0) {
-      throw new QueryError(
-          "the variable " + QueryError.quote(variable) + " is not known yet where it is used");
+      throw unknown(variable);
     }
     return slot;
+  }
+
+  /** For what the checks allow, but no order of the steps provides. */
+  static QueryError unknown(String variable) {
+    return new QueryError(
+        "the variable " + QueryError.quote(variable) + " has no value where it is used");
   }
 
   int[] slots(List<String> variables) {
     return variables.stream().mapToInt(this::slot).toArray();
   }
 
+  /** Those that the user has named. */
   Set<String> variables() {
     Set<String> names = new LinkedHashSet<>();
-    Iterables.filter(columns, Expr.Variable.class).forEach(variable -> names.add(variable.name()));
-    names.removeIf(Names::isHidden);
+    for (Column column = last; column != null; column = column.previous()) {
+      if (column.content() instanceof Expr.Variable variable && !Names.isHidden(variable.name())) {
+        names.add(variable.name());
+      }
+    }
     return names;
   }
 
@@ -63,54 +102,29 @@ final class Layout {
     return with(List.of(variables));
   }
 
-  /** An expression that used an earlier variable of the same name now means something else. */
   Layout with(List<String> variables) {
-    List<Expr> wider = new ArrayList<>(columns);
-    if (hasComputed) {
-      List<String> shadowing =
-          variables.stream()
-              .filter(name -> find(new Expr.Variable(name, Position.START)) >= 0)
-              .toList();
-      wider.replaceAll(
-          column ->
-              column instanceof Expr.Variable
-                      || Aggregates.isAggregate(column)
-                      || Collections.disjoint(Names.in(column), shadowing)
-                  ? column
-                  : HIDDEN);
-    }
-    variables.forEach(name -> wider.add(new Expr.Variable(name, Position.START)));
-    return new Layout(wider);
+    return new Layout(
+        append(Lists.transform(variables, name -> new Expr.Variable(name, Position.START)), true),
+        hasComputed,
+        firstOfScope);
   }
 
   Layout withComputed(List<? extends Expr> exprs) {
-    List<Expr> wider = new ArrayList<>(columns);
-    wider.addAll(exprs);
-    return new Layout(wider);
+    return new Layout(append(exprs, false), true, firstOfScope);
   }
 
-  /** The same columns, for a scope in which only the variables keep their meaning. */
+  private @Nullable Column append(List<? extends Expr> contents, boolean rebinds) {
+    Column column = last;
+    int slot = width();
+    for (Expr content : contents) {
+      column = new Column(content, rebinds, slot++, column);
+    }
+    return column;
+  }
+
+  /** The same columns, for an inner query, in which only the variables keep their meaning. */
   Layout onlyVariables() {
-    return hasComputed
-        ? new Layout(
-            columns.stream()
-                .map(column -> column instanceof Expr.Variable ? column : HIDDEN)
-                .toList())
-        : this;
-  }
-
-  /** As {@link #with}, for the variable of a loop: it hides what was computed from its name. */
-  Layout withLocal(String variable) {
-    List<Expr> wider = new ArrayList<>(columns);
-    wider.replaceAll(
-        column ->
-            column instanceof Expr.Variable
-                    || Aggregates.isAggregate(column)
-                    || !Names.in(column).contains(variable)
-                ? column
-                : HIDDEN);
-    wider.add(new Expr.Variable(variable, Position.START));
-    return new Layout(wider);
+    return new Layout(last, false, width());
   }
 
   /** The first row, followed by these columns of the second. */

@@ -29,14 +29,14 @@ final class Loops {
 
   Evaluator let(Expr.Let let) {
     Evaluator value = outer.compile(let.value());
-    ExpressionCompiler inner = new ExpressionCompiler(context, layout.withLocal(let.variable()));
+    ExpressionCompiler inner = new ExpressionCompiler(context, layout.with(let.variable()));
     Evaluator body = inner.compile(let.body());
     outer.adopt(inner);
     return row -> body.apply(Rows.append(row, value.apply(row)));
   }
 
   Evaluator comprehension(Expr.Comprehension loop) {
-    ExpressionCompiler inner = new ExpressionCompiler(context, layout.withLocal(loop.variable()));
+    ExpressionCompiler inner = new ExpressionCompiler(context, layout.with(loop.variable()));
     Evaluator condition = inner.compile(loop.condition());
     Evaluator result = inner.compile(loop.result());
     return overItems(
@@ -59,7 +59,7 @@ final class Loops {
   }
 
   Evaluator quantified(Expr.Quantified loop) {
-    ExpressionCompiler inner = new ExpressionCompiler(context, layout.withLocal(loop.variable()));
+    ExpressionCompiler inner = new ExpressionCompiler(context, layout.with(loop.variable()));
     Evaluator condition = inner.compile(loop.condition());
     Expr.Quantifier quantifier = loop.quantifier();
     Boolean sought = quantifier != Expr.Quantifier.ALL;
@@ -85,9 +85,8 @@ final class Loops {
 
   Evaluator reduce(Expr.Reduce loop) {
     Evaluator initial = outer.compile(loop.initial());
-    Layout withItem = layout.withLocal(loop.variable());
-    ExpressionCompiler inner =
-        new ExpressionCompiler(context, withItem.withLocal(loop.accumulator()));
+    Layout withItem = layout.with(loop.variable());
+    ExpressionCompiler inner = new ExpressionCompiler(context, withItem.with(loop.accumulator()));
     Evaluator step = inner.compile(loop.step());
     ExpressionCompiler ofItems = new ExpressionCompiler(context, withItem);
     ofItems.adopt(inner);

@@ -42,6 +42,7 @@ final class Program {
     this.argument = argument;
     Layout layout = argument;
     for (Step step : plan.steps()) {
+      context.countStep();
       Line line = new Line(step);
       Operator operator = operator(step, layout, line);
       if (layout == argument) {

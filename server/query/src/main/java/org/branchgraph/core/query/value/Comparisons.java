@@ -4,8 +4,6 @@ import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,11 +11,10 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
- * Cypher's four ways to compare. {@code =} and {@code <} give null where a null or another kind
- * leaves the answer open. Sorting and grouping always give an answer.
+ * Cypher's ways to compare. {@code =} and {@code <} give null where a null or another kind leaves
+ * the answer open. Sorting and grouping always give an answer.
  */
 public final class Comparisons {
-  private static final double TWO_TO_THE_63 = 0x1p63;
 
   private Comparisons() {}
 
@@ -154,31 +151,5 @@ public final class Comparisons {
 
   private static boolean isNan(Number number) {
     return Double.isNaN(number.doubleValue());
-  }
-
-  /**
-   * A form of the value whose {@code equals} is that of {@code DISTINCT} and of grouping: 1 is 1.0,
-   * null is null, and NaN is NaN.
-   */
-  public static Object key(Object value, Meter meter) {
-    meter.tick(1);
-    return switch (value) {
-      case Double real
-          when real == Math.rint(real) && real >= -TWO_TO_THE_63 && real < TWO_TO_THE_63 ->
-          (Object) real.longValue();
-      case List<?> list -> {
-        meter.allocateItems(list.size());
-        List<Object> keys = new ArrayList<>(list.size());
-        list.forEach(item -> keys.add(key(item, meter)));
-        yield keys;
-      }
-      case Map<?, ?> map -> {
-        meter.allocate((long) Meter.ENTRY_BYTES * map.size());
-        Map<Object, Object> keys = new LinkedHashMap<>();
-        map.forEach((name, item) -> keys.put(name, key(item, meter)));
-        yield keys;
-      }
-      default -> value;
-    };
   }
 }

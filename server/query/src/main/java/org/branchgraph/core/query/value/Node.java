@@ -1,4 +1,10 @@
 package org.branchgraph.core.query.value;
 
 /** An entity. It holds only the id: the type and props are asked of the graph. */
-public record Node(String id) {}
+public record Node(String id) implements Comparable<Node> {
+  /** For hash tables, which are slow without it if hashes collide. */
+  @Override
+  public int compareTo(Node other) {
+    return id.compareTo(other.id);
+  }
+}
