@@ -205,10 +205,13 @@ public final class Nemesis {
   /** The operator's part: replicas that have booted wait for those of a disk that is gone. */
   private void declareLostWhenAsked(SimNode node, int disksLostBefore) {
     while (lastVictim == node && !healed) {
+      long asked = world.millis();
       if (node.host().disksLost() > disksLostBefore
           && cluster.waitsFor(node)
           && lastVictim == node) {
         ClientError.codeOf(() -> cluster.declareLost(node));
+        // The loss was still in force, also if its own episode was closed when the faults ended.
+        episodes.add(new Episode(Fault.WIPE, asked - OPERATOR_MILLIS, world.millis()));
       }
       world.sleep(OPERATOR_MILLIS);
     }
