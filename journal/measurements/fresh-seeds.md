@@ -102,3 +102,6 @@ The first build lacked `Studies`, and had [a third case](../design/named-sweeps.
 | `ReusedIdsModelTest` | 300 from 6240000 | 0 |
 | `MergeTwinsTest.onOneCluster` | 200 from 6250000 | 0 |
 | `LimitedMergeTest`, the random one | 300 from 6260000 | 0 |
+
+With `Studies` back and that case gone, those three seeds pass, and none of these failed: 150 of `variedWithAPartner` from 6400000, 150 of `withAPartner` from 7310000,
+and 100 each of `RoundTripTest` from 6420000, `ReusedIdsModelTest` from 6430000 and `variedOnOneCluster` from 6440000.
