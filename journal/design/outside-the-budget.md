@@ -21,6 +21,7 @@ so the verdict is that of true reachability. Only this option was built.
 
 On the old code, six of the seven tests that `ForkMemoryTest` then had failed, each naming the origin of the bytes. The seventh checks answers. Among the existing tests it found one more thing:
 `Outcomes.announce` kept a fiber for two seconds for each decision that a silent leader did not take, 32,768 at once in `OverloadTest`. Beyond 2,048 on a lane, a decision is now sent once and without a fiber.
+Three more failures were the simulation's own: its client kept every reply, whose cursor shared a node's page.
 
 ## A read of many layers
 
@@ -40,6 +41,7 @@ The steps, with 32 readers at the end of the 30 forks, three nodes of 512 MiB an
 | `ScanQueue`, and prefetching only what can be paid for | 17; the others were refused |
 | A request ends early while others wait for memory | 19, 9 and 15 in three runs |
 | So does its reading of the entities that the fork itself changed | 32 and 32, in 22 and 19 s |
+| And replies under way are rationed, as below | 32, in 28 s (one run) |
 
 My wrong guess was that the inherited part was the slow one. A profile showed reads of a thousand spans: the fork's changed entities, each through all 30 layers, 60 MB in one step that never looked at the clock.
 The same writes in one fork take 7 to 8 s. The chain has to read 150 MB for a frame of 5 MB, twice.
