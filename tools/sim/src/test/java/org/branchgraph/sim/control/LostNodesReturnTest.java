@@ -105,20 +105,12 @@ class LostNodesReturnTest {
           world.sleep(5000);
           Admin.at(cluster).reviveAndAccept(lost);
 
-          List<Runnable> feeds = lost.stream().map(cluster::starveOfCatalog).toList();
-          world
-              .network()
-              .partition(
-                  lost.stream().map(SimNode::address).toList(),
-                  cluster.nodes().stream()
-                      .filter(node -> !others.contains(node))
-                      .map(SimNode::address)
-                      .toList());
+          world.sleep(3000);
+          cluster.isolate(others);
           lost.forEach(SimNode::start);
           world.sleep(10_000);
           SimBranch old = cluster.client(lost.getFirst()).branch(main);
           ErrorCode refusal = ClientError.codeOf(() -> createWithText(old, id));
-          feeds.forEach(Runnable::run);
           world.network().heal();
 
           world.sleep(10_000);

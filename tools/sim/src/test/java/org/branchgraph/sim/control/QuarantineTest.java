@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.branchgraph.api.Entity;
+import org.branchgraph.api.Get;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.ShardStatus;
@@ -106,9 +108,11 @@ class QuarantineTest {
 
           stage.operator().accept("*");
 
+          Entity left = stage.main().read(tx -> withoutContent(tx, stage.from()));
           for (SimNode node : stage.cluster().nodes().stream().filter(SimNode::isUp).toList()) {
             SimBranch fork = stage.cluster().client(node).branch("after0");
-            assertThat(fork.read(stage::amounts)).containsExactly(100L, 100L);
+            Entity inherited = fork.read(tx -> withoutContent(tx, stage.from()));
+            assertThat(inherited).isEqualTo(left);
           }
         });
   }
@@ -127,6 +131,11 @@ class QuarantineTest {
 
           assertThat(whole.read(stage::amounts)).containsExactly(100L, 0L);
         });
+  }
+
+  /** A read of content passes the cache by. */
+  private static Entity withoutContent(SimTransaction tx, String id) {
+    return tx.get(Get.newBuilder().addIds(id).build()).getFirst().getEntity();
   }
 
   private static void assertRefused(Runnable action) {
@@ -180,8 +189,8 @@ class QuarantineTest {
           tx.set(other, Map.of("v", 100));
         });
     main.forkMany(IntStream.range(0, 8).mapToObj(i -> "after" + i).toList(), 0);
-    for (int i = 0; i < 20; i++) {
-      cluster.client().branch("after0").read(tx -> tx.number(from, "v"));
+    for (SimNode node : cluster.nodes()) {
+      cluster.client(node).branch("after0").read(tx -> withoutContent(tx, from));
     }
     world.sleep(1000);
     lost.forEach(SimNode::crash);
