@@ -135,4 +135,60 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>checks</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <!-- All that ships is a dependency of this module. Each jar must offer a listed licence. -->
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>license-maven-plugin</artifactId>
+            <version>2.4.0</version>
+            <executions>
+              <execution>
+                <id>only-permissive-licences</id>
+                <phase>process-classes</phase>
+                <goals>
+                  <goal>add-third-party</goal>
+                </goals>
+                <configuration>
+                  <excludedScopes>test</excludedScopes>
+                  <force>true</force>
+                  <outputDirectory>${project.build.directory}/licences</outputDirectory>
+                  <failOnMissing>true</failOnMissing>
+                  <failOnBlacklist>true</failOnBlacklist>
+                  <includedLicenses>
+                    <includedLicense>Apache-2.0</includedLicense>
+                    <includedLicense>Apache 2.0</includedLicense>
+                    <includedLicense>Apache License 2.0</includedLicense>
+                    <includedLicense>Apache License V2.0</includedLicense>
+                    <includedLicense>Apache License, Version 2.0</includedLicense>
+                    <includedLicense>The Apache License, Version 2.0</includedLicense>
+                    <includedLicense>The Apache Software License, Version 2.0</includedLicense>
+                    <includedLicense>The Apache Software License, version 2.0</includedLicense>
+                    <includedLicense>BSD 2-Clause License</includedLicense>
+                    <includedLicense>BSD-2-Clause</includedLicense>
+                    <includedLicense>BSD-3-Clause</includedLicense>
+                    <includedLicense>Bouncy Castle Licence</includedLicense>
+                    <includedLicense>Go License</includedLicense>
+                    <includedLicense>MIT</includedLicense>
+                    <includedLicense>MIT License</includedLicense>
+                    <includedLicense>MIT license</includedLicense>
+                    <includedLicense>The MIT License</includedLicense>
+                  </includedLicenses>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

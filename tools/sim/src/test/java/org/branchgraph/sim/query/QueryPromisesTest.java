@@ -163,6 +163,21 @@ class QueryPromisesTest {
   }
 
   @Test
+  void valuesLargerThanABatchLoseNoRows() {
+    play(
+        scene -> {
+          String rows =
+              "UNWIND range(1, 40) AS i WITH i, [k IN range(1, 40000) | i / 10] AS large ";
+          SimTransaction tx = scene.main.weak();
+          assertThat(tx.query(rows + "RETURN count(large)")).containsExactly(List.of(40L));
+          assertThat(tx.query(rows + "WITH DISTINCT tail(large) AS t RETURN count(t)"))
+              .containsExactly(List.of(5L));
+          assertThat(tx.query("UNWIND range(0, 99999) AS i RETURN DISTINCT toString(i / 99999)"))
+              .hasSize(2);
+        });
+  }
+
+  @Test
   void whatStreamsNeedsLittleMemory() {
     play(
         scene -> {
@@ -183,6 +198,7 @@ class QueryPromisesTest {
   @ValueSource(
       strings = {
         "UNWIND range(1, 2000000000) AS i UNWIND range(1, i) AS k RETURN count(*)",
+        "WITH reduce(s = 'ß', i IN range(1, 20) | s + s) AS s UNWIND range(1, 2000000000) AS i RETURN max(toUpper(s))",
         "RETURN none(i IN range(1, 2000000000) WHERE -1 IN range(1, 2000000000))",
         "RETURN reduce(s = 'a', i IN range(1, 23) | s + s) =~ '(.*a){300}b'"
       })

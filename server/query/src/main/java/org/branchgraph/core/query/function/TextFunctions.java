@@ -20,13 +20,15 @@ final class TextFunctions {
   /** A search that compares no more characters than this, at worst, need not give way. */
   private static final int SHORT_SEARCH = 1 << 20;
 
+  private static final int PIECE_CHARS = 256;
+
   private TextFunctions() {}
 
   static void defineIn(Functions table) {
-    mapping(table, "toUpper", text -> text.toUpperCase(Locale.ROOT));
-    mapping(table, "upper", text -> text.toUpperCase(Locale.ROOT));
-    mapping(table, "toLower", text -> text.toLowerCase(Locale.ROOT));
-    mapping(table, "lower", text -> text.toLowerCase(Locale.ROOT));
+    casing(table, "toUpper", text -> text.toUpperCase(Locale.ROOT));
+    casing(table, "upper", text -> text.toUpperCase(Locale.ROOT));
+    casing(table, "toLower", text -> text.toLowerCase(Locale.ROOT));
+    casing(table, "lower", text -> text.toLowerCase(Locale.ROOT));
     mapping(table, "trim", String::strip);
     mapping(table, "ltrim", String::stripLeading);
     mapping(table, "rtrim", String::stripTrailing);
@@ -65,6 +67,34 @@ final class TextFunctions {
           it.meter().allocateChars(it.text(0).length());
           return function.apply(it.text(0));
         });
+  }
+
+  private static void casing(Functions table, String name, UnaryOperator<String> function) {
+    table.define(name, Type.STRING, STRING, it -> inPieces(it.text(0), function, it.meter()));
+  }
+
+  /**
+   * Java changes the case of some letters in quadratic time. Pieces end at a space where they can,
+   * since the small sigma depends on its place in a word.
+   */
+  private static String inPieces(String text, UnaryOperator<String> function, Meter meter) {
+    StringBuilder result = new StringBuilder();
+    for (int from = 0; from < text.length(); ) {
+      int to = Math.min(text.length(), from + PIECE_CHARS);
+      if (to < text.length()) {
+        int afterSpace = text.substring(from, to).lastIndexOf(' ') + 1;
+        to =
+            afterSpace > 0
+                ? from + afterSpace
+                : Character.isLowSurrogate(text.charAt(to)) ? to + 1 : to;
+      }
+      String piece = function.apply(text.substring(from, to));
+      meter.allocateChars(3L * piece.length());
+      meter.tick(piece.length() / 4);
+      result.append(piece);
+      from = to;
+    }
+    return result.toString();
   }
 
   /** These operators give null for what is no string. */

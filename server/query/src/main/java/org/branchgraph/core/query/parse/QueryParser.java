@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.antlr.v4.runtime.BaseErrorListener;
 import org.antlr.v4.runtime.CharStreams;
@@ -13,6 +14,8 @@ import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Recognizer;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.atn.ATN;
+import org.antlr.v4.runtime.atn.ATNConfig;
+import org.antlr.v4.runtime.atn.ATNConfigSet;
 import org.antlr.v4.runtime.atn.ParserATNSimulator;
 import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.dfa.DFA;
@@ -37,6 +40,12 @@ public final class QueryParser {
 
   /** Of tokens passed while the parser looks ahead, which it does anew at each level of nesting. */
   private static final int STEPS_MAX = 1_000_000;
+
+  /**
+   * Of the grammar's states visited where the cache has no answer: about a second. A long query
+   * visits some 100,000, but each CASE within another multiplies them.
+   */
+  private static final int CLOSURES_MAX = 5_000_000;
 
   private static final int PREDICTION_STATES_MAX = 5000;
 
@@ -84,9 +93,7 @@ public final class QueryParser {
 
     Predictions predictions = Objects.requireNonNull(Shared.PREDICTIONS.get());
     Cypher25Parser parser = new ShallowParser(tokens);
-    parser.setInterpreter(
-        new ParserATNSimulator(
-            parser, parser.getATN(), predictions.decisions(), predictions.contexts()));
+    parser.setInterpreter(new CountedPrediction(parser, predictions));
     parser.removeErrorListeners();
     parser.addErrorListener(new Refusal());
     try {
@@ -127,6 +134,35 @@ public final class QueryParser {
     return Tokens.at(token).error("a query may nest " + NESTING_MAX + " deep at most");
   }
 
+  private static QueryError tooComplex(Token token) {
+    return Tokens.at(token)
+        .error("the query is too complex to parse; nest less, or pass data as parameters");
+  }
+
+  private static final class CountedPrediction extends ParserATNSimulator {
+    private int closures;
+
+    CountedPrediction(Cypher25Parser parser, Predictions predictions) {
+      super(parser, parser.getATN(), predictions.decisions(), predictions.contexts());
+    }
+
+    @Override
+    protected void closureCheckingStopState(
+        ATNConfig config,
+        ATNConfigSet configs,
+        Set<ATNConfig> busy,
+        boolean collectsPredicates,
+        boolean fullContext,
+        int depth,
+        boolean passesEnd) {
+      if (++closures > CLOSURES_MAX) {
+        throw tooComplex(parser.getCurrentToken());
+      }
+      super.closureCheckingStopState(
+          config, configs, busy, collectsPredicates, fullContext, depth, passesEnd);
+    }
+  }
+
   private static final class CountedTokens extends CommonTokenStream {
     private int steps;
 
@@ -137,8 +173,7 @@ public final class QueryParser {
     @Override
     public void consume() {
       if (++steps > STEPS_MAX) {
-        throw Tokens.at(LT(1))
-            .error("the query is too complex to parse; nest less, or pass data as parameters");
+        throw tooComplex(LT(1));
       }
       super.consume();
     }

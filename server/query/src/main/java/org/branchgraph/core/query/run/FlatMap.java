@@ -51,16 +51,21 @@ final class FlatMap implements Rows {
   public List<Object[]> next() {
     batchMemory.clear();
     List<Object[]> batch = new ArrayList<>();
-    while (batch.size() < batchRows && batchMemory.bytes() < BATCH_BYTES_MAX) {
+    // An empty batch would end the result, so only a row can make it full.
+    for (boolean full = false; !full; ) {
       meter.tick(1);
       if (results.hasNext()) {
         batch.add(results.next());
         batchMemory.add(Meter.OBJECT_BYTES + (long) Long.BYTES * batch.getLast().length);
+        full = batch.size() >= batchRows || batchMemory.bytes() >= BATCH_BYTES_MAX;
       } else if (sources.hasNext()) {
-        // The rows of this batch may still refer to it.
-        long held = whileListed.bytes();
+        long listed = whileListed.bytes();
         whileListed.clear();
-        batchMemory.add(batch.isEmpty() ? 0 : Math.min(held, BATCH_BYTES_MAX));
+        // The rows of this batch may still refer to that.
+        batchMemory.add(batch.isEmpty() ? -batchMemory.bytes() : listed);
+        if (batchMemory.bytes() >= BATCH_BYTES_MAX) {
+          break;
+        }
         results = expansion.of(sources.next(), whileListed, batchMemory);
       } else if (!batch.isEmpty() || !pull()) {
         break;
