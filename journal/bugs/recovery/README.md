@@ -6,6 +6,7 @@
 | [half-a-commit](half-a-commit.md) | `revive` left half a commit, and readers saw it |
 | [id-of-a-lost-fork](id-of-a-lost-fork.md) | A new fork passed for the lost one whose id it had |
 | [lost-majority-returns](lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
+| [merge-across-a-revival](merge-across-a-revival.md) | A large merge whose spool had lost records in a revival reported success, and wrote only the rest |
 | [revival-brings-back-pruned](revival-brings-back-pruned.md) | After `revive`, a deleted tag or branch comes back and is read wrongly |
 | [revive-orphans-a-child](revive-orphans-a-child.md) | After `revive`, the child of a split that the catalog missed cannot be reached |
 | [revive-refuses-a-dropped-childs-parent](revive-refuses-a-dropped-childs-parent.md) | `revive` refuses a shard whose child came and went unknown to the catalog |

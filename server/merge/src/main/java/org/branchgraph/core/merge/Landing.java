@@ -103,7 +103,7 @@ final class Landing {
   }
 
   /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
-  void commit(Caller caller, MergeResult result, long settledAt) {
+  void commit(Caller caller, SourcePin source, MergeResult result, long settledAt) {
     tell(LayerHold.Phase.SEALED);
     long stamp = latest();
     driver.change(
@@ -112,6 +112,7 @@ final class Landing {
           if (branch.getDeletedAt() != 0) {
             throw NoBranch.anyMore();
           }
+          source.requireNoRevival(update);
           Revoked.guardAgainst(update, caller.token());
           caller.requireWriterOf(branch);
           update.put(branch.toBuilder().setReadableUntil(stamp - 1));

@@ -154,7 +154,11 @@ final class LargeMerge {
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
     if (!merge.writes()) {
       MergeResult ending = merge.isWanted() ? result.toBuilder().setStamp(checked).build() : result;
-      driver.change((update, job) -> job.setCopied(true).getEndingBuilder().setResult(ending));
+      driver.change(
+          (update, job) -> {
+            source.requireNoRevival(update);
+            job.setCopied(true).getEndingBuilder().setResult(ending);
+          });
       return merge;
     }
     long settledAt = spool.flush();
@@ -172,7 +176,7 @@ final class LargeMerge {
       settledAt = spool.replace(receipt);
     }
     stageIfPossible(() -> landing.stageLast(receipt));
-    landing.commit(caller, restated, settledAt);
+    landing.commit(caller, source, restated, settledAt);
     return merge;
   }
 

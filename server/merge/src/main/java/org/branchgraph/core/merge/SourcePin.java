@@ -9,6 +9,7 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
@@ -42,6 +43,7 @@ final class SourcePin {
   private final String key;
   private final String opposite;
   private final Set<String> oppositeEndedBefore;
+  private final long revivals;
   private boolean pinned;
 
   /** With every commit acknowledged so far. */
@@ -50,6 +52,7 @@ final class SourcePin {
     this.source = source;
     opposite = BasePin.pair(target.getId(), source.getId());
     CatalogView before = gateway.catalog().refresh(deadline);
+    revivals = Figure.REVIVALS.in(before);
     oppositeEndedBefore =
         Sets.difference(
             before.rows(Table.PINS, opposite).keySet(), before.rows(TRIALS, opposite).keySet());
@@ -167,8 +170,16 @@ final class SourcePin {
 
   /** The node's catalog must have been refreshed since the merge read its {@link Receipts}. */
   void requireStanding() {
+    requireNoRevival(gateway.catalog().view());
     if (!stands(gateway.catalog().view())) {
       throw UNAVAILABLE.because("a merge in the opposite direction has gone first; try again");
+    }
+  }
+
+  /** A revival may take records from what the merge has read, spooled or staged so far. */
+  void requireNoRevival(CatalogView catalog) {
+    if (Figure.REVIVALS.in(catalog) != revivals) {
+      throw UNAVAILABLE.because("a shard was revived during the merge; try again");
     }
   }
 

@@ -31,8 +31,14 @@ public final class Quarantine {
   public static void impose(Catalog.Update update, Map<Shard, Long> kept) {
     RevivedMirrors shards = new RevivedMirrors(update.unguarded(), kept);
     Map<Integer, Long> known = new HashMap<>();
+    boolean spoolIsHit =
+        update.branches().anyMatch(each -> isSpool(each) && shards.keptOf(each.getId()) != NO_LOSS);
     for (Branch branch : update.branches().filter(each -> !each.getMirror()).toList()) {
       long stamp = wholeUntil(update.unguarded(), shards, branch, known);
+      if (spoolIsHit && branch.getReadableUntil() != 0) {
+        // A large merge into it is committed, and may still have to be copied from that spool.
+        stamp = Math.min(stamp, branch.getReadableUntil());
+      }
       if (stamp != NO_LOSS && (!covers(branch) || stamp < branch.getQuarantinedAbove())) {
         update.put(branch.toBuilder().setQuarantinedAbove(stamp));
         if (branch.getDeletedAt() == 0 && stamp != NO_STAMP && stamp >= update.horizon()) {
@@ -40,6 +46,10 @@ public final class Quarantine {
         }
       }
     }
+  }
+
+  private static boolean isSpool(Branch layer) {
+    return layer.getMirror() && layer.getEpoch() == 0 && layer.getDeletedAt() == 0;
   }
 
   /** Works from the oldest ancestor down, since forks can be thousands deep. */
