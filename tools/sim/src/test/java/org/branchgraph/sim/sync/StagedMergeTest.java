@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Pass;
@@ -27,6 +29,7 @@ import org.branchgraph.core.store.Room;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.SimStore;
@@ -60,6 +63,26 @@ class StagedMergeTest {
             tx.rollback();
           }
           site.assertSound();
+        });
+  }
+
+  @Test
+  void searchForARareTypeConflictsWithAnEntityThatIsNotDrainedYet() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          // The search reads the first records as a sample, so the merge must leave those alone.
+          List<String> first = inKeyOrder("gauge/").limit(300).toList();
+          main.write(tx -> first.forEach(id -> createKept(tx, id, "Gauge")));
+          SimBranch wet = site.branch("wet");
+          wet.write(tx -> IDS.forEach(id -> tx.unlink(id, "drains", "root")));
+          wet.write(tx -> createKept(tx, inKeyOrder("dam/").toList().getLast(), "Dam"));
+          SimTransaction tx = main.strong();
+          assertThat(tx.scan(Scan.newBuilder().setType("Dam"))).isEmpty();
+          tx.create("first dam", "Dam", Map.of());
+          merge(site);
+
+          assertThat(ClientError.codeOf(tx::commit)).isEqualTo(ErrorCode.CONFLICT);
         });
   }
 
@@ -191,6 +214,17 @@ class StagedMergeTest {
           assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
           site.assertSound();
         });
+  }
+
+  private static void createKept(SimTransaction tx, String id, String type) {
+    tx.create(id, type, Map.of());
+    tx.keep(id);
+  }
+
+  private static Stream<String> inKeyOrder(String prefix) {
+    return IntStream.range(0, 100_000)
+        .mapToObj(i -> prefix + i)
+        .sorted(comparing(Keys::header, Spans.ORDER));
   }
 
   private static boolean isDecided(SimNode node) {

@@ -89,8 +89,7 @@ public final class LayerScan {
     this.spec = spec;
     this.stamp = stamp;
     staged = replica.state.stages.committed(spec.getLayer());
-    // The positions of a type say nothing of staged headers.
-    this.positions = staged.isEmpty() ? positions : null;
+    this.positions = positions;
     usesRows = canUseRows(spec);
   }
 

@@ -68,7 +68,8 @@ public final class TypeIndex {
   long @Nullable [] positionsFor(int layer, List<Span> spans) {
     Key key = keyOf(layer, spans);
     Positions list = key == null ? null : current(key);
-    return list == null ? null : list.sorted();
+    // A list hears of staged headers only as they are drained.
+    return list == null || !replica.state.stages.committed(layer).isEmpty() ? null : list.sorted();
   }
 
   /** To be told of everything that the replica writes. */
