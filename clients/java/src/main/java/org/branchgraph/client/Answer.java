@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.QueryPage;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.api.Committed;
@@ -39,6 +40,7 @@ final class Answer {
 
   Links links = Links.NONE;
   @Nullable LinksVersion linksVersion;
+  QueryPage query = QueryPage.getDefaultInstance();
   IdPage ids = IdPage.getDefaultInstance();
 
   long stamp() {

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.QueryPage;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -119,6 +120,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 10 << 3 | NUMBER -> answer.betterLane = in.readUInt32();
         case 12 << 3 | NUMBER -> answer.snapshotAgeMillis = in.readUInt32();
         case 11 << 3 | SIZED -> answer.linksVersion = generated(LinksVersion.parser());
+        case 15 << 3 | SIZED -> answer.query = generated(QueryPage.parser());
         default -> in.skipField(tag);
       }
     }

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import java.util.Objects;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -109,6 +110,25 @@ public final class Branch {
     var result = new CompletableFuture<T>();
     runner(isolation).runAsync(work, result);
     return result;
+  }
+
+  /**
+   * Runs a Cypher query as one transaction, and again after a conflict, as {@link #run} does. One
+   * that writes has committed when this returns.
+   */
+  public QueryResult query(Query query) {
+    Isolation isolation = Objects.requireNonNullElse(query.isolation, Isolation.STRONG);
+    long at = query.when == null ? 0 : stampOf(query.when);
+    // A reader at a steady stamp meets no conflict. A writer that has met one must move on.
+    return new Runner(
+            retries ->
+                begin(level(isolation).setAt(at).setRetries(retries).setSteady(retries == 0), true),
+            database.config().timeout().toNanos())
+        .retrying(transaction -> QueryCursor.alone(transaction, query));
+  }
+
+  public QueryResult query(String text, Map<String, ? extends @Nullable Object> parameters) {
+    return query(Query.of(text, parameters));
   }
 
   /** Reads an entity and its outgoing links weakly, in one request. */

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,6 +83,11 @@ final class Conversation {
   /** Sends edits and then an operation. The previous exchange must be over. */
   CompletableFuture<Answer> exchange(List<Edit> edits, Request.Builder operation) {
     return exchange(edits, operation, database.newAttempts());
+  }
+
+  CompletableFuture<Answer> exchange(
+      List<Edit> edits, Request.Builder operation, Duration timeout) {
+    return exchange(edits, operation, database.newAttempts(timeout.toNanos()));
   }
 
   private CompletableFuture<Answer> exchange(
@@ -212,7 +218,7 @@ final class Conversation {
       for (int i = from; i < editsSent; i++) {
         request.addEdits(edits.get(i));
       }
-      boolean whole = first && last && edits.size() < 1000 && bytes < SMALL_BYTES;
+      boolean whole = first && last && edits.size() < 1000 && bytes < SMALL_BYTES && !request.hasQuery();
       if (first) {
         begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
@@ -250,6 +256,12 @@ final class Conversation {
 
     private void succeed(Answer answer) {
       observed = true;
+      if (anchor == null && answer.query.getEdits() > 0) {
+        anchor = answer.query.getAnchor();
+      }
+      if (operation.hasQuery() && operation.getLast() && anchor == null && answer.query.getCursor() == 0) {
+        ended();
+      }
       if (answer.committed != null && !isUnfinished(answer)) {
         ended();
         if (anchor != null) {

@@ -173,6 +173,16 @@ public final class Database implements AutoCloseable {
   }
 
   /**
+   * Runs a Cypher query that only reads on each of many branches. The first column is {@code
+   * branch}. The rows of one branch come together, and from one snapshot.
+   *
+   * @param branches names, globs or {@linkplain Branch#ref refs}
+   */
+  public QueryResult query(List<String> branches, Query query) {
+    return BranchesQuery.run(branches(), branches, query);
+  }
+
+  /**
    * Reads the same entities in many branches. The rows of one branch come from one snapshot.
    *
    * @param branches names, globs or {@linkplain Branch#ref refs}
@@ -325,7 +335,7 @@ public final class Database implements AutoCloseable {
     return newAttempts(timeoutNanos);
   }
 
-  private Attempts newAttempts(long nanos) {
+  Attempts newAttempts(long nanos) {
     Nodes pool = pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
     return new Attempts(pool, pools.get(0), System.nanoTime() + nanos);
   }

@@ -33,6 +33,11 @@ final class Edits {
     unsent.add(edit);
   }
 
+  /** Counts those that a query has made on the node. */
+  void addRemote(int made) {
+    count += made;
+  }
+
   /** How many were ever added. Each row of a frame is one, as it is for the node. */
   int count() {
     return count;

@@ -30,13 +30,23 @@ final class Runner {
   }
 
   <T extends @Nullable Object> T run(Function<Transaction, T> work) {
+    return retrying(
+        transaction -> {
+          try (transaction) {
+            T result = work.apply(transaction);
+            Futures.await(transaction::finish);
+            return result;
+          }
+        });
+  }
+
+  /** For an attempt that ends its transaction itself, or hands it on. */
+  <T extends @Nullable Object> T retrying(Function<Transaction, T> attempt) {
     queuingsLeft = RETRIES_MAX;
     while (true) {
       Transaction transaction = begin.apply(retries);
-      try (transaction) {
-        T result = work.apply(transaction);
-        Futures.await(transaction::finish);
-        return result;
+      try {
+        return attempt.apply(transaction);
       } catch (BranchgraphException | CompletionException e) {
         if (!mayRetry(transaction, Futures.unwrap(e)).join()) {
           throw e;

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.QueryPage;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,18 @@ public final class Transaction implements AutoCloseable {
 
   Transaction(Conversation conversation) {
     this.conversation = conversation;
+  }
+
+  /**
+   * Runs a Cypher query, which sees the edits so far and may add to them. One that throws {@link
+   * InvalidArgumentException} has changed nothing, and the transaction goes on.
+   */
+  public QueryResult query(Query query) {
+    return QueryCursor.within(this, query);
+  }
+
+  public QueryResult query(String text, Map<String, ? extends @Nullable Object> parameters) {
+    return query(Query.of(text, parameters));
   }
 
   public Optional<Entity> get(String id) {
@@ -315,6 +328,24 @@ public final class Transaction implements AutoCloseable {
   /** Commits unless the user's function has already rolled back. */
   synchronized CompletableFuture<Long> finish() {
     return open || commit != null ? commitAsync() : CompletableFuture.completedFuture(0L);
+  }
+
+  /** One page of a query, within this timeout or else the client's. */
+  synchronized CompletableFuture<QueryPage> ask(Request.Builder query, @Nullable Duration timeout) {
+    if (!open) {
+      return CompletableFuture.failedFuture(over());
+    }
+    return afterEdits(
+            () ->
+                timeout == null
+                    ? conversation.exchange(takeDue(), query)
+                    : conversation.exchange(takeDue(), query, timeout))
+        .thenApply(answer -> counted(answer.query));
+  }
+
+  private synchronized QueryPage counted(QueryPage page) {
+    edits.addRemote(page.getEdits());
+    return page;
   }
 
   /** All pages of a read, in one turn, so that no later edit or commit comes between them. */

@@ -45,6 +45,8 @@ public final class Main {
           ResolveCommand.class,
           ImportCommand.class,
           ExportCommand.class,
+          QueryCommand.class,
+          ShellCommand.class,
           GetCommand.class,
           PutCommand.class,
           LinkCommand.class,

@@ -23,6 +23,13 @@ final class TextTable {
     rows.add(row);
   }
 
+  /** Returns the rows so far and forgets them, but keeps the columns' widths. */
+  String take() {
+    String text = toString();
+    rows.clear();
+    return text;
+  }
+
   /** Every line ends with a newline. */
   @Override
   public String toString() {

@@ -1,0 +1,107 @@
+package org.branchgraph.client;
+
+import com.google.common.collect.AbstractIterator;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.branchgraph.api.Datum;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.api.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one query in one transaction. Making it runs the query. After a failure it stays
+ * failed, so that part of a result never passes for all of it.
+ */
+final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
+  private final Transaction transaction;
+  private final Query query;
+  private final boolean alone;
+  private final QueryPage first;
+  private final Deque<QueryPage> fetched = new ArrayDeque<>();
+  private Iterator<Datum> data = Collections.emptyIterator();
+  private long cursor;
+  private boolean cutShort;
+
+  private QueryCursor(Transaction transaction, Query query, boolean alone) {
+    this.transaction = transaction;
+    this.query = query;
+    this.alone = alone;
+    first = fetch(query.request.toBuilder());
+  }
+
+  static QueryResult within(Transaction transaction, Query query) {
+    if (query.isolation != null || query.when != null) {
+      throw new InvalidArgumentException(
+          "a query in a transaction has that one's isolation and snapshot; give neither");
+    }
+    return new QueryCursor(transaction, query, false).result(transaction.snapshot());
+  }
+
+  /** Runs the query as all of the transaction. One that writes has committed on return. */
+  static QueryResult alone(Transaction transaction, Query query) {
+    try {
+      var rows = new QueryCursor(transaction, query, true);
+      if (rows.first.getEdits() == 0) {
+        return rows.result(transaction.snapshot());
+      }
+      while (rows.cursor != 0) {
+        rows.fetch(rows.rest());
+      }
+      return rows.result(transaction.commit());
+    } catch (RuntimeException e) {
+      transaction.rollback();
+      throw e;
+    }
+  }
+
+  private QueryResult result(long stamp) {
+    return new QueryResult(first.getColumnsList(), stamp, this, this::close);
+  }
+
+  @Override
+  protected @Nullable List<@Nullable Object> computeNext() {
+    while (!data.hasNext()) {
+      if (!fetched.isEmpty()) {
+        data = fetched.remove().getValuesList().iterator();
+      } else if (cutShort) {
+        throw new InvalidArgumentException("the result has been closed");
+      } else if (cursor == 0) {
+        return endOfData();
+      } else {
+        fetch(rest());
+      }
+    }
+    return QueryValues.decode(data, first.getColumnsCount());
+  }
+
+  private void close() {
+    if (cursor != 0) {
+      cutShort = true;
+      if (alone) {
+        transaction.rollback();
+      } else {
+        // Not waited for, and in vain if the transaction is over.
+        var unused = transaction.ask(Request.newBuilder().setQuery(rest().setClose(true)), null);
+      }
+      cursor = 0;
+    }
+  }
+
+  private org.branchgraph.api.Query.Builder rest() {
+    return org.branchgraph.api.Query.newBuilder().setCursor(cursor);
+  }
+
+  private QueryPage fetch(org.branchgraph.api.Query.Builder asked) {
+    var request = Request.newBuilder().setQuery(asked).setLast(alone);
+    QueryPage page = Futures.await(() -> transaction.ask(request, query.timeout));
+    cursor = page.getCursor();
+    if (page.hasProblem()) {
+      throw new InvalidArgumentException(page.getProblem().getMessage());
+    }
+    fetched.add(page);
+    return page;
+  }
+}

@@ -1,0 +1,60 @@
+package org.branchgraph.client;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a query. Its rows are fetched as they are consumed, and can be read once. A row has
+ * a value for each column: null, what a prop can hold, an {@link Entity} without content, a {@link
+ * Link}, a {@link GraphPath}, or a list or map of those. Use it from one thread at a time.
+ */
+public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable Object>> {
+  private final List<String> columns;
+  private final long stamp;
+  private final Iterator<List<@Nullable Object>> rows;
+  private final Runnable closing;
+  private boolean taken;
+
+  QueryResult(
+      List<String> columns, long stamp, Iterator<List<@Nullable Object>> rows, Runnable closing) {
+    this.columns = List.copyOf(columns);
+    this.stamp = stamp;
+    this.rows = rows;
+    this.closing = closing;
+  }
+
+  public List<String> columns() {
+    return columns;
+  }
+
+  /** Of a lone query's commit, or else of its snapshot. It is 0 if it read many branches. */
+  public long stamp() {
+    return stamp;
+  }
+
+  @Override
+  public Iterator<List<@Nullable Object>> iterator() {
+    if (taken) {
+      throw new InvalidArgumentException("a result can be read only once; keep its rows");
+    }
+    taken = true;
+    return rows;
+  }
+
+  public Stream<List<@Nullable Object>> rows() {
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(iterator(), Spliterator.ORDERED), false)
+        .onClose(this::close);
+  }
+
+  /** Lets the node drop the rows that have not been fetched. Needless once all have been read. */
+  @Override
+  public void close() {
+    closing.run();
+  }
+}

@@ -1,0 +1,101 @@
+package org.branchgraph.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.Datum;
+import org.branchgraph.api.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The values of queries, between Java and the wire, where the parts of each follow its head. */
+final class QueryValues {
+  private static final int DEPTH_MAX = 64;
+
+  private QueryValues() {}
+
+  static List<Datum> encode(String name, @Nullable Object parameter) {
+    List<Datum> data = new ArrayList<>();
+    encode(name, parameter, data, 0);
+    return data;
+  }
+
+  private static void encode(String name, @Nullable Object value, List<Datum> into, int depth) {
+    if (depth > DEPTH_MAX) {
+      throw new InvalidArgumentException(
+          "the parameter '%s' nests more than %s deep".formatted(name, DEPTH_MAX));
+    }
+    if (value instanceof List<?> list) {
+      into.add(Datum.newBuilder().setList(list.size()).build());
+      list.forEach(item -> encode(name, item, into, depth + 1));
+    } else if (value instanceof Map<?, ?> map) {
+      var keys = Datum.Keys.newBuilder();
+      for (Object key : map.keySet()) {
+        if (!(key instanceof String text)) {
+          throw new InvalidArgumentException("a key in the parameter '" + name + "' is no text");
+        }
+        keys.addKeys(Values.text("a key", text));
+      }
+      into.add(Datum.newBuilder().setMap(keys).build());
+      map.values().forEach(item -> encode(name, item, into, depth + 1));
+    } else {
+      into.add(scalar(Values.encode(name, value)).build());
+    }
+  }
+
+  private static Datum.Builder scalar(Value value) {
+    Datum.Builder datum = Datum.newBuilder();
+    return switch (value.getKindCase()) {
+      case FLAG -> datum.setFlag(value.getFlag());
+      case INTEGER -> datum.setInteger(value.getInteger());
+      case REAL -> datum.setReal(value.getReal());
+      case TEXT -> datum.setText(value.getText());
+      case DATA -> datum.setData(value.getData());
+      case LIST, KIND_NOT_SET -> datum;
+    };
+  }
+
+  /** Takes the data of so many values. */
+  static List<@Nullable Object> decode(Iterator<Datum> data, int count) {
+    List<@Nullable Object> values = new ArrayList<>(count);
+    while (values.size() < count) {
+      values.add(decode(data));
+    }
+    return Collections.unmodifiableList(values);
+  }
+
+  private static @Nullable Object decode(Iterator<Datum> data) {
+    Datum head = data.next();
+    return switch (head.getKindCase()) {
+      case FLAG -> head.getFlag();
+      case INTEGER -> head.getInteger();
+      case REAL -> head.getReal();
+      case TEXT -> head.getText();
+      case DATA -> head.getData();
+      case LIST -> decode(data, head.getList());
+      case MAP -> map(data, head.getMap().getKeysList());
+      case ENTITY -> Entity.of(head.getEntity());
+      case LINK -> Link.of(head.getLink());
+      case PATH -> path(data, head.getPath());
+      case KIND_NOT_SET -> null;
+    };
+  }
+
+  private static Map<String, @Nullable Object> map(Iterator<Datum> data, List<String> keys) {
+    Map<String, @Nullable Object> map = new LinkedHashMap<>();
+    keys.forEach(key -> map.put(key, decode(data)));
+    return Collections.unmodifiableMap(map);
+  }
+
+  private static GraphPath path(Iterator<Datum> data, int length) {
+    List<Entity> entities = new ArrayList<>(List.of(Entity.of(data.next().getEntity())));
+    List<Link> links = new ArrayList<>();
+    while (links.size() < length) {
+      links.add(Link.of(data.next().getLink()));
+      entities.add(Entity.of(data.next().getEntity()));
+    }
+    return new GraphPath(List.copyOf(entities), List.copyOf(links));
+  }
+}

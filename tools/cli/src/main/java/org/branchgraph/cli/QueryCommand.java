@@ -1,0 +1,27 @@
+package org.branchgraph.cli;
+
+import org.branchgraph.client.Database;
+import org.branchgraph.client.QueryResult;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "query", description = "Run a Cypher query as one transaction.")
+final class QueryCommand extends ClientCommand {
+  @Parameters(paramLabel = "TEXT")
+  private String text;
+
+  @Mixin private QueryOptions options;
+
+  @Override
+  void checkOptions() {
+    options.parameters();
+  }
+
+  @Override
+  void run(Database db) {
+    try (QueryResult result = options.run(db, text, options.parameters())) {
+      QueryPrinter.print(result, output);
+    }
+  }
+}

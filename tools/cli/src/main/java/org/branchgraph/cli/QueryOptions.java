@@ -1,0 +1,66 @@
+package org.branchgraph.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.client.Query;
+import org.branchgraph.client.QueryResult;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code @Mixin} of {@code query} and {@code shell}: where and how a query runs. */
+final class QueryOptions {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+
+  @Option(
+      names = "--branch",
+      paramLabel = "GLOB",
+      description = "The branch, or a glob to read many. Default: main.")
+  String branch = "main";
+
+  @Option(
+      names = "--at",
+      paramLabel = "WHEN",
+      description = "A stamp, a tag, or an ISO 8601 time with a zone. Default: now.")
+  @Nullable String when;
+
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "The value of $NAME: JSON (3, 2.5, true, [1,2], \"007\", null), or else text.")
+  private List<String> parameters = new ArrayList<>();
+
+  @Option(names = "--isolation", description = "strong or weak. Default: strong.")
+  private Isolation isolation = Isolation.STRONG;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "The time for each page of the result, as in 30s or 5m. Default: 1m.")
+  private Duration timeout = Duration.ofMinutes(1);
+
+  Map<String, @Nullable Object> parameters() {
+    return Props.parse(parameters);
+  }
+
+  /** Looks the name up first, so that a slip is seen at once. */
+  void use(Database db, String nameOrGlob) {
+    branch = isGlob(nameOrGlob) ? nameOrGlob : db.branch(nameOrGlob).name();
+  }
+
+  private static boolean isGlob(String name) {
+    return WILDCARD.matcher(name).find();
+  }
+
+  QueryResult run(Database db, String text, Map<String, @Nullable Object> values) {
+    Query query = Query.of(text, values).isolation(isolation).timeout(timeout);
+    query = when == null ? query : query.at(when);
+    return isGlob(branch)
+        ? db.query(List.of(branch), query)
+        : db.branch(branch).query(query);
+  }
+}

@@ -1,0 +1,60 @@
+package org.branchgraph.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What has been typed, cut at each semicolon that is in no string, quoted name or comment. A line
+ * that begins a statement with a colon is a command of the shell, and needs no semicolon.
+ *
+ * @param rest a statement that has begun, or empty
+ */
+record Statements(List<String> whole, String rest) {
+  static Statements of(String text) {
+    List<String> whole = new ArrayList<>();
+    int start = -1;
+    for (int at = 0; at < text.length(); ) {
+      char first = text.charAt(at);
+      int end = first == ':' && start < 0 ? after(text, "\n", at) : endOfToken(text, at);
+      boolean blank =
+          Character.isWhitespace(first) || text.startsWith("//", at) || text.startsWith("/*", at);
+      if (first == ':' && start < 0) {
+        whole.add(text.substring(at, end).strip().replaceFirst(";$", ""));
+      } else if (first == ';' && start >= 0) {
+        whole.add(text.substring(start, at));
+        start = -1;
+      } else if (start < 0 && first != ';' && !(blank && isClosed(text, at, end))) {
+        start = at;
+      }
+      at = end;
+    }
+    return new Statements(whole, start < 0 ? "" : text.substring(start));
+  }
+
+  private static boolean isClosed(String text, int at, int end) {
+    return !text.startsWith("/*", at) || (end >= at + 4 && text.startsWith("*/", end - 2));
+  }
+
+  private static int endOfToken(String text, int at) {
+    char quote = text.charAt(at);
+    if (text.startsWith("//", at)) {
+      return after(text, "\n", at);
+    } else if (text.startsWith("/*", at)) {
+      return after(text, "*/", at + 2);
+    } else if (quote == '`') {
+      return after(text, "`", at + 1);
+    } else if (quote != '\'' && quote != '"') {
+      return at + 1;
+    }
+    int end = at + 1;
+    while (end < text.length() && text.charAt(end) != quote) {
+      end += text.charAt(end) == '\\' ? 2 : 1;
+    }
+    return Math.min(end + 1, text.length());
+  }
+
+  private static int after(String text, String mark, int from) {
+    int found = text.indexOf(mark, from);
+    return found < 0 ? text.length() : found + mark.length();
+  }
+}
