@@ -6,12 +6,11 @@ import static org.branchgraph.sim.collector.Scene.entities;
 
 import org.branchgraph.sim.SimNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 class DeadNodeTest {
   @Test
-  @ExpectedToFail(
-      "a silent node may only be cut off, so the fence stays a day behind until it retires")
+  @KnownIssue(cause = "a silent node may only be cut off, so the fence stays a day behind until it retires", failsWith = "Expecting empty but was: ..a..")
   void aNodeThatDiedLongAgoDelaysNoGarbage() {
     Scene.play(
         1,

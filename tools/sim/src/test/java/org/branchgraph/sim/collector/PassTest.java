@@ -19,7 +19,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 /** What a pass takes, and what it leaves. */
 class PassTest {
@@ -339,7 +339,7 @@ class PassTest {
   }
 
   @Test
-  @ExpectedToFail("a sweep holds all ids of a cycle in memory")
+  @KnownIssue(cause = "a sweep holds all ids of a cycle in memory", failsWith = "Expecting empty but was: ..nnn")
   void cycleWhoseIdsDoNotFitInMemoryGoes() {
     Scene.play(
         1,

@@ -21,7 +21,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 class CopiesWithoutRoomTest {
   private static final SimSpec SPEC =
@@ -166,7 +166,7 @@ class CopiesWithoutRoomTest {
   }
 
   @Test
-  @ExpectedToFail("nothing shows that the cluster holds all that the distrusted data holds")
+  @KnownIssue(cause = "nothing shows that the cluster holds all that the distrusted data holds", failsWith = "in vain for: room")
   void distrustedDataMakesWayForTheRefill() {
     Seeds.run(
         4,

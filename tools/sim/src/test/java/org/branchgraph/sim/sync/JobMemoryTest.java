@@ -21,7 +21,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 /** Long jobs draw on the same memory as clients do. */
 class JobMemoryTest {
@@ -111,7 +111,7 @@ class JobMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("each chunk in a spool is found by a row of its own")
+  @KnownIssue(cause = "each chunk in a spool is found by a row of its own", failsWith = "to be less than")
   void setThatWaitsInASpoolTakesFewRowsOfTheCatalog() {
     Pair.play(
         1,

@@ -20,7 +20,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 /** A snapshot that a later merge needs as its base stays stored. */
 class MergeBaseKeepingTest {
@@ -193,7 +193,7 @@ class MergeBaseKeepingTest {
   }
 
   @Test
-  @ExpectedToFail("the fork travels as a difference from a later stamp, without its fork point")
+  @KnownIssue(cause = "the fork travels as a difference from a later stamp, without its fork point", failsWith = "EXPIRED: the base of this merge")
   void forkThatTheMirrorOfItsParentHasPassedMergesWithThatMirror() {
     History.play(
         1,

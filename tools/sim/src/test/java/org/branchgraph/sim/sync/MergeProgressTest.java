@@ -24,7 +24,7 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 /** A merge ends, whatever goes on beside it. */
 class MergeProgressTest {
@@ -161,7 +161,7 @@ class MergeProgressTest {
   }
 
   @Test
-  @ExpectedToFail("a large merge that was overtaken twice holds its target while it is made again")
+  @KnownIssue(cause = "a large merge that was overtaken twice holds its target while it is made again", failsWith = "a large merge is being written")
   void soDoesOneThatKeepsMakingNewConflicts() {
     Site.play(
         1,

@@ -22,7 +22,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 class ContentionTest {
   private static final int ENTITIES = 300;
@@ -197,7 +197,7 @@ class ContentionTest {
   }
 
   @Test
-  @ExpectedToFail("each takes its turn for a few round trips, and only then may the next one read")
+  @KnownIssue(cause = "each takes its turn for a few round trips, and only then may the next one read", failsWith = "expected: 0L")
   void transactionsThatComeFasterThanOneEntityServesThemAreNotRefused() {
     Seeds.run(
         1,

@@ -35,7 +35,7 @@ import org.branchgraph.sim.world.SimStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 /** How much one commit makes a lane do in one turn, during which it does nothing else. */
 class LaneTurnsTest {
@@ -215,7 +215,7 @@ class LaneTurnsTest {
   }
 
   @Test
-  @ExpectedToFail("a replica checks and applies a commit in one piece, however large it is")
+  @KnownIssue(cause = "a replica checks and applies a commit in one piece, however large it is", failsWith = "to be less than")
   void aLargeCommitIsAppliedOverSeveralTurns() {
     Stage.playOnce(
         stage -> {

@@ -21,7 +21,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 /** All nodes are as slow as cold ones, and take commits on several shards of {@code main}. */
 class SlowNodesTest {
@@ -39,13 +39,13 @@ class SlowNodesTest {
   }
 
   @Test
-  @ExpectedToFail("a leader that gets no processor for a second or two looks like a frozen one")
+  @KnownIssue(cause = "a leader that gets no processor for a second or two looks like a frozen one", failsWith = "to refer to the same object")
   void leadersStayWhenTheOverloadAlsoKeepsOneFromItsCore() {
     Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).starveALeader());
   }
 
   @Test
-  @ExpectedToFail("the others have no time to spare for its work, nor for what piles up meanwhile")
+  @KnownIssue(cause = "the others have no time to spare for its work, nor for what piles up meanwhile", failsWith = "Expecting empty but was: .*UNAVAILABLE")
   void nothingIsRefusedWhenALeaderIsKilledAtTheirCapacity() {
     Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).killALeader());
   }

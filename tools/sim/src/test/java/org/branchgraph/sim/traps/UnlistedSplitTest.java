@@ -11,12 +11,12 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.branchgraph.sim.KnownIssue;
 
 /** The catalog loses its majority after a shard has split, and before the child has a row. */
 class UnlistedSplitTest {
   @Test
-  @ExpectedToFail("commits, their outcomes and their recovery find shards only in the catalog")
+  @KnownIssue(cause = "commits, their outcomes and their recovery find shards only in the catalog", failsWith = "the commit could not be sent in time")
   void theChildTakesCommitsWhileTheCatalogIsLost() {
     Stage.playOnce(stage -> write(splitAndLoseTheCatalog(stage), stage.left));
   }
