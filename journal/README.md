@@ -37,7 +37,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | Entry | Subject |
 | --- | --- |
 | [overload](design/overload.md) | Keeping one leader's overload from spreading |
+| [lane-steps](design/lane-steps.md) | Bounding the records that one step of a lane handles |
 | [heap-budget](design/heap-budget.md) | One memory budget for all requests |
+| [outside-the-budget](design/outside-the-budget.md) | Finding memory that no budget counts |
 | [request-memory](design/request-memory.md) | Messages that are small on the wire and large in memory |
 | [large-commits](design/large-commits.md) | Booking room for a large commit on its replicas |
 
@@ -49,6 +51,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [checking-consensus](design/checking-consensus.md) | Simulation, exhaustive search and planted bugs for that consensus |
 | [vouching](design/vouching.md) | How a member may vote after a start, and how members change |
 | [old-disks](design/old-disks.md) | Noticing a disk that was restored from an old copy |
+| [boots](design/boots.md) | Waiting for every voter after a boot |
 | [snapshots](design/snapshots.md) | Sending a shard's state to a new replica |
 | [revival](design/revival.md) | Starting a shard again from its last replica |
 | [failover](design/failover.md) | Committing again within 2 s of a node's loss |
@@ -104,8 +107,10 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [merge](design/merge.md) | A merge of any size as one commit, and finding its base |
 | [merge-and-collection](design/merge-and-collection.md) | Finding what a merge would cut off from `root` |
 | [remains](design/remains.md) | Merging as if nothing had been collected |
+| [named-sweeps](design/named-sweeps.md) | Telling pruned remains from a deletion |
 | [commit-stamps](design/commit-stamps.md) | Why copies keep the stamps of commits, and pruning leaves a trace of the last |
 | [global-snapshots](design/global-snapshots.md) | Merge bases across clusters and restores |
+| [timelines](design/timelines.md) | Telling a cluster's histories apart |
 | [sync](design/sync.md) | Chunks as key ranges, and hashes as sums |
 | [own-layer-hashes](design/own-layer-hashes.md) | Syncing a fork without looking up its parent |
 | [backup-chains](design/backup-chains.md) | Backups that restore to exactly their own state |
@@ -120,6 +125,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [python-night](design/python-night.md) | Frames that cost what a fork has changed, and routing in Python |
 | [python-exit](design/python-exit.md) | Finishing pipelined commits when Python exits |
 | [corrected-tables](design/corrected-tables.md) | An import as the difference between its rows and the branch |
+| [link-origins](design/link-origins.md) | A link stores the tables that list it |
 | [import](design/import.md) | An import with hashed keys and a checkpoint. *Replaced* |
 | [console](design/console.md) | The web console's calls, latencies and drawing |
 | [start-up](design/start-up.md) | Starting the command line sooner |
@@ -150,7 +156,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 
 ## Bugs
 
-Each says who found it, how it showed, its cause, its fix with the cost, and its test. The [README](../README.md#known-issues) lists those that are open.
+Each says who found it, how it showed, its cause, its fix with the cost, and its test. [Known issues](../docs/reference/known-issues.md) lists those that are open, and [releases](bugs/releases.md) all that earlier releases fixed.
 
 | Area | Subject |
 | --- | --- |
