@@ -189,6 +189,7 @@
                     <includedLicense>MIT</includedLicense>
                     <includedLicense>MIT License</includedLicense>
                     <includedLicense>MIT license</includedLicense>
+                    <includedLicense>The BSD License</includedLicense>
                     <includedLicense>The MIT License</includedLicense>
                   </includedLicenses>
                 </configuration>

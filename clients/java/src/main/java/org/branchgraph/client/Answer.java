@@ -1,12 +1,12 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.QueryPage;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.IdPage;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.Problem;
+import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Stretch;
 import org.jspecify.annotations.Nullable;
 

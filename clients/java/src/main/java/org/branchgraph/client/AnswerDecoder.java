@@ -1,6 +1,5 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.QueryPage;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -25,6 +24,7 @@ import org.branchgraph.api.Committed;
 import org.branchgraph.api.IdPage;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.api.Problem;
+import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Stretch;
 import org.branchgraph.api.Value;
 import org.jspecify.annotations.Nullable;

@@ -218,7 +218,8 @@ final class Conversation {
       for (int i = from; i < editsSent; i++) {
         request.addEdits(edits.get(i));
       }
-      boolean whole = first && last && edits.size() < 1000 && bytes < SMALL_BYTES && !request.hasQuery();
+      boolean whole =
+          first && last && edits.size() < 1000 && bytes < SMALL_BYTES && !request.hasQuery();
       if (first) {
         begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
@@ -259,7 +260,10 @@ final class Conversation {
       if (anchor == null && answer.query.getEdits() > 0) {
         anchor = answer.query.getAnchor();
       }
-      if (operation.hasQuery() && operation.getLast() && anchor == null && answer.query.getCursor() == 0) {
+      if (operation.hasQuery()
+          && operation.getLast()
+          && anchor == null
+          && answer.query.getCursor() == 0) {
         ended();
       }
       if (answer.committed != null && !isUnfinished(answer)) {

@@ -1,6 +1,5 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.QueryPage;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Scan;
 import org.branchgraph.api.SetContent;

@@ -59,8 +59,6 @@ final class QueryOptions {
   QueryResult run(Database db, String text, Map<String, @Nullable Object> values) {
     Query query = Query.of(text, values).isolation(isolation).timeout(timeout);
     query = when == null ? query : query.at(when);
-    return isGlob(branch)
-        ? db.query(List.of(branch), query)
-        : db.branch(branch).query(query);
+    return isGlob(branch) ? db.query(List.of(branch), query) : db.branch(branch).query(query);
   }
 }

@@ -85,7 +85,8 @@ final class QueryPrinter {
 
   private static @Nullable Object tree(@Nullable Object value) {
     return switch (value) {
-      case Entity entity -> Map.of("id", entity.id(), "type", entity.type(), "props", entity.props());
+      case Entity entity ->
+          Map.of("id", entity.id(), "type", entity.type(), "props", entity.props());
       case Link link ->
           Map.of(
               "source", link.source(),

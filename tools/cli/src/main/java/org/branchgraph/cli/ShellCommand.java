@@ -1,7 +1,5 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.client.OutcomeUnknownException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Console;
@@ -12,8 +10,10 @@ import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.branchgraph.client.BranchgraphException;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.QueryResult;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;

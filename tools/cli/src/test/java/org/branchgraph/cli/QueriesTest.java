@@ -72,7 +72,8 @@ class QueriesTest {
   @Test
   void parametersComeBackAsTheyWent() {
     Object value =
-        Arrays.asList(1L, 2.5, "é", true, null, ByteString.copyFromUtf8("x"), Map.of("k", List.of()));
+        Arrays.asList(
+            1L, 2.5, "é", true, null, ByteString.copyFromUtf8("x"), Map.of("k", List.of()));
     assertThat(only(branch.query("RETURN $v", Map.of("v", value)))).isEqualTo(value);
   }
 

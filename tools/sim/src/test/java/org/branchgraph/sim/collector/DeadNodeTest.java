@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.collector.Scene.draw;
 import static org.branchgraph.sim.collector.Scene.entities;
 
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 class DeadNodeTest {
   @Test
-  @KnownIssue(cause = "a silent node may only be cut off, so the fence stays a day behind until it retires", failsWith = "Expecting empty but was: ..a..")
+  @KnownIssue(
+      cause = "a silent node may only be cut off, so the fence stays a day behind until it retires",
+      failsWith = "Expecting empty but was: ..a..")
   void aNodeThatDiedLongAgoDelaysNoGarbage() {
     Scene.play(
         1,

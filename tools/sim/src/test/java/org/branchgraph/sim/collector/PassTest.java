@@ -15,11 +15,11 @@ import org.branchgraph.api.Removal;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Column;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 /** What a pass takes, and what it leaves. */
 class PassTest {
@@ -339,7 +339,9 @@ class PassTest {
   }
 
   @Test
-  @KnownIssue(cause = "a sweep holds all ids of a cycle in memory", failsWith = "Expecting empty but was: ..nnn")
+  @KnownIssue(
+      cause = "a sweep holds all ids of a cycle in memory",
+      failsWith = "Expecting empty but was: ..nnn")
   void cycleWhoseIdsDoNotFitInMemoryGoes() {
     Scene.play(
         1,

@@ -7,9 +7,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Entity;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 class UnchangedEditsTest {
   private static final Map<String, Integer> PROPS = Map.of("level", 1);
@@ -51,7 +51,9 @@ class UnchangedEditsTest {
   }
 
   @Test
-  @KnownIssue(cause = "pruning removes the fork's only record of the entity before a pass sees it", failsWith = "Expecting empty but was: .*empty set")
+  @KnownIssue(
+      cause = "pruning removes the fork's only record of the entity before a pass sees it",
+      failsWith = "Expecting empty but was: .*empty set")
   void inheritedGarbageThatAnEditLeftUnchangedGoesFromTheFork() {
     Scene.play(
         scene -> {

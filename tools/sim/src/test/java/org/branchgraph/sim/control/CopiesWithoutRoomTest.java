@@ -14,6 +14,7 @@ import org.branchgraph.core.cluster.recovery.Salvage;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -21,7 +22,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 class CopiesWithoutRoomTest {
   private static final SimSpec SPEC =
@@ -166,7 +166,9 @@ class CopiesWithoutRoomTest {
   }
 
   @Test
-  @KnownIssue(cause = "nothing shows that the cluster holds all that the distrusted data holds", failsWith = "in vain for: room")
+  @KnownIssue(
+      cause = "nothing shows that the cluster holds all that the distrusted data holds",
+      failsWith = "in vain for: room")
   void distrustedDataMakesWayForTheRefill() {
     Seeds.run(
         4,

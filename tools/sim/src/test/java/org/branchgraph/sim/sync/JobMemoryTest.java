@@ -19,9 +19,9 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 /** Long jobs draw on the same memory as clients do. */
 class JobMemoryTest {
@@ -111,7 +111,9 @@ class JobMemoryTest {
   }
 
   @Test
-  @KnownIssue(cause = "each chunk in a spool is found by a row of its own", failsWith = "to be less than")
+  @KnownIssue(
+      cause = "each chunk in a spool is found by a row of its own",
+      failsWith = "to be less than")
   void setThatWaitsInASpoolTakesFewRowsOfTheCatalog() {
     Pair.play(
         1,

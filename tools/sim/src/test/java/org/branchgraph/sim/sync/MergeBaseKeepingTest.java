@@ -14,13 +14,13 @@ import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.pump.Partner;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.branchgraph.sim.KnownIssue;
 
 /** A snapshot that a later merge needs as its base stays stored. */
 class MergeBaseKeepingTest {
@@ -193,7 +193,9 @@ class MergeBaseKeepingTest {
   }
 
   @Test
-  @KnownIssue(cause = "the fork travels as a difference from a later stamp, without its fork point", failsWith = "EXPIRED: the base of this merge")
+  @KnownIssue(
+      cause = "the fork travels as a difference from a later stamp, without its fork point",
+      failsWith = "EXPIRED: the base of this merge")
   void forkThatTheMirrorOfItsParentHasPassedMergesWithThatMirror() {
     History.play(
         1,

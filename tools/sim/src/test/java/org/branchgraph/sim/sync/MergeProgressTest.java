@@ -15,6 +15,7 @@ import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.merge.Ending;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -24,7 +25,6 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.branchgraph.sim.KnownIssue;
 
 /** A merge ends, whatever goes on beside it. */
 class MergeProgressTest {
@@ -161,7 +161,9 @@ class MergeProgressTest {
   }
 
   @Test
-  @KnownIssue(cause = "a large merge that was overtaken twice holds its target while it is made again", failsWith = "a large merge is being written")
+  @KnownIssue(
+      cause = "a large merge that was overtaken twice holds its target while it is made again",
+      failsWith = "a large merge is being written")
   void soDoesOneThatKeepsMakingNewConflicts() {
     Site.play(
         1,

@@ -13,6 +13,7 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Get;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -22,7 +23,6 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 class ContentionTest {
   private static final int ENTITIES = 300;
@@ -197,7 +197,9 @@ class ContentionTest {
   }
 
   @Test
-  @KnownIssue(cause = "each takes its turn for a few round trips, and only then may the next one read", failsWith = "expected: 0L")
+  @KnownIssue(
+      cause = "each takes its turn for a few round trips, and only then may the next one read",
+      failsWith = "expected: 0L")
   void transactionsThatComeFasterThanOneEntityServesThemAreNotRefused() {
     Seeds.run(
         1,

@@ -28,6 +28,7 @@ import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -35,7 +36,6 @@ import org.branchgraph.sim.world.SimStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.branchgraph.sim.KnownIssue;
 
 /** How much one commit makes a lane do in one turn, during which it does nothing else. */
 class LaneTurnsTest {
@@ -215,7 +215,9 @@ class LaneTurnsTest {
   }
 
   @Test
-  @KnownIssue(cause = "a replica checks and applies a commit in one piece, however large it is", failsWith = "to be less than")
+  @KnownIssue(
+      cause = "a replica checks and applies a commit in one piece, however large it is",
+      failsWith = "to be less than")
   void aLargeCommitIsAppliedOverSeveralTurns() {
     Stage.playOnce(
         stage -> {

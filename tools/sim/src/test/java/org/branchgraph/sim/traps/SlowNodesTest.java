@@ -12,6 +12,7 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -21,7 +22,6 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 /** All nodes are as slow as cold ones, and take commits on several shards of {@code main}. */
 class SlowNodesTest {
@@ -39,13 +39,17 @@ class SlowNodesTest {
   }
 
   @Test
-  @KnownIssue(cause = "a leader that gets no processor for a second or two looks like a frozen one", failsWith = "to refer to the same object")
+  @KnownIssue(
+      cause = "a leader that gets no processor for a second or two looks like a frozen one",
+      failsWith = "to refer to the same object")
   void leadersStayWhenTheOverloadAlsoKeepsOneFromItsCore() {
     Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).starveALeader());
   }
 
   @Test
-  @KnownIssue(cause = "the others have no time to spare for its work, nor for what piles up meanwhile", failsWith = "Expecting empty but was: .*UNAVAILABLE")
+  @KnownIssue(
+      cause = "the others have no time to spare for its work, nor for what piles up meanwhile",
+      failsWith = "Expecting empty but was: .*UNAVAILABLE")
   void nothingIsRefusedWhenALeaderIsKilledAtTheirCapacity() {
     Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).killALeader());
   }

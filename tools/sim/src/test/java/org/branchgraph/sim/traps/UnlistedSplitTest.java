@@ -8,15 +8,17 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
-import org.branchgraph.sim.KnownIssue;
 
 /** The catalog loses its majority after a shard has split, and before the child has a row. */
 class UnlistedSplitTest {
   @Test
-  @KnownIssue(cause = "commits, their outcomes and their recovery find shards only in the catalog", failsWith = "the commit could not be sent in time")
+  @KnownIssue(
+      cause = "commits, their outcomes and their recovery find shards only in the catalog",
+      failsWith = "the commit could not be sent in time")
   void theChildTakesCommitsWhileTheCatalogIsLost() {
     Stage.playOnce(stage -> write(splitAndLoseTheCatalog(stage), stage.left));
   }
