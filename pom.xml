@@ -34,7 +34,7 @@
     <module>server/console</module>
     <module>server/node</module>
     <module>clients/java</module>
-    <module>tools/pump</module>
+    <module>clients/pump</module>
     <module>tools/files</module>
     <module>tools/local</module>
     <module>tools/bench</module>
