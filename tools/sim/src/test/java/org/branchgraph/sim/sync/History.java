@@ -26,6 +26,7 @@ import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
@@ -39,7 +40,10 @@ final class History {
   /** The flows of two reaches, and whether a gauge and a link exist. */
   private static final List<String> FACTS = List.of("r0", "r1", "gauge", "link");
 
+  private record Tagged(String branch, long stamp, Commit head) {}
+
   final Site site;
+  private final Map<String, Tagged> tags = new HashMap<>();
   private final Map<String, Commit> heads = new TreeMap<>();
   private final List<String> steps;
   private final List<Manifest> manifests = new ArrayList<>();
@@ -186,6 +190,22 @@ final class History {
     steps.add("fork " + parent + " as " + name);
     site.branch(parent).fork(name);
     heads.put(name, head(parent));
+  }
+
+  void tag(String branch, String name) {
+    steps.add("tag " + branch + " as " + name);
+    long stamp = site.branch(branch).latestStamp();
+    site.client.call(
+        BranchesGrpc.getCreateTagMethod(),
+        Tag.newBuilder().setBranch(branch).setName(name).setStamp(stamp).build());
+    tags.put(name, new Tagged(branch, stamp, head(branch)));
+  }
+
+  void forkTag(String tag, String name) {
+    steps.add("fork the tag " + tag + " as " + name);
+    Tagged tagged = requireNonNull(tags.get(tag));
+    site.branch(tagged.branch()).forkAt(name, tagged.stamp());
+    heads.put(name, tagged.head());
   }
 
   void delete(String name) {

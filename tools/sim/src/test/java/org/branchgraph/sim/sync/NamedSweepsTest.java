@@ -17,7 +17,6 @@ import org.branchgraph.core.graph.Remains;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Remains name their sweep, and count for nothing against a side that has pruned them. */
 class NamedSweepsTest {
@@ -46,7 +45,6 @@ class NamedSweepsTest {
   }
 
   @Test
-  @ExpectedToFail("a side that has merged a sweep and lacks its entity may have deleted that")
   void scenarioThatMergedMainAfterPruningHasDeletedNothing() {
     play(
         1,
@@ -62,6 +60,81 @@ class NamedSweepsTest {
           put(lab.site, "study", "Weir");
 
           assertThat(conflicts(lab.site, "basin/wet", "study")).isEmpty();
+        });
+  }
+
+  @Test
+  void norHasOneThatIsForkedFromAnOlderTag() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.tag("main", "early");
+          collectDam(home.site, "main");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.age();
+          home.forkTag("early", "wet");
+          home.merge("main", "wet");
+          home.syncByFiles("wet", 0, lab, "basin");
+
+          assertThatStudyKeepsItsWeir(lab.site);
+        });
+  }
+
+  @Test
+  void norOneOfARestoredCluster() {
+    play(
+        1,
+        first -> {
+          History lab = first.another("lab");
+          first.fork("main", "wet");
+          collectDam(first.site, "main");
+          first.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          first.backUp();
+          History home = first.restored("home2");
+          home.age();
+          home.merge("main", "wet");
+          home.sync("wet", lab, "basin");
+
+          assertThatStudyKeepsItsWeir(lab.site);
+        });
+  }
+
+  @Test
+  void norOneThatComesByFiles() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          collectDam(home.site, "main");
+          home.syncByFiles("main", 0, lab, "basin");
+          lab.fork("basin/main", "study");
+          home.age();
+          home.merge("main", "wet");
+          home.syncByFiles("wet", 0, lab, "basin");
+
+          assertThatStudyKeepsItsWeir(lab.site);
+        });
+  }
+
+  @Test
+  void sentRemainsGoWithTheLastOlderScenario() {
+    play(
+        1,
+        home -> {
+          home.fork("main", "wet");
+          collectDam(home.site, "main");
+          home.sync("main", home.another("lab"), "basin");
+          home.fork("main", "dry");
+          home.age();
+          assertThat(home.site.hasRemainsOf("dam")).isTrue();
+
+          home.delete("wet");
+          home.age();
+          assertThat(home.site.hasRemainsOf("dam")).isFalse();
         });
   }
 
@@ -190,6 +263,13 @@ class NamedSweepsTest {
               .containsExactly(tuple("dam", "deleted or collected"));
           assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
         });
+  }
+
+  private static void assertThatStudyKeepsItsWeir(Site lab) {
+    put(lab, "study", "Weir");
+    assertThat(new Merges(lab).merge("basin/wet", "study", Side.SOURCE).getConflictsList())
+        .isEmpty();
+    assertThat(typeOfDam(lab, "study")).isEqualTo("Weir");
   }
 
   private static void make(Site site, String branch, String type) {

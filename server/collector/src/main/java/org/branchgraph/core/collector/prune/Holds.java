@@ -42,12 +42,14 @@ final class Holds {
   /** The last stamp of each layer that a partner may have. */
   private final Map<Integer, Long> lastSent = new HashMap<>();
 
+  /** The same of each trunk together with all its forks. */
+  private final Map<Integer, Long> lastSentOfFamily = new HashMap<>();
+
   private final List<Branch> trunks = new ArrayList<>();
 
   Holds(CatalogView catalog) {
     this.catalog = catalog;
     List<Relative> merging = new ArrayList<>();
-    Studies studies = new Studies(catalog);
 
     for (Branch branch : catalog.branches().toList()) {
       if (!Burials.isErased(catalog, branch)) {
@@ -67,7 +69,7 @@ final class Holds {
               add(pin.getBranch(), pin.getStamp());
               if (Pins.isForPartner(key)) {
                 lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max);
-                studies.add(key, pin);
+                lastSentOfFamily.merge(trunkOf(pin.getBranch()), pin.getStamp(), Math::max);
               }
               BasePin base = BasePin.in(catalog, key);
               if (base != null) {
@@ -85,13 +87,34 @@ final class Holds {
     for (Branch trunk : trunks) {
       Stream<Relative> others =
           Stream.concat(
-              merging.stream().filter(each -> each.layer() != trunk.getId()), studies.of(trunk));
+              merging.stream().filter(each -> each.layer() != trunk.getId()), partners(trunk));
       // It stands for all that the mirror's source has.
       Relative source = new Relative(0, trunk.getDescent().getRemainsKeptAfter(), Long.MAX_VALUE);
       relatives.put(
           trunk.getId(),
           new Relatives(trunk.getMirror() ? Stream.concat(others, Stream.of(source)) : others));
     }
+  }
+
+  /**
+   * A mirror keeps the remains of all sweeps since its source's oldest hold, so the source keeps
+   * those that it has sent. Otherwise a fork of that hold could merge the sweep without its remains,
+   * and against the mirror it would seem to have deleted them.
+   */
+  private Stream<Relative> partners(Branch trunk) {
+    long sent = lastSentOfFamily.getOrDefault(trunk.getId(), 0L);
+    LongSortedSet held = stamps.getOrDefault(trunk.getId(), LongSortedSets.EMPTY_SET);
+    return held.isEmpty() || held.firstLong() >= sent
+        ? Stream.empty()
+        : Stream.of(new Relative(0, held.firstLong(), sent));
+  }
+
+  private int trunkOf(int layer) {
+    Branch branch = catalog.branch(layer);
+    while (branch != null && branch.getParent() != 0) {
+      branch = catalog.branch(branch.getParent());
+    }
+    return branch == null ? layer : branch.getId();
   }
 
   /** The stamp is 0 if it is not known. */
