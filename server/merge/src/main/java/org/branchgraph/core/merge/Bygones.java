@@ -93,6 +93,7 @@ final class Bygones {
         remains.stream().filter(each -> !bygone.contains(each.getKey())).toList();
     bygone.addAll(ofPrunedSweeps(others));
     bygone.addAll(withoutName(others));
+    bygone.addAll(lackedByOneSide(others));
     return bygone;
   }
 
@@ -154,6 +155,38 @@ final class Bygones {
     for (String id : ids) {
       boolean liveInSource = inSource.apply(id).hasValue();
       if (liveInSource != inTarget.apply(id).hasValue() && leaveToPreference(id, liveInSource)) {
+        ignored.add(Keys.header(id));
+      }
+    }
+    return ignored;
+  }
+
+  /**
+   * An earlier release pruned remains that a mirror kept. So if a base has them and one side has
+   * used the id again, the other's lack of any record may or may not be a deletion.
+   */
+  private List<ByteString> lackedByOneSide(List<Version> remains) {
+    Set<String> ids =
+        ids(
+            remains.stream()
+                .filter(each -> Keys.part(each.getKey()) == Part.HEADER)
+                .filter(each -> Remains.sweep(each) == null)
+                .toList());
+    Function<String, Version> inSource = stored(source, ids, Keys::header);
+    Function<String, Version> inTarget = stored(target, ids, Keys::header);
+    ids.removeIf(
+        id -> inSource.apply(id).getKey().isEmpty() == inTarget.apply(id).getKey().isEmpty());
+    List<Function<String, Version>> inBases =
+        bases.stream().map(base -> stored(base, ids, Keys::header)).toList();
+    List<ByteString> ignored = new ArrayList<>();
+    for (String id : ids) {
+      boolean liveInSource = inSource.apply(id).hasValue();
+      Version live = (liveInSource ? inSource : inTarget).apply(id);
+      List<Version> old = inBases.stream().map(base -> base.apply(id)).toList();
+      if (live.hasValue()
+          && old.stream().noneMatch(Version::hasValue)
+          && old.stream().anyMatch(each -> Remains.areIn(each) && isMadeAfter(live, each.getStamp()))
+          && leaveToPreference(id, liveInSource)) {
         ignored.add(Keys.header(id));
       }
     }

@@ -265,6 +265,34 @@ class NamedSweepsTest {
         });
   }
 
+  /** Release 0.3.2 pruned what it had sent. Forgetting the partner has the same effect. */
+  @ParameterizedTest
+  @CsvSource({"NEITHER,true", "TARGET,true", "SOURCE,false"})
+  void soDoesTheirLackInAScenarioWhileTheBaseHasThem(Side prefer, boolean stays) {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          home.set("main", "r0", 7);
+          long since = home.site.branch("main").latestStamp();
+          home.site.commit(
+              "main", List.of(Remains.of(Records.header("dam", "Dam", List.of()), since)));
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.site.forgetPartners();
+          home.age();
+          home.merge("main", "wet");
+          home.sync("wet", lab, "basin");
+          put(lab.site, "study", "Weir");
+
+          assertThat(new Merges(lab.site).merge("basin/wet", "study", prefer).getConflictsList())
+              .extracting(MergeConflict::getId, MergeConflict::getSource)
+              .contains(tuple("dam", "deleted or collected"));
+          assertThat(lab.site.graph("study").live().contains("dam")).isEqualTo(stays);
+        });
+  }
+
   private static void assertThatStudyKeepsItsWeir(Site lab) {
     put(lab, "study", "Weir");
     assertThat(new Merges(lab).merge("basin/wet", "study", Side.SOURCE).getConflictsList())
