@@ -14,3 +14,11 @@ Preferring the source takes it too, and then its own counterparts. If that needs
 **Cost.** A limited merge that takes some links and leaves others reads the source's changes twice, and once more for each round of counterparts that it takes. It holds up to four hashes, at 32 bytes, for each link that it takes.
 
 **Test.** `PartialMergeTest`.
+
+## The rest of a change forked the river too
+
+Random rivers on a real node, in which each reach has one outflow on both sides, showed it in 2 of 961 merges. A scenario leads a reach past its dam, and the target leads it to a canal instead.
+A merge of dams that prefers the source takes the removal, and then the new link as the rest of that change. `Reroutes` still hid that link as one that is left out, so it saw no dispute, and the reach kept both outflows.
+
+It now hears of the links that are taken besides the selection, and judges their ends again. The merge lists a `route` conflict and removes the target's link, as a full merge does.
+The tests are `PartialMergeTest.restOfTheChangeReplacesTheTargetsOtherRoute` and the one after it.

@@ -95,7 +95,7 @@ final class Counterparts {
    * @param sourceChanges hands over the source's changes again
    */
   void settle(
-      Consumer<Consumer<Difference.Slice>> sourceChanges, Consumer<Difference.Slice> merge) {
+      Consumer<Consumer<Difference.Slice>> sourceChanges, Consumer<List<Change>> merge) {
     for (boolean tookMore = leavesAnyOut && !taken.isEmpty(); tookMore; ) {
       List<Change> missing = new ArrayList<>();
       Lists.partition(leftOut(sourceChanges), Side.SPANS_PER_READ)
@@ -105,8 +105,8 @@ final class Counterparts {
         for (List<Change> some : Lists.partition(missing, Side.SPANS_PER_READ)) {
           requireEnds(some);
           noteTaken(some);
-          merge.accept(new Difference.Slice(List.of(), some, ByteString.EMPTY));
         }
+        merge.accept(missing);
       }
     }
   }

@@ -306,7 +306,7 @@ final class Merge {
       if (isLimited()) {
         counterparts.settle(
             reader -> forEachChange(source, views, sides, fibers, link -> {}, reader),
-            threeWay::decide);
+            threeWay::decideUnselected);
       }
       threeWay.finish(outcome);
       listUnproven(bygones, picks);

@@ -60,6 +60,8 @@ final class Reroutes {
   private final Edits edits;
   private final Set<String> judged = new HashSet<>();
   private final Set<ByteString> disputed = new HashSet<>();
+  private final Set<ByteString> listed = new HashSet<>();
+  private final Set<ByteString> takenUnselected = new HashSet<>();
 
   Reroutes(Sides sides, Picks picks, Conflicts conflicts, Edits edits) {
     this.picks = picks;
@@ -71,6 +73,14 @@ final class Reroutes {
   /** Whether a link that was among the examined changes is one that the preferred side decides. */
   boolean isDisputed(ByteString link) {
     return disputed.contains(link);
+  }
+
+  /** These are merged though they are not selected, so the verdicts on their ends may change. */
+  void expectUnselected(List<Change> changes) {
+    for (Change link : changes) {
+      takenUnselected.add(link.key());
+      Keys.ends(link.key()).forEach(judged::remove);
+    }
   }
 
   /**
@@ -139,7 +149,7 @@ final class Reroutes {
             added.addAll(Sets.difference(links.keySet(), base.getOrDefault(id, Map.of()).keySet()));
           }
         });
-    Set<ByteString> leftOut = picks.linksLeftOut(added);
+    Set<ByteString> leftOut = picks.linksLeftOut(Sets.difference(added, takenUnselected));
     source.values().stream()
         .filter(links -> links.size() < LINKS_MAX)
         .forEach(links -> links.keySet().removeIf(leftOut::contains));
@@ -225,7 +235,7 @@ final class Reroutes {
       }
       List<ByteString> ours = added.stream().filter(source::containsKey).toList();
       List<ByteString> theirs = added.stream().filter(target::containsKey).toList();
-      if (!ours.isEmpty() && !theirs.isEmpty() && found.addAll(added)) {
+      if (!ours.isEmpty() && !theirs.isEmpty() && found.addAll(added) && listed.add(gone)) {
         conflicts.route(gone, ours, theirs);
       }
     }

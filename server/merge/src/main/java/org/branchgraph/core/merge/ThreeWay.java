@@ -78,6 +78,12 @@ final class ThreeWay {
     mergeLinks(changes.links());
   }
 
+  /** For the links that a limited merge takes besides those that are selected. */
+  void decideUnselected(List<Change> links) {
+    reroutes.expectUnselected(links);
+    Lists.partition(links, Side.SPANS_PER_READ).forEach(this::mergeLinks);
+  }
+
   /** Some at a time, since they may be far larger in the target. */
   private void mergeEntities(List<EntityChange> changes) {
     SpanReader inTarget = sides.target().bodies(Lists.transform(changes, EntityChange::getId));

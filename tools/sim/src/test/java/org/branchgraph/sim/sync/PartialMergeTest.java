@@ -99,6 +99,49 @@ class PartialMergeTest {
   }
 
   @Test
+  void restOfTheChangeReplacesTheTargetsOtherRoute() {
+    play(
+        merges -> {
+          insertDam(merges);
+          merges.merge("wet", "main");
+          reroute(merges, "wet", "dam", "down");
+          reroute(merges, "main", "dam", "canal");
+
+          assertThat(merge(merges, Side.SOURCE, "Dam"))
+              .extracting(MergeConflict::getKind)
+              .containsExactly("partial", "route");
+          assertThat(outflows(merges, "up")).containsExactly("down");
+        });
+  }
+
+  @Test
+  void soItDoesAtAnEntityWhoseSelectedLinksAreInDisputeToo() {
+    play(
+        merges -> {
+          insertDam(merges);
+          merges.site().branch("wet").write(tx -> tx.link("up", "spills", "down", "k", Map.of()));
+          merges.merge("wet", "main");
+          reroute(merges, "wet", "dam", "down");
+          reroute(merges, "main", "dam", "canal");
+          for (var spill : List.of(Map.entry("wet", "dam"), Map.entry("main", "canal"))) {
+            merges
+                .site()
+                .branch(spill.getKey())
+                .write(
+                    tx -> {
+                      tx.unlink("up", "spills", "down", "k");
+                      tx.link("up", "spills", spill.getValue(), "k", Map.of());
+                    });
+          }
+
+          assertThat(merge(merges, Side.SOURCE, "Dam", "spills"))
+              .extracting(MergeConflict::getKind)
+              .containsExactlyInAnyOrder("partial", "route", "route");
+          assertThat(outflows(merges, "up")).containsExactlyInAnyOrder("down", "dam");
+        });
+  }
+
+  @Test
   void linkOfAnotherTypeReplacesOneToo() {
     play(
         merges -> {
@@ -145,6 +188,11 @@ class PartialMergeTest {
     merges.site().branch("wet").write(tx -> tx.create("dam", "Dam", Map.of()));
     merges.cut("wet", "up", "down");
     merges.draw("wet", "up>dam>down");
+  }
+
+  private static void reroute(Merges merges, String branch, String from, String to) {
+    merges.cut(branch, "up", from);
+    merges.draw(branch, "up>" + to);
   }
 
   private static List<String> outflows(Merges merges, String id) {
