@@ -34,8 +34,7 @@ I covered that with a third case: a side that merged the sweep on the sweep's ow
 Two missed a conflict, since the side had really deleted the entity (7310011 and 7310033 of `withAPartner`). One had a conflict too many, since the lack had passed on to a fork on the partner (6300084 of `variedWithAPartner`).
 The stored records of the two situations are the same, so the case is gone and `Studies` is back. Keeping users' tombstones would not tell them apart: neither a sync nor a merge passes on the deletion of what its base lacks.
 
-**Still open.** `Studies` keeps the remains only if the partner has something older than the sweep. If not, and a newer study uses the id again, a scenario that merged `main` after the pruning seems to have deleted that entity.
-The merge stops, and loses nothing unless the scenario is preferred. `NamedSweepsTest.scenarioThatMergedMainAfterPruning…` is expected to fail. Having a synced `main` keep its remains while an older scenario lives would close it, at the cost of that space.
+`Studies` kept the remains only if the partner had something older than the sweep. It has since given way to [a rule that counts every older hold](../bugs/merge/scenario-seems-to-delete-a-reused-id.md).
 
 A named sweep also proves that every later revival has its mark. So an id that both sides used again, and one deleted, needs no look at what they have merged.
 

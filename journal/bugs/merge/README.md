@@ -27,6 +27,7 @@
 | [retyped-entity-loses-its-remains](retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
+| [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
 | [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
 | [studies-after-restore](studies-after-restore.md) | Partners' studies no longer merged home after a restore |
 | [study-meets-pruned-remains](study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |

@@ -32,7 +32,7 @@ A limited merge leaves no marker, so garbage that one brought from a third branc
 - Having `main` keep the remains that it has sent would keep all of its garbage for as long as any partner has an older study.
 - Remains could name their sweep's branch and stamp, but that is a new format for folders and sync files.
 
-The second was built first, and stays, as `Studies`. On one cluster the same history never went wrong, because an older branch that has merged keeps the remains. A source does not hear of a partner's merges, so it takes each partner for one such branch: as old as
+The second was built first, as `Studies`, and [was widened later](scenario-seems-to-delete-a-reused-id.md). On one cluster the same history never went wrong, because an older branch that has merged keeps the remains. A source does not hear of a partner's merges, so it takes each partner for one such branch: as old as
 its oldest pin, and merging whenever it is synced. Backups do not count, and nor do the snapshots that a partner merely still has, since one tag there would then keep all later garbage.
 
 **Cost.** A synced `main` keeps the remains of its garbage, content too, for as long as the partner has an older study or the mirror of an older scenario that still exists. The partner's mirror kept them already.

@@ -185,7 +185,8 @@ final class Bygones {
       List<Version> old = inBases.stream().map(base -> base.apply(id)).toList();
       if (live.hasValue()
           && old.stream().noneMatch(Version::hasValue)
-          && old.stream().anyMatch(each -> Remains.areIn(each) && isMadeAfter(live, each.getStamp()))
+          && old.stream()
+              .anyMatch(each -> Remains.areIn(each) && isMadeAfter(live, each.getStamp()))
           && leaveToPreference(id, liveInSource)) {
         ignored.add(Keys.header(id));
       }

@@ -94,8 +94,7 @@ final class Counterparts {
    *
    * @param sourceChanges hands over the source's changes again
    */
-  void settle(
-      Consumer<Consumer<Difference.Slice>> sourceChanges, Consumer<List<Change>> merge) {
+  void settle(Consumer<Consumer<Difference.Slice>> sourceChanges, Consumer<List<Change>> merge) {
     for (boolean tookMore = leavesAnyOut && !taken.isEmpty(); tookMore; ) {
       List<Change> missing = new ArrayList<>();
       Lists.partition(leftOut(sourceChanges), Side.SPANS_PER_READ)

@@ -98,8 +98,8 @@ final class Holds {
 
   /**
    * A mirror keeps the remains of all sweeps since its source's oldest hold, so the source keeps
-   * those that it has sent. Otherwise a fork of that hold could merge the sweep without its remains,
-   * and against the mirror it would seem to have deleted them.
+   * those that it has sent. Otherwise a fork of that hold could merge the sweep without its
+   * remains, and against the mirror it would seem to have deleted them.
    */
   private Stream<Relative> partners(Branch trunk) {
     long sent = lastSentOfFamily.getOrDefault(trunk.getId(), 0L);
