@@ -31,6 +31,10 @@ public final class Account implements AutoCloseable {
   private final boolean mayWait;
   private long used;
   private long drawn;
+
+  /** In a transaction's account, what it and the accounts of all its requests have drawn. */
+  private long drawnInAll;
+
   private long kept;
   private long covered;
   private boolean closed;
@@ -87,7 +91,7 @@ public final class Account implements AutoCloseable {
   public boolean tryTake(long bytes) {
     long more = lacking(bytes);
     requirePossible(more);
-    return (more == 0 || budget.tryDrawInHand(more, drawn + more)) && note(bytes, more);
+    return (more == 0 || budget.tryDrawInHand(more, drawn + more, whole().drawnInAll + more)) && note(bytes, more);
   }
 
   /** For what outlasts a request. It stays until the account is closed. Throws unless it fits. */
@@ -97,7 +101,7 @@ public final class Account implements AutoCloseable {
     }
     long more = lacking(bytes);
     requirePossible(more);
-    if (more > 0 && !budget.tryKeep(more, withTransaction() + more)) {
+    if (more > 0 && !budget.tryKeep(more, withTransaction() + more, whole().drawnInAll + more)) {
       throw budget.shortage();
     }
     kept += more;
@@ -178,6 +182,7 @@ public final class Account implements AutoCloseable {
       long spare = drawn - Math.max(kept, roundUp(used - prepaid()));
       if (spare > 0) {
         drawn -= spare;
+        whole().drawnInAll -= spare;
         budget.add(-spare);
       }
     }
@@ -196,6 +201,7 @@ public final class Account implements AutoCloseable {
         budget.unkeep(kept);
       }
       if (drawn > 0) {
+        whole().drawnInAll -= drawn;
         budget.add(-drawn);
       }
       resign();
@@ -229,7 +235,11 @@ public final class Account implements AutoCloseable {
   }
 
   private boolean isPossible(long more) {
-    return withTransaction() + more <= budget.accountLimit();
+    return whole().drawnInAll + more <= budget.accountLimit();
+  }
+
+  private Account whole() {
+    return transaction == null ? this : transaction;
   }
 
   private long withTransaction() {
@@ -239,6 +249,7 @@ public final class Account implements AutoCloseable {
   private boolean note(long bytes, long more) {
     used += bytes;
     drawn += more;
+    whole().drawnInAll += more;
     return true;
   }
 

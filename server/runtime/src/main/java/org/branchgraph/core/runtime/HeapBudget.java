@@ -116,17 +116,20 @@ public final class HeapBudget {
 
   /** Each of these is given the size that the account would have with the bytes. */
   boolean tryDraw(long bytes, long size) {
-    return tryAdd(held, bytes, size, HEADROOM);
+    return tryAdd(held, bytes, size, size, HEADROOM);
   }
 
-  boolean tryDrawInHand(long bytes, long size) {
-    return tryAdd(held, bytes, size, HEADROOM_IN_HAND);
+  /**
+   * @param own what its whole transaction would have, none of which is the load of others
+   */
+  boolean tryDrawInHand(long bytes, long size, long own) {
+    return tryAdd(held, bytes, size, own, HEADROOM_IN_HAND);
   }
 
-  boolean tryKeep(long bytes, long size) {
-    if (!tryAdd(kept, bytes, size, HEADROOM)) {
+  boolean tryKeep(long bytes, long size, long own) {
+    if (!tryAdd(kept, bytes, size, own, HEADROOM)) {
       return false;
-    } else if (!tryDrawInHand(bytes, size)) {
+    } else if (!tryDrawInHand(bytes, size, own)) {
       unkeep(bytes);
       return false;
     }
@@ -145,12 +148,12 @@ public final class HeapBudget {
     }
   }
 
-  private boolean tryAdd(AtomicLong total, long bytes, long size, int multiple) {
+  private boolean tryAdd(AtomicLong total, long bytes, long size, long own, int multiple) {
     while (true) {
       long before = total.get();
       long after = before + bytes;
       boolean leavesRoom = after <= Math.max(sharedLimit, limit - multiple * size);
-      boolean isAlone = after - size <= heapBytes / 16 && after <= seniorLimit;
+      boolean isAlone = after - own <= heapBytes / 16 && after <= seniorLimit;
       if (!leavesRoom && !isAlone) {
         return false;
       } else if (total.compareAndSet(before, after)) {

@@ -27,6 +27,18 @@ class HeapBudgetTest {
   }
 
   @Test
+  void whatARequestHoldsDoesNotCrowdOutItsTransactionOrItsOtherRequests() {
+    Account transaction = budget.open();
+    Account query = transaction.forRequest();
+    query.keep(100 * MIB);
+    transaction.keep(80 * MIB);
+    assertThat(transaction.forRequest().tryTake(60 * MIB)).isTrue();
+    assertThatThrownBy(() -> transaction.keep(90 * MIB)).hasMessageContaining("split");
+    query.close();
+    transaction.keep(90 * MIB);
+  }
+
+  @Test
   void oneThatIsCrowdedOutFitsOnceTheOthersHaveEnded() {
     Account first = budget.open();
     first.keep(100 * MIB);

@@ -178,6 +178,32 @@ class QueryPromisesTest {
   }
 
   @Test
+  void aLargeWriteIsNotCrowdedOutByItself() {
+    play(
+        scene -> {
+          scene.main.write(tx -> tx.query("UNWIND range(1, 25000) AS i CREATE (:Gauge {n: i, m: i})"));
+          assertThat(scene.main.weak().query("MATCH (g:Gauge) RETURN count(g)"))
+              .containsExactly(List.of(25_000L));
+        });
+  }
+
+  @Test
+  void aWriteThatIsRefusedKeepsNoMemory() {
+    play(
+        scene -> {
+          SimTransaction tx = scene.main.weak();
+          for (int i = 0; i < 99_000; i++) {
+            tx.keep("dam");
+          }
+          tx.query("RETURN 1");
+          long before = scene.heap.heldBytes();
+          assertThatThrownBy(() -> tx.query("UNWIND range(1, 2000) AS i CREATE ()"))
+              .hasMessageContaining("100,000 edits");
+          assertThat(scene.heap.heldBytes()).isEqualTo(before);
+        });
+  }
+
+  @Test
   void whatStreamsNeedsLittleMemory() {
     play(
         scene -> {

@@ -192,16 +192,20 @@ final class ClientTransaction {
       return;
     }
     views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline());
-    add(open, request.getEditsList(), weight);
+    add(open, admit(open, request.getEditsList(), weight));
   }
 
-  /** Adds all of the edits, or none. */
-  private void add(Transaction open, List<Edit> more, long weight) {
+  /** Throws unless the transaction may take all of these edits. */
+  private Checked admit(Transaction open, List<Edit> more, long weight) {
     long unpacked = Weights.ofUnpackedFrames(more);
     open.work().take(unpacked);
     Checked checked = open.work().compute(weight + unpacked, () -> checked(more));
     open.work().giveBack(unpacked);
     Limits.checkTransaction(edits + checked.steps().size(), bytes + checked.bytes());
+    return checked;
+  }
+
+  private void add(Transaction open, Checked checked) {
     checked.steps().forEach(open::add);
     bytes += checked.bytes();
     edits += checked.steps().size();
@@ -307,8 +311,9 @@ final class ClientTransaction {
                   () -> views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline()),
                   made -> {
                     long weight = Weights.ofEdits(made);
+                    Checked checked = admit(open, made, weight);
                     account.keep(weight);
-                    add(open, made, weight);
+                    add(open, checked);
                   }));
     }
     return queries.serve(request, request.hasEditsSeen() ? request.getEditsSeen() : edits);
