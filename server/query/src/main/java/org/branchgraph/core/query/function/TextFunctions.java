@@ -5,6 +5,7 @@ import static org.branchgraph.core.query.function.Signature.INTEGER;
 import static org.branchgraph.core.query.function.Signature.STRING;
 import static org.branchgraph.core.query.value.Null.NULL;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,7 @@ final class TextFunctions {
   private static final int SHORT_SEARCH = 1 << 20;
 
   private static final int PIECE_CHARS = 256;
+  private static final CharMatcher SMALL_SIGMA = CharMatcher.anyOf("σς");
 
   private TextFunctions() {}
 
@@ -90,7 +92,8 @@ final class TextFunctions {
       }
       String piece = function.apply(text.substring(from, to));
       meter.allocateChars(3L * piece.length());
-      meter.tick(piece.length() / 4);
+      // For each small sigma, Java has searched the piece for the ends of its word.
+      meter.tick(piece.length() / 4 + (long) piece.length() * SMALL_SIGMA.countIn(piece));
       result.append(piece);
       from = to;
     }
