@@ -1,6 +1,7 @@
 """Cypher through the client. The language itself is tested by the TCK."""
 
 import math
+from time import monotonic
 
 import numpy as np
 import pytest
@@ -14,8 +15,11 @@ from branchgraph import (
     Link,
     NotFound,
     Path,
+    Transaction,
     Unavailable,
+    _query,
 )
+from branchgraph._errors import NodeLost
 
 MANY = 200_000
 
@@ -134,3 +138,19 @@ def test_a_query_ends_with_its_timeout(branch: Branch) -> None:
             "UNWIND range(1, 2000000000) AS i UNWIND range(1, i) AS k RETURN count(*)", timeout=1
         )
     assert list(branch.query("RETURN 1")) == [(1,)]
+
+
+def test_a_query_that_has_used_its_timeout_is_not_run_again(
+    branch: Branch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    runs = []
+
+    def time_out(transaction: Transaction, request: object, timeout: float) -> None:
+        runs.append(request)
+        transaction._conversation.called_at = monotonic() - timeout
+        raise NodeLost("the time ran out")
+
+    monkeypatch.setattr(_query, "alone", time_out)
+    with pytest.raises(Unavailable):
+        branch.query("RETURN 1", timeout=0.1)
+    assert len(runs) == 1

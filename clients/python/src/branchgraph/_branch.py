@@ -129,15 +129,18 @@ class Branch:
     ) -> Result:
         begin = self._begin(isolation)
         begin.at = self._stamp(at)
+        timeout = None if timeout is None else _values.seconds("timeout", timeout)
 
         def attempt(transaction: Transaction) -> Result:
             # A reader at a steady stamp meets no conflict. A writer that has met one must move on.
             begin.steady = begin.retries == 0
             return _query.alone(transaction, request, timeout)
 
-        return self._retrying(begin, attempt)
+        return self._retrying(begin, attempt, timeout)
 
-    def _retrying(self, begin: Begin, attempt: Callable[[Transaction], T]) -> T:
+    def _retrying(
+        self, begin: Begin, attempt: Callable[[Transaction], T], timeout: float | None = None
+    ) -> T:
         lost_nodes, expiries, queuings = itertools.count(1), itertools.count(1), itertools.count(1)
         while True:
             transaction = self._transaction(begin, rerunnable=True)
@@ -154,7 +157,7 @@ class Branch:
                 else:
                     # A node that died is worth another run; a cluster that used up the time is not.
                     waited = monotonic() - transaction._conversation.called_at
-                    late = waited > self._nodes.config.timeout / 2
+                    late = waited > (timeout or self._nodes.config.timeout) / 2
                     spent = late or next(lost_nodes) > _LOST_NODES_MAX
                 # The error may be another transaction's, after the function has committed this one.
                 if spent or transaction._may_have_committed():

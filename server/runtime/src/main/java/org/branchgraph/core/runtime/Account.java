@@ -91,7 +91,8 @@ public final class Account implements AutoCloseable {
   public boolean tryTake(long bytes) {
     long more = lacking(bytes);
     requirePossible(more);
-    return (more == 0 || budget.tryDrawInHand(more, drawn + more, whole().drawnInAll + more)) && note(bytes, more);
+    return (more == 0 || budget.tryDrawInHand(more, drawn + more, whole().drawnInAll + more))
+        && note(bytes, more);
   }
 
   /** For what outlasts a request. It stays until the account is closed. Throws unless it fits. */

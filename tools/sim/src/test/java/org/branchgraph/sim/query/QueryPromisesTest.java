@@ -181,7 +181,8 @@ class QueryPromisesTest {
   void aLargeWriteIsNotCrowdedOutByItself() {
     play(
         scene -> {
-          scene.main.write(tx -> tx.query("UNWIND range(1, 25000) AS i CREATE (:Gauge {n: i, m: i})"));
+          scene.main.write(
+              tx -> tx.query("UNWIND range(1, 25000) AS i CREATE (:Gauge {n: i, m: i})"));
           assertThat(scene.main.weak().query("MATCH (g:Gauge) RETURN count(g)"))
               .containsExactly(List.of(25_000L));
         });
