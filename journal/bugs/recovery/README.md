@@ -5,6 +5,7 @@
 | [fork-gets-a-lost-id](fork-gets-a-lost-id.md) | After `revive`, a new fork showed the records of a lost one |
 | [half-a-commit](half-a-commit.md) | `revive` left half a commit, and readers saw it |
 | [id-of-a-lost-fork](id-of-a-lost-fork.md) | A new fork passed for the lost one whose id it had |
+| [late-revival](late-revival.md) | A node that had stopped in the middle of `revive` returned, and undid what the cluster had done since |
 | [lost-majority-returns](lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
 | [merge-across-a-revival](merge-across-a-revival.md) | A large merge whose spool had lost records in a revival reported success, and wrote only the rest |
 | [revival-brings-back-pruned](revival-brings-back-pruned.md) | After `revive`, a deleted tag or branch comes back and is read wrongly |

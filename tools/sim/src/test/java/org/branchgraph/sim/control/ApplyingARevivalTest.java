@@ -14,6 +14,8 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nodes that take part in a revival of the catalog all end up in the same one. */
 class ApplyingARevivalTest {
@@ -98,6 +100,52 @@ class ApplyingARevivalTest {
 
           Checks.create(cluster.client().branch("main"), "new", 50);
           assertThat(Checks.entities(cluster.client().branch("main"))).isEqualTo(101);
+        });
+  }
+
+  /** The operator gets no answer, and starts the lost nodes after all. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatStopsInTheMiddleCannotUndoWhatTheClusterDoesWithoutIt(boolean freezes) {
+    Seeds.run(
+        6,
+        world -> {
+          Stage stage = Stage.withoutCatalog(world);
+          SimCluster cluster = stage.cluster();
+          List<String> members = cluster.status().getShards(0).getReplicasList();
+          List<SimNode> others = new ArrayList<>(stage.left());
+          SimNode through =
+              others.stream().filter(node -> !members.contains(node.name())).findAny().orElseThrow();
+          others.remove(through);
+          Promise<Done> command = stage.startReviving(through);
+          while (stage.left().stream()
+              .allMatch(node -> RevivalLog.ids(node.gateway().catalog().view()).isEmpty())) {
+            world.sleep(1);
+          }
+          cluster.isolate(List.of(through));
+          if (freezes) {
+            through.pause();
+          } else {
+            world.sleep(1000);
+            through.crash();
+          }
+          command.await();
+
+          stage.lost().forEach(SimNode::start);
+          world.sleep(30_000);
+          Admin operator = Admin.at(cluster, others.getFirst());
+          operator.accept("*");
+          Checks.create(operator.client().branch("main").fork("study"), "new", 50);
+          world.network().heal();
+          if (freezes) {
+            through.resume();
+          } else {
+            through.start();
+          }
+          world.sleep(15_000);
+
+          Checks.awaitSettled(cluster, status -> true);
+          assertThat(Checks.entities(cluster.client(through).branch("study"))).isEqualTo(101);
         });
   }
 

@@ -46,6 +46,7 @@ public final class Rejoining implements Identity {
   private static final Method<RevivalClaim, Empty> CLAIM =
       new Method<>("cluster.claim-for-revival", RevivalClaim.parser(), Empty.parser());
   private static final long CLAIM_MILLIS = 10_000;
+  private static final long ADOPTION_POLL_MILLIS = 20;
   private static final long NOTICE_PAUSE_MILLIS = 500;
   private static final long RIVAL_MILLIS = 30_000;
 
@@ -127,7 +128,8 @@ public final class Rejoining implements Identity {
 
   /**
    * Makes the revived catalog that of all the nodes, which are in the order of their addresses.
-   * Throws, with nothing changed, unless they all agree.
+   * Throws, with nothing changed, unless they all agree. This node gets it last, from the others.
+   * If it had it alone and then stopped, it could return long after, and undo what they did since.
    */
   void begin(Delta revived, RevivalClaim request, List<String> nodes, Deadline deadline) {
     Deadline inTime = deadline.within(CLAIM_MILLIS / 2);
@@ -141,11 +143,20 @@ public final class Rejoining implements Identity {
     if (inTime.passed()) {
       throw UNAVAILABLE.because("the nodes were slow to agree to the revival; try again");
     }
-    adopt(revived);
-    byte[] notice = notice().setCatalog(revived).build().toByteArray();
+    if (nodes.equals(List.of(rpc.self()))) {
+      adopt(revived);
+      return;
+    }
+    byte[] proposal = notice().setCatalog(revived).setProposedUnder(request).build().toByteArray();
     nodes.stream()
         .filter(node -> !node.equals(rpc.self()))
-        .forEach(node -> network.send(node, notice));
+        .forEach(node -> network.send(node, proposal));
+    while (!RevivalLog.ids(catalog.view()).contains(request.getId())) {
+      if (claimEnd.passed() || deadline.passed()) {
+        throw UNAVAILABLE.because("no other node has confirmed the revival; run the command again");
+      }
+      lane.sleep(ADOPTION_POLL_MILLIS);
+    }
   }
 
   private Empty grant(RevivalClaim request) {
@@ -162,7 +173,11 @@ public final class Rejoining implements Identity {
   private void hear(String node, RevivalNotice notice) {
     List<Long> own = RevivalLog.ids(catalog.view());
     List<Long> its = notice.getRevivalsList();
-    if (cluster == 0 || own.equals(its)) {
+    if (notice.hasProposedUnder()) {
+      if (stands(notice.getProposedUnder())) {
+        adopt(notice.getCatalog());
+      }
+    } else if (cluster == 0 || own.equals(its)) {
       return;
     } else if (goesOnFrom(own, its)) {
       judge(node, notice);
@@ -172,6 +187,12 @@ public final class Rejoining implements Identity {
       LOG.warn("{} is in another revival of this cluster, so the two stay apart", node);
       send(node, notice());
     }
+  }
+
+  private boolean stands(RevivalClaim granted) {
+    return claim == granted.getId()
+        && !claimEnd.passed()
+        && catalog.view().version() <= granted.getBase();
   }
 
   private static boolean goesOnFrom(List<Long> later, List<Long> earlier) {
