@@ -115,7 +115,10 @@ class ApplyingARevivalTest {
           List<String> members = cluster.status().getShards(0).getReplicasList();
           List<SimNode> others = new ArrayList<>(stage.left());
           SimNode through =
-              others.stream().filter(node -> !members.contains(node.name())).findAny().orElseThrow();
+              others.stream()
+                  .filter(node -> !members.contains(node.name()))
+                  .findAny()
+                  .orElseThrow();
           others.remove(through);
           Promise<Done> command = stage.startReviving(through);
           while (stage.left().stream()

@@ -145,7 +145,8 @@ class MissedByRevivalTest {
 
           Checks.awaitSettled(cluster, status -> true);
           assertThat(acknowledged).allMatch(id -> main.read(tx -> tx.get(id) != null));
-          assertThat(Checks.entities(main)).isGreaterThan(ENTITIES);
+          main.write(tx -> ids.stream().filter(id -> tx.get(id) != null).forEach(tx::delete));
+          assertWholeAndWritable(cluster);
         });
   }
 
@@ -237,6 +238,29 @@ class MissedByRevivalTest {
               lost,
               () -> {
                 cluster.client(lost.getFirst()).call(BranchesGrpc.getDeleteTagMethod(), tag);
+                world.sleep(480_000);
+              });
+
+          assertRefused(cluster, survivor, lost, "pruned by a newer catalog");
+        });
+  }
+
+  @Test
+  void aCatalogThatIsOlderThanTheErasingOfABranchIsNotRevived() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = linked(world, 3);
+          setAll(cluster.client().branch("main").fork("study"), 1);
+          SimNode survivor = withoutLead(cluster);
+          List<SimNode> lost = allBut(cluster.nodes(), List.of(survivor));
+
+          missCatalog(
+              cluster,
+              survivor,
+              lost,
+              () -> {
+                cluster.client(lost.getFirst()).deleteBranch("study");
                 world.sleep(480_000);
               });
 
