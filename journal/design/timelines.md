@@ -51,15 +51,39 @@ It holds 1,024 at most, of about 50 bytes each. A run lists the timelines since 
 - Folders of an earlier release count as one history only if they end in the same commit. So a rescue onto a copy from some time before the upgrade is refused too.
 - The code did not shrink. The inference is gone, but the ranges that earlier releases stored still have to be read and handed on, and the tree is new.
 
+## One stamp for each shard
+
+`parted_at` alone took the newest shard's word for all, and [a commit between the snapshots of two nodes was undone](../bugs/sync/snapshots-at-different-moments.md). So a timeline also has a `Start`: every shard's last commit, and a digest of them.
+
+| Option | Result |
+| --- | --- |
+| The lowest stamp that any shard had closed | Not built. An idle shard closes nothing, so it would refuse most rescues. Entries that are logged before the era is known also overstate it |
+| The time at which each node stopped | Not built. It is stored only every 2 s, and says nothing of commits in flight |
+| Each shard's stamp, applied to that shard's records | Not built. A base may be a copy on another cluster, with other shards |
+| Each shard's stamp, compared between the two starts | Chosen. The histories part at the earliest shard on which the holder fell short |
+
+Runs carry the list, so it is kept for 64 shards and the last 33 timelines, and left out of a run whose base has brought it. Beyond that, equal digests still prove two starts alike. Otherwise they part at `sent_until`.
+
+The first version took a revived timeline's start for unknown. That refused 4 of 4 rescues in which the survivor had missed a restart, and all 4 had worked before. A revived timeline now records the shards' last commits at the steward's next round. That can be too high, which only refuses.
+
+## A timeline that ran twice
+
+A machine that is [rolled back with its memory](../bugs/sync/rollback-with-memory.md) never starts. The cluster learns of that when another shows it a plan of its own timeline that it never made (`Rollbacks`).
+A take-over stores the range as the timeline's `Rollback`, and draws a new timeline. A merge before any take-over works the same range out from the study's runs.
+
+- Lowering `sent_until` would have been simpler, but backups judge their chain by it, and other partners' mirrors would have passed for lost. So the range lists the cluster's own plans as exceptions.
+- The clock goes back with the memory, so both runs use the same stamps, and the cluster's last plan may be from after the rollback. The runs are only known to share the last plan that the mirror holds too.
+- The range is stored before the take-over moves the clock. The timeline of that leap would make it look like a return to a copy.
+- Drawing a timeline after each suspected suspension was rejected by reading: any client with a wrong clock raises that suspicion, and would use up the list.
+
 ## What it does not cover
 
-- `parted_at` is one stamp for all shards. If two histories start from copies in which the shards stopped at different moments, as with snapshots of running nodes, a commit between those moments can pass for shared.
-  Only a stamp for each shard would tell. This was seen by reading, and not staged.
-- A machine that is rolled back together with its memory never starts, so it draws no timeline. The source still refuses a mirror whose plan is missing from its last 128, but after a take-over merges do not notice, where 0.3.2's did at the source.
-  Drawing one after each suspected suspension was rejected by reading: any client with a wrong clock raises that suspicion, and would use up the list.
+- A rollback with memory, then commits, and then a restart or leap before any partner has shown it. The record is that of an ordinary return to a copy. A take-over by files shows the source nothing either.
+- Snapshots in which the catalog is newer than a shard, with a sync in between. The catalog vouches for a commit that the shard lacks, and the mirror keeps it.
 
 ## Tests
 
 `TimelinesTest` lets a source and its restored heirs wander between cold and hot copies, and merges studies of all their histories on both sides. Each merge must be refused, or keep every entity of both.
 It passed 190 seeds with heirs and 190 without. With the check of the base left out, 4 of 24 seeds fail.
-`RivalHistoriesTest`, `RestoredRescueTest`, `AfterRecoveryTest`, `LostStampTest` and `TwoHistoriesTest` have the staged cases.
+`RivalHistoriesTest`, `RestoredRescueTest`, `AfterRecoveryTest`, `LostStampTest`, `TwoHistoriesTest` and `RunningCopiesTest` have the staged cases.
+`MergesAcrossRestartsTest` checks that restarts and power cuts alone refuse no merge between a source and its partners.

@@ -41,8 +41,10 @@
 | [restored-forks-of-mirrors](restored-forks-of-mirrors.md) | Forks of two mirrors could not be merged after a restore |
 | [revived-mirror-stays-a-base](revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |
 | [rival-histories](rival-histories.md) | A study from the time on a cold copy deleted the newer history's commits |
+| [rollback-with-memory](rollback-with-memory.md) | After a rollback with memory, merges missed the lost history |
 | [run-named-by-the-order-of-its-maps](run-named-by-the-order-of-its-maps.md) | A run's name depended on the order of its maps |
 | [second-rescue-replays](second-rescue-replays.md) | A second study of a lost history brought its commits again |
+| [snapshots-at-different-moments](snapshots-at-different-moments.md) | A merge undid a commit that fell between the snapshots of two nodes |
 | [stale-mirror](stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
 | [streamed-forks-unreadable](streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
 | [sync-after-cold-copy](sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |

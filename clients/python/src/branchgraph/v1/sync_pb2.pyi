@@ -538,22 +538,49 @@ class SyncProgressRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Timeline(_message.Message):
-    __slots__ = ["era", "id", "last_sent", "parent", "parted_at", "revived", "sent_until"]
+    __slots__ = ["era", "id", "last_sent", "parent", "parted_at", "revived", "rollback", "sent_until", "start"]
+    class Rollback(_message.Message):
+        __slots__ = ["after", "kept", "until"]
+        AFTER_FIELD_NUMBER: _ClassVar[int]
+        KEPT_FIELD_NUMBER: _ClassVar[int]
+        UNTIL_FIELD_NUMBER: _ClassVar[int]
+        after: int
+        kept: _containers.RepeatedScalarFieldContainer[int]
+        until: int
+        def __init__(self, after: _Optional[int] = ..., until: _Optional[int] = ..., kept: _Optional[_Iterable[int]] = ...) -> None: ...
+    class Start(_message.Message):
+        __slots__ = ["digest", "last_commits"]
+        class LastCommitsEntry(_message.Message):
+            __slots__ = ["key", "value"]
+            KEY_FIELD_NUMBER: _ClassVar[int]
+            VALUE_FIELD_NUMBER: _ClassVar[int]
+            key: int
+            value: int
+            def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+        DIGEST_FIELD_NUMBER: _ClassVar[int]
+        LAST_COMMITS_FIELD_NUMBER: _ClassVar[int]
+        digest: int
+        last_commits: _containers.ScalarMap[int, int]
+        def __init__(self, digest: _Optional[int] = ..., last_commits: _Optional[_Mapping[int, int]] = ...) -> None: ...
     ERA_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LAST_SENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     PARTED_AT_FIELD_NUMBER: _ClassVar[int]
     REVIVED_FIELD_NUMBER: _ClassVar[int]
+    ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     SENT_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
     era: int
     id: int
     last_sent: int
     parent: int
     parted_at: int
     revived: bool
+    rollback: Timeline.Rollback
     sent_until: int
-    def __init__(self, id: _Optional[int] = ..., parent: _Optional[int] = ..., sent_until: _Optional[int] = ..., parted_at: _Optional[int] = ..., revived: bool = ..., last_sent: _Optional[int] = ..., era: _Optional[int] = ...) -> None: ...
+    start: Timeline.Start
+    def __init__(self, id: _Optional[int] = ..., parent: _Optional[int] = ..., sent_until: _Optional[int] = ..., parted_at: _Optional[int] = ..., revived: bool = ..., last_sent: _Optional[int] = ..., era: _Optional[int] = ..., start: _Optional[_Union[Timeline.Start, _Mapping]] = ..., rollback: _Optional[_Union[Timeline.Rollback, _Mapping]] = ...) -> None: ...
 
 class UnfinishedRun(_message.Message):
     __slots__ = ["missing", "run"]

@@ -1,11 +1,17 @@
 package org.branchgraph.core.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.branchgraph.api.Timeline;
+import org.branchgraph.api.Timeline.Rollback;
 import org.branchgraph.core.log.Epochs;
 
 /**
@@ -23,7 +29,10 @@ public final class Timelines {
   public static final int KEPT = 1024;
 
   /** Older ones in which nothing was sent are folded into their successors. */
-  private static final int UNSENT_KEPT = 32;
+  public static final int UNSENT_KEPT = 32;
+
+  /** Runs carry the list, so a larger cluster's start has only its digest. */
+  private static final int SHARDS_LISTED = 64;
 
   private static final Table<OwnTimelines> TABLE = new Table<>("timelines", OwnTimelines.parser());
 
@@ -72,7 +81,11 @@ public final class Timelines {
   public long nameOf(long stamp) {
     long name = present();
     for (int i = list.size() - 1; i > 0 && stamp <= list.get(i).getSentUntil(); i--) {
-      name = hasSent(list.get(i - 1)) ? list.get(i - 1).getId() : name;
+      Timeline earlier = list.get(i - 1);
+      if (isLostIn(earlier.getRollback(), stamp)) {
+        break;
+      }
+      name = hasSent(earlier) ? earlier.getId() : name;
     }
     return name;
   }
@@ -83,22 +96,51 @@ public final class Timelines {
     if (era == 0 || (!list.isEmpty() && era == list.getLast().getEra() && !revived)) {
       return this;
     }
-    long sent = sentUntil();
     long inherited = list.isEmpty() ? 0 : list.getLast().getPartedAt();
-    list.add(
+    // The shards that a revival leaves alone commit right through it.
+    draw(
         Timeline.newBuilder()
-            .setId(random.nextLong() | 1)
-            .setParent(present())
             .setEra(era)
-            .setSentUntil(sent)
-            .setLastSent(sent)
             .setRevived(revived)
-            // The shards that a revival leaves alone commit right through it.
-            .setPartedAt(revived ? now : inherited)
-            .build());
+            .setPartedAt(revived ? now : inherited),
+        random);
+    return this;
+  }
+
+  /** Records that a timeline ran twice, and leaves it, so that no later snapshot has its name. */
+  public void noteRollback(long id, Rollback rollback, RandomGenerator random) {
+    list.replaceAll(each -> each.getId() == id ? withRollback(each, rollback) : each);
+    if (id == present()) {
+      long era = list.getLast().getEra();
+      draw(Timeline.newBuilder().setEra(era).setPartedAt(rollback.getAfter()), random);
+    }
+  }
+
+  /** Several partners may each show a part of the lost run. */
+  public static Timeline withRollback(Timeline timeline, Rollback told) {
+    Rollback known = timeline.hasRollback() ? timeline.getRollback() : told;
+    Rollback both =
+        Rollback.newBuilder()
+            .setAfter(Math.min(known.getAfter(), told.getAfter()))
+            .setUntil(Math.max(known.getUntil(), told.getUntil()))
+            .addAllKept(
+                Sets.union(new TreeSet<>(known.getKeptList()), new TreeSet<>(told.getKeptList())))
+            .build();
+    return timeline.toBuilder().setRollback(both).build();
+  }
+
+  public static boolean isLostIn(Rollback rollback, long stamp) {
+    return rollback.getAfter() < stamp
+        && stamp <= rollback.getUntil()
+        && !rollback.getKeptList().contains(stamp);
+  }
+
+  private void draw(Timeline.Builder timeline, RandomGenerator random) {
+    long sent = sentUntil();
+    timeline.setId(random.nextLong() | 1).setParent(present());
+    list.add(timeline.setSentUntil(sent).setLastSent(sent).build());
     next.setVersion(catalog.version()).setRevivals(Figure.REVIVALS.in(catalog));
     shorten();
-    return this;
   }
 
   private boolean wasRevived() {
@@ -121,6 +163,41 @@ public final class Timelines {
         list.set(i, list.get(i).toBuilder().setPartedAt(stamp).build());
       }
     }
+  }
+
+  /**
+   * Notes with what the timelines began, given every shard's last commit from before the present
+   * era, and its last of all. A revival stops only some shards, so it may be credited with more
+   * than it had, which can only refuse a merge.
+   */
+  public void noteStarts(Map<Integer, Long> inherited, Map<Integer, Long> latest) {
+    long lastInherited = inherited.values().stream().reduce(0L, Math::max);
+    for (int i = Math.max(0, list.size() - UNSENT_KEPT); i < list.size(); i++) {
+      Timeline each = list.get(i);
+      boolean beganEra = i == 0 || list.get(i - 1).getEra() != each.getEra();
+      boolean known = each.getRevived() || (beganEra && lastInherited <= each.getPartedAt());
+      if (known && !each.hasStart()) {
+        list.set(
+            i, each.toBuilder().setStart(start(each.getRevived() ? latest : inherited)).build());
+      }
+    }
+  }
+
+  private static Timeline.Start start(Map<Integer, Long> lastCommits) {
+    Map<Integer, Long> byShard = Maps.filterValues(lastCommits, stamp -> stamp != 0);
+    Hasher digest = Hashing.farmHashFingerprint64().newHasher();
+    // Both halves of a split have the stamp.
+    new TreeSet<>(byShard.values()).forEach(digest::putLong);
+    return Timeline.Start.newBuilder()
+        .setDigest(digest.hash().asLong())
+        .putAllLastCommits(byShard.size() <= SHARDS_LISTED ? byShard : Map.of())
+        .build();
+  }
+
+  public static Timeline withoutShards(Timeline timeline) {
+    return timeline.getStart().getLastCommitsCount() == 0
+        ? timeline
+        : timeline.toBuilder().setStart(timeline.getStart().toBuilder().clearLastCommits()).build();
   }
 
   public void noteSent(long stamp) {
@@ -148,23 +225,25 @@ public final class Timelines {
   /** A folded timeline's commits pass for its successor's, which can only refuse more merges. */
   private void shorten() {
     int oldest = list.size() - UNSENT_KEPT - 1;
-    if (oldest >= 0 && !hasSent(list.get(oldest))) {
+    if (oldest >= 0 && !hasSent(list.get(oldest)) && !list.get(oldest).hasRollback()) {
       Timeline folded = list.remove(oldest);
-      Timeline heir = list.get(oldest);
-      list.set(
-          oldest,
-          heir.toBuilder()
-              .setParent(folded.getParent())
-              .setPartedAt(folded.getPartedAt())
-              .setRevived(folded.getRevived() || heir.getRevived())
-              .build());
+      Timeline.Builder heir = list.get(oldest).toBuilder().clearStart();
+      if (folded.hasStart()) {
+        heir.setStart(folded.getStart());
+      }
+      heir.setParent(folded.getParent())
+          .setPartedAt(folded.getPartedAt())
+          .setRevived(folded.getRevived() || heir.getRevived());
+      list.set(oldest, heir.build());
+    } else if (oldest >= 0) {
+      list.set(oldest, withoutShards(list.get(oldest)));
     }
     if (list.size() > KEPT) {
       list.removeFirst();
     }
   }
 
-  private static boolean hasSent(Timeline timeline) {
+  public static boolean hasSent(Timeline timeline) {
     return timeline.getLastSent() > timeline.getSentUntil();
   }
 }

@@ -206,6 +206,10 @@ public final class Replica implements StateMachine {
     return state.progress().getEraStart();
   }
 
+  public long lastCommit() {
+    return state.progress().getLastCommit();
+  }
+
   /** Its last commit of an earlier era. */
   public long inherited() {
     return state.progress().getInherited();

@@ -129,6 +129,7 @@ public final class ShardSite implements Site {
       report.setTerm(status.getTerm()).addAllLagging(replica.log().lagging());
       report.setEra(replica.era()).setEraStart(replica.eraStart());
       report.setInherited(replica.inherited()).setInheritedEra(replica.inheritedEra());
+      report.setLastCommit(replica.lastCommit());
       if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
         report.setLoadSplit(SplitPoints.byLoad(replica.shard(), replica.load().recentPositions()));
       }

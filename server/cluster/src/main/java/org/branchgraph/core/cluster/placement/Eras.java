@@ -72,13 +72,23 @@ final class Eras {
   private void planTimelines(Census census, long era, Plan plan) {
     Timelines timelines = new Timelines(census.view).enter(era, clock.now(), lane.random());
     Map<Long, Long> lastCommits = new TreeMap<>();
+    Map<Integer, Long> inherited = new TreeMap<>();
+    Map<Integer, Long> latest = new TreeMap<>();
+    boolean allTold = true;
     for (Census.Group group : census.groups()) {
       ReplicaReport report = group.leading();
       if (era != 0 && report.getEra() == era) {
         lastCommits.merge(report.getInheritedEra(), report.getInherited(), Math::max);
+        inherited.put(group.id(), report.getInherited());
+        latest.put(group.id(), report.getLastCommit());
+      } else if (group.id() != CatalogMachine.GROUP) {
+        allTold = false;
       }
     }
     lastCommits.forEach((madeIn, stamp) -> timelines.inherit(stamp, madeIn));
+    if (allTold) {
+      timelines.noteStarts(inherited, latest);
+    }
     if (timelines.isChanged()) {
       plan.note(
           "the cluster is in timeline " + Long.toHexString(timelines.present()),

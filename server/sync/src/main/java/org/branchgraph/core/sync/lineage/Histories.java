@@ -136,7 +136,12 @@ public final class Histories {
       return holdsWithoutTimeline(holder, other) ? Long.MAX_VALUE : 0;
     }
     History tree = treeOf(holder, other);
-    return tree.includes(holder.mark().timeline(), other.mark())
+    boolean shared =
+        !holder.original() && tree.wasRolledBack(holder.mark())
+            ? !other.original() && tree.wasRolledBack(other.mark())
+            : tree.includes(holder.mark().timeline(), other.mark())
+                || (holder.original() && other.original());
+    return shared
         ? Long.MAX_VALUE
         : tree.holdsUntil(holder.mark().timeline(), other.mark().timeline());
   }
@@ -170,7 +175,8 @@ public final class Histories {
   private History read(String origin, long cluster) {
     History tree = new History(cluster);
     if (cluster == own().message.getCluster()) {
-      tree.add(own().message);
+      History heard = HeardHistories.addTo(new History(cluster), catalog, origin, cluster);
+      tree.add(own().message).add(new Rollbacks(catalog, timelines).shownBy(heard));
     }
     return HeardHistories.addTo(tree, catalog, origin, cluster);
   }

@@ -21,8 +21,11 @@ final class History {
   /** Beyond those that a run's stamps need, so that older snapshots can be placed too. */
   static final int EARLIER_IN_RUNS = 64;
 
+  /** As many timelines as a cluster itself keeps whole, with one that others were folded into. */
+  private static final int SHARD_LISTS = Timelines.UNSENT_KEPT + 1;
+
   /** The timelines below the last that two have in common, on the way to each, newest first. */
-  private record Fork(List<Timeline> one, List<Timeline> other) {}
+  private record Fork(long common, List<Timeline> one, List<Timeline> other) {}
 
   private final long cluster;
   private final Map<Long, Timeline> timelines = new LinkedHashMap<>();
@@ -56,8 +59,25 @@ final class History {
     Timeline.Builder fuller = (linked ? known : told).toBuilder();
     if (known.getParent() == told.getParent()) {
       fuller.setPartedAt(Math.max(known.getPartedAt(), told.getPartedAt()));
+      if (told.hasStart() && known.getStart().getLastCommitsCount() == 0) {
+        fuller.setStart(told.getStart());
+      }
     }
-    return fuller.setLastSent(Math.max(known.getLastSent(), told.getLastSent())).build();
+    Timeline both = fuller.setLastSent(Math.max(known.getLastSent(), told.getLastSent())).build();
+    for (Timeline each : List.of(known, told)) {
+      both = each.hasRollback() ? Timelines.withRollback(both, each.getRollback()) : both;
+    }
+    return both;
+  }
+
+  /** The default instance if it is not known. */
+  Timeline get(long id) {
+    return timelines.getOrDefault(id, Timeline.getDefaultInstance());
+  }
+
+  /** Whether its timeline ran twice, and it is of the run that was lost. */
+  boolean wasRolledBack(Mark mark) {
+    return Timelines.isLostIn(get(mark.timeline()).getRollback(), mark.stamp());
   }
 
   /** The timeline that sent last; 0 if none is known. */
@@ -74,6 +94,7 @@ final class History {
   /** Whether the history that ends in the timeline has the same graph at the mark's stamp. */
   boolean includes(long timeline, Mark mark) {
     return mark.stamp() <= sameUntil(timeline, mark.timeline())
+        && !wasRolledBack(mark)
         && (mark.timeline() != 0 || !wasGivenUp(mark));
   }
 
@@ -97,14 +118,46 @@ final class History {
     return path.stream().mapToLong(Timeline::getSentUntil).reduce(Long.MAX_VALUE, Math::min);
   }
 
-  /** The stamp up to which the holder's history has every commit of the giver's. */
+  /**
+   * The stamp up to which the holder's history has every commit of the giver's. Where their starts
+   * cannot be compared, that is no later than what had been sent when the holder's began.
+   */
   long holdsUntil(long holder, long giver) {
     Fork fork = fork(holder, giver);
-    return fork.one().stream()
-        .mapToLong(each -> each.getRevived() ? each.getSentUntil() : each.getPartedAt())
-        .reduce(
-            fork.other().isEmpty() ? Long.MAX_VALUE : fork.other().getLast().getPartedAt(),
-            Math::min);
+    Timeline common = get(fork.common());
+    long until = common.hasRollback() ? common.getRollback().getAfter() : Long.MAX_VALUE;
+    Timeline rival = fork.other().isEmpty() ? null : fork.other().getLast();
+    for (Timeline each : fork.one()) {
+      until = Math.min(until, each.getRevived() ? each.getSentUntil() : each.getPartedAt());
+      if (rival != null && startAlike(each, rival)) {
+        continue;
+      } else if (rival != null && listsShards(each) && listsShards(rival)) {
+        until = Math.min(until, firstShortfall(each, rival));
+      } else if (each.equals(fork.one().getLast())) {
+        until = Math.min(until, each.getSentUntil());
+      }
+    }
+    return rival == null ? until : Math.min(until, rival.getPartedAt());
+  }
+
+  private static boolean listsShards(Timeline timeline) {
+    return timeline.getStart().getLastCommitsCount() > 0;
+  }
+
+  private static boolean startAlike(Timeline holder, Timeline rival) {
+    return holder.hasStart() && holder.getStart().getDigest() == rival.getStart().getDigest();
+  }
+
+  /** The earliest stamp at which one of the holder's shards stopped short of the rival's. */
+  private static long firstShortfall(Timeline holder, Timeline rival) {
+    long until = Long.MAX_VALUE;
+    for (Map.Entry<Integer, Long> shard : rival.getStart().getLastCommitsMap().entrySet()) {
+      long held = holder.getStart().getLastCommitsOrDefault(shard.getKey(), 0);
+      if (held < shard.getValue()) {
+        until = Math.min(until, held);
+      }
+    }
+    return until;
   }
 
   private Fork fork(long one, long other) {
@@ -117,14 +170,14 @@ final class History {
     for (int i = 0; i <= second.size(); i++) {
       long common = i == 0 ? other : second.get(i - 1).getParent();
       if (depths.get(common) instanceof Integer depth) {
-        Fork fork = new Fork(first.subList(0, depth), second.subList(0, i));
+        Fork fork = new Fork(common, first.subList(0, depth), second.subList(0, i));
         if (common != 0 || areOfOneUpgrade(fork)) {
           return fork;
         }
       }
     }
     List<Timeline> unknown = List.of(Timeline.getDefaultInstance());
-    return new Fork(unknown, unknown);
+    return new Fork(0, unknown, unknown);
   }
 
   /** Folders of an earlier release may have parted before, unless they end in the same commit. */
@@ -158,9 +211,16 @@ final class History {
   private ClusterHistory.Builder since(long stamp, int earlier, int earlierRanges) {
     List<Timeline> all = oldestFirst();
     int before = (int) all.stream().filter(each -> each.getLastSent() < stamp).count();
+    List<Timeline> listed = new ArrayList<>();
+    for (int i = Math.max(0, before - earlier); i < all.size(); i++) {
+      Timeline each = all.get(i);
+      // Whoever needs no earlier ones has the snapshot at the stamp, and got its timeline with it.
+      boolean known = earlier == 0 && each.getSentUntil() < stamp;
+      listed.add(known || i < all.size() - SHARD_LISTS ? Timelines.withoutShards(each) : each);
+    }
     return ClusterHistory.newBuilder()
         .setCluster(cluster)
-        .addAllTimelines(all.subList(Math.max(0, before - earlier), all.size()))
+        .addAllTimelines(listed)
         .putAllLostPlans(since(lostPlans, stamp, earlierRanges))
         .putAllLostStamps(since(lostStamps, stamp, earlierRanges));
   }

@@ -98,6 +98,11 @@ public final class SentLog {
     return stamp > completeAfter && !plans.containsKey(key(stamp));
   }
 
+  /** The stamps of the plans on record, in order. */
+  List<Long> stamps() {
+    return plans.keySet().stream().map(HexFormat::fromHexDigitsToLong).toList();
+  }
+
   /** Whether a plan of this history is known to have had the stamp, and has lost nothing since. */
   public boolean knows(Branch branch, long stamp) {
     return !LostCommits.mayBeIn(catalog, stamp)

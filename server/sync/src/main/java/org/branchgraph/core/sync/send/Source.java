@@ -56,6 +56,7 @@ import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Histories;
 import org.branchgraph.core.sync.lineage.LostCopies;
 import org.branchgraph.core.sync.lineage.Predecessors;
+import org.branchgraph.core.sync.lineage.Rollbacks;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncPins;
@@ -94,6 +95,7 @@ public final class Source {
       gateway.views().requirePast(request.getSince());
     }
     if (request.getTakeOver()) {
+      noteRollbacks(caller, request.getHoldings(), deadline);
       overtakeLostStamps(caller, request.getHoldings(), deadline);
     }
     List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
@@ -221,6 +223,31 @@ public final class Source {
     BackupLog.add(update, manifest.getStamp(), since, planner.contents());
     plan.addAllWaves(planner.waves()).setManifest(manifest);
     telling.addHistories(plan.getManifestBuilder());
+  }
+
+  /** Before the clock leaps, since the timeline that begins then would hide the sign. */
+  private void noteRollbacks(Caller caller, Holdings holdings, Deadline deadline) {
+    Clock clock = gateway.clock();
+    clock.requireAgreed();
+    gateway.catalog().refresh(deadline);
+    Retries.update(
+        gateway,
+        deadline,
+        update -> {
+          Timelines timelines = new Timelines(update.unguarded());
+          timelines.enter(clock.era(), clock.now(), gateway.lane().random());
+          var found = new Rollbacks(update.unguarded(), timelines).shownBy(holdings);
+          if (found.isEmpty()) {
+            return found;
+          } else if (caller.role() != Caller.Role.ADMIN) {
+            throw DENIED.because(
+                "a mirror shows that this cluster was rolled back, which concerns all its partners;"
+                    + " have an admin take it over");
+          }
+          found.forEach((id, each) -> timelines.noteRollback(id, each, gateway.lane().random()));
+          timelines.store(update);
+          return found;
+        });
   }
 
   /**

@@ -1,0 +1,346 @@
+package org.branchgraph.sim.sync;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Timeline;
+import org.branchgraph.api.TokenRole;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.OwnTimelines;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.KnownIssue;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimUser;
+import org.branchgraph.sim.control.Admin;
+import org.branchgraph.sim.model.Graph;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source is put back from snapshots of its running machines, with or without their memory. */
+class RunningCopiesTest {
+  private static final SimSpec SPREAD =
+      SimSpec.of(2).withShards(4, 1).withRules(rules -> rules.setReplicas(1).setBalance(false));
+
+  private static final Table<OwnTimelines> TIMELINES =
+      new Table<>("timelines", OwnTimelines.parser());
+
+  @Test
+  void aCommitBetweenTheSnapshotsOfTwoNodesIsNotUndone() {
+    Pair.play(
+        2,
+        SPREAD,
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 40);
+          pair.world.sleep(5000);
+          Runnable first = home.cluster.node(0).host().backUp();
+          setFlow(home, idOn(home, 0), 100);
+          setFlow(home, idOn(home, 1), 101);
+          Runnable second = home.cluster.node(1).host().backUp();
+          List<Runnable> newer = snapshots(home);
+          putBack(home, List.of(first, second));
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          putBack(home, newer);
+
+          assertRefused(pair.target, home);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 40})
+  void lostCommitsAreRescuedOntoSuchSnapshots(int restarts) {
+    Pair.play(
+        1,
+        SPREAD,
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 40);
+          pair.world.sleep(5000);
+          Runnable first = home.cluster.node(0).host().backUp();
+          setFlow(home, idOn(home, 0), 100);
+          setFlow(home, idOn(home, 1), 101);
+          Runnable second = home.cluster.node(1).host().backUp();
+          restart(home, restarts);
+          home.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          putBack(home, List.of(first, second));
+          restart(home, restarts);
+
+          assertRescued(pair.target, home);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"take-over", "backup, take-over", "backup", "nothing"})
+  void aCommitAfterARollbackWithMemoryIsNotUndone(String then) {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          loseASyncWithMemory(pair);
+          // The usual client has seen later stamps.
+          home.cluster.client().branch("main").write(tx -> tx.set("r0", Map.of("flow", 100)));
+          if (then.contains("backup")) {
+            pair.world.sleep(180_000);
+            new Pump(home.client.remote(), home.workers)
+                .backup(List.of("*"), 0, m -> {}, (w, c) -> {});
+          }
+          if (then.contains("take-over")) {
+            takeOver(home, pair.target);
+            pair.assertMirrored("main");
+            Graph study = pair.target.graph("study");
+            assertThatThrownBy(() -> new Merges(pair.target).merge("origin/main", "study"))
+                .hasMessageContaining("two histories");
+            assertThat(pair.target.graph("study")).isEqualTo(study);
+          }
+          pair.world.sleep(180_000);
+
+          assertRefused(pair.target, home);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterTheTakeOverTheLostCommitsAreRescuedAndLaterStudiesMerge(boolean backsUpFirst) {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          loseASyncWithMemory(pair);
+          if (backsUpFirst) {
+            pair.world.sleep(180_000);
+            new Pump(home.client.remote(), home.workers)
+                .backup(List.of("*"), 0, m -> {}, (w, c) -> {});
+          }
+          takeOver(home, lab);
+          assertRescued(lab, home);
+
+          pair.sync(0, "main");
+          new Merges(lab).merge("origin/main", "study");
+          lab.populate("study", "own", 1);
+          assertRescued(lab, home);
+        });
+  }
+
+  @Test
+  void aPartnerThatWasSyncedJustBeforeTheSnapshotGoesOn() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Site other = new Site(pair.world, SimSpec.of(1).named("other"));
+          loseASyncWithMemory(
+              pair,
+              () -> {
+                home.populate("main", "late", 1);
+                send(home, other, "main");
+                other.branch("origin/main").fork("plan");
+                other.populate("plan", "own", 1);
+              });
+          takeOver(home, pair.target);
+          home.populate("main", "new", 1);
+
+          send(home, other, "main");
+          send(other, home, "plan");
+          new Merges(home).merge("origin/plan", "main");
+
+          assertThat(home.graph("main").entities()).containsKeys("late0", "new0", "own0");
+        });
+  }
+
+  @Test
+  void onlyAnAdminRecordsARollback() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          loseASyncWithMemory(pair);
+          pair.world.sleep(180_000);
+          var writer =
+              SimUser.create(home.client, "bob", TokenRole.WRITER).via(home.cluster.nodes());
+          Pump pump = new Pump(writer.remote(), home.workers, true);
+
+          assertThatThrownBy(
+                  () -> pump.sync(pair.target.client.remote(), "", List.of("main"), 0, moved -> {}))
+              .hasMessageContaining("was rolled back");
+          assertThat(pair.target.graph("origin/main").entities()).containsKey("lost0");
+        });
+  }
+
+  @Test
+  void aRevivalOnANodeThatMissedARestartIsRescued() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 10);
+          pair.world.sleep(5000);
+          SimNode survivor = home.cluster.node(2);
+          List<SimNode> lost = home.cluster.nodes().subList(0, 2);
+          home.cluster.nodes().forEach(SimNode::crash);
+          lost.forEach(SimNode::start);
+          pair.world.sleep(15_000);
+          home.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          lost.forEach(SimNode::crash);
+          survivor.start();
+          pair.world.sleep(15_000);
+          Admin.at(home.cluster, survivor).reviveAndAccept(lost);
+          pair.world.sleep(15_000);
+
+          assertRescued(pair.target, home);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the restart makes it look like a return to a copy",
+      failsWith = "main after the merge")
+  void aCommitAfterARollbackWithMemoryIsNotUndoneAfterARestart() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          loseASyncWithMemory(pair);
+          home.cluster.client().branch("main").write(tx -> tx.set("r0", Map.of("flow", 100)));
+          restart(home, 1);
+
+          assertRefused(pair.target, home);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the catalog vouches for a commit that the older shard lacks",
+      failsWith = "the mirror")
+  void aSyncBetweenTheSnapshotsOfTwoNodesLeavesNoLostCommitInTheMirror() {
+    Pair.play(
+        1,
+        SPREAD,
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 40);
+          pair.world.sleep(5000);
+          int catalog = home.cluster.nodes().indexOf(home.cluster.leaderOf(CatalogMachine.GROUP));
+          Runnable first = home.cluster.node(1 - catalog).host().backUp();
+          setFlow(home, idOn(home, 1 - catalog), 100);
+          pair.sync(0, "main");
+          putBack(home, List.of(first, home.cluster.node(catalog).host().backUp()));
+
+          takeOver(home, pair.target);
+
+          assertThat(pair.target.graph("origin/main"))
+              .as("the mirror")
+              .isEqualTo(home.graph("main"));
+        });
+  }
+
+  private static void loseASyncWithMemory(Pair pair) {
+    loseASyncWithMemory(pair, () -> {});
+  }
+
+  /**
+   * The simulation cannot copy a process. So the source starts from its disk, with its clock at the
+   * time of the snapshot, and the timeline that it draws is taken out again.
+   */
+  private static void loseASyncWithMemory(Pair pair, Runnable beforeTheSnapshot) {
+    Site home = pair.source;
+    restart(home, 1);
+    home.populate("main", "r", 1);
+    pair.sync(0, "main");
+    beforeTheSnapshot.run();
+    SimNode node = home.cluster.node(0);
+    Runnable snapshot = node.host().backUp();
+    pair.world.sleep(120_000);
+    home.populate("main", "lost", 1);
+    pair.sync(0, "main");
+    pair.target.branch("origin/main").fork("study");
+    snapshot.run();
+    home.cluster.replication().forgetHistory();
+    home.restartWithClockError(-120_000);
+    home.changeCatalog(
+        update -> {
+          OwnTimelines.Builder row = requireNonNull(update.get(TIMELINES, "")).toBuilder();
+          Timeline drawn = row.getTimelinesList().getLast();
+          row.removeTimelines(row.getTimelinesCount() - 1);
+          row.getTimelinesBuilderList().getLast().setEra(drawn.getEra());
+          update.put(TIMELINES, "", row.build());
+        });
+  }
+
+  private static void assertRefused(Site lab, Site home) {
+    send(lab, home, "study");
+    Graph before = home.graph("main");
+
+    var refusal = catchThrowable(() -> new Merges(home).merge("origin/study", "main"));
+
+    assertThat(home.graph("main")).as("main after the merge").isEqualTo(before);
+    assertThat(refusal).hasMessageContaining("two histories");
+  }
+
+  private static void assertRescued(Site lab, Site home) {
+    send(lab, home, "study");
+    new Merges(home).merge("origin/study", "main");
+    assertThat(home.graph("main")).isEqualTo(lab.graph("study"));
+  }
+
+  private static void takeOver(Site from, Site to) {
+    new Pump(from.client.remote(), from.workers, true)
+        .sync(to.client.remote(), "", List.of("main"), 0, moved -> {});
+  }
+
+  private static void send(Site from, Site to, String branch) {
+    new Pump(from.client.remote(), from.workers)
+        .sync(to.client.remote(), "", List.of(branch), 0, moved -> {});
+  }
+
+  private static void restart(Site site, int times) {
+    for (int i = 0; i < times; i++) {
+      site.restartWithClockError(0);
+    }
+  }
+
+  private static List<Runnable> snapshots(Site site) {
+    return site.cluster.nodes().stream().map(node -> node.host().backUp()).toList();
+  }
+
+  private static void putBack(Site site, List<Runnable> snapshots) {
+    site.cluster.nodes().forEach(SimNode::crash);
+    snapshots.forEach(Runnable::run);
+    site.cluster.replication().forgetHistory();
+    restart(site, 1);
+  }
+
+  private static String idOn(Site site, int node) {
+    return IntStream.range(0, 40)
+        .mapToObj(i -> "r" + i)
+        .filter(
+            id ->
+                site.cluster.leaderOf(site.cluster.shardOf(site.branch("main"), id).getId())
+                    == site.cluster.node(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void setFlow(Site site, String id, long flow) {
+    site.branch("main").write(tx -> tx.set(id, Map.of("flow", flow)));
+  }
+}
