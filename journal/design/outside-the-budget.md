@@ -54,6 +54,9 @@ The same writes in one fork take 7 to 8 s. The chain has to read 150 MB for a fr
 | Bound the scans that a replica's lane has with its workers | Does not help when it is the asking lane that is behind |
 | Let the reads under way share a 64th of the heap | Chosen. One counter, and nobody waits or is refused |
 
+Reads of a few entities were exempt at first, until [a crowd at one hub](../bugs/overload/crowd-at-a-hub-exhausts-heap.md) killed a node. They now share a second 64th. With one counter for both, thousands of small reads
+would have left each frame the smallest page. Asking first with little room, and again if that is too little, would have cost every hub a round trip on an idle node. Neither was built.
+
 ## What else was looked at
 
 | Place | Found | Now |
@@ -67,5 +70,5 @@ The same writes in one fork take 7 to 8 s. The chain has to read 150 MB for a fr
 
 ## What is left
 
-Reads of a few entities are not rationed, so thousands of readers of one hub on another node can still have 2 MiB each under way. Collection, the staging of a large delete, and parts of merge and sync
+Each node rations only its own reads, so a hub's node may have to queue the shares of many. Collection, the staging of a large delete, and parts of merge and sync
 read pages on the unmetered account. Only the number of such jobs bounds those.

@@ -3,6 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [cold-nodes-under-overload](cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
+| [crowd-at-a-hub-exhausts-heap](crowd-at-a-hub-exhausts-heap.md) | A crowd of strong readers of one hub killed a node |
 | [crowd-at-one-entity](crowd-at-one-entity.md) | A crowd of strong transactions at one entity was refused |
 | [crowd-of-readers-exhausts-heap](crowd-of-readers-exhausts-heap.md) | A crowd of readers killed the nodes with replies that were under way |
 | [deep-fork-chain](deep-fork-chain.md) | A long chain of forks halted nodes |

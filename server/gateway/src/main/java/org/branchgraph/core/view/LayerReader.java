@@ -25,6 +25,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.ReplyRoom;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
 import org.branchgraph.core.shard.LayerPages;
@@ -48,7 +49,7 @@ public final class LayerReader {
   /** However many reads are under way. */
   private static final int ROOM_MIN = 16 << 10;
 
-  /** A read of no more entities, without content, is nearly always small, and is not rationed. */
+  /** A read of no more entities, without content, is nearly always small. */
   private static final int FEW_SPANS = 16;
 
   /** One shard's part of a read. The room bounds its reply. */
@@ -182,9 +183,10 @@ public final class LayerReader {
     Map<Integer, List<Integer>> parts = partsBeyond(first, map, layer, spans);
     int shards = Math.max(1, parts.size());
     int wanted = payer.room(shards);
-    boolean rationed = content || spans.size() > FEW_SPANS || !areWithinEntities(spans);
+    boolean large = content || spans.size() > FEW_SPANS || !areWithinEntities(spans);
+    ReplyRoom shared = large ? heap.largeReads : heap.entityReads;
     long paid = payer.deadline().account().covered() / Pages.COPIES;
-    long room = rationed ? Longs.max(ROOM_MIN, paid, heap.expect(wanted)) : wanted;
+    long room = Longs.max((long) ROOM_MIN * (large ? 1 : shards), paid, shared.expect(wanted));
     int each = Math.ceilDiv((int) Math.min(room, wanted), shards);
     LayerPages reply;
     try {
@@ -193,9 +195,7 @@ public final class LayerReader {
               ? payer.ask(bytes -> call.ask(first, spans, bytes), each, true)
               : askShards(parts, spans, call, payer, each);
     } finally {
-      if (rationed) {
-        heap.arrived(wanted);
-      }
+      shared.arrived(wanted);
     }
     if (reply.forgottenIn() > router.map().version()) {
       throw WRONG_SHARD.because("this node has not heard which branches have been erased");

@@ -25,11 +25,14 @@ public final class HeapBudget {
   /** The multiple for memory that exists already, whose owner cannot wait and would be refused. */
   private static final int HEADROOM_IN_HAND = 4;
 
-  /** Earlier reads keep their larger shares, so a burst of thousands gets about 7 times this. */
-  private static final int UNDER_WAY_SHARE = 64;
-
   /** A wait for so many more bytes. It ends on its lane, with whether they were granted. */
   record Draw(Account account, long bytes, long holding, Lane lane, Promise<Boolean> granted) {}
+
+  /** For reads of ranges, of content or of many entities. */
+  public final ReplyRoom largeReads;
+
+  /** Apart, since these are many and mostly small, and would leave the others nothing. */
+  public final ReplyRoom entityReads;
 
   private final long heapBytes;
   private final long limit;
@@ -40,9 +43,6 @@ public final class HeapBudget {
   /** Of those bytes, the ones that outlast a request, and that nobody can wait for. */
   private final AtomicLong kept = new AtomicLong();
 
-  /** The room that the reads under way would like, in all. */
-  private final AtomicLong expected = new AtomicLong();
-
   private final List<Runnable> reclaimers = new CopyOnWriteArrayList<>();
   private final Queue<Draw> waiting = new ArrayDeque<>();
   private final Queue<Draw> seniorsDraws = new ArrayDeque<>();
@@ -51,6 +51,8 @@ public final class HeapBudget {
 
   public HeapBudget(long heapBytes) {
     this.heapBytes = heapBytes;
+    largeReads = new ReplyRoom(heapBytes);
+    entityReads = new ReplyRoom(heapBytes);
     limit = heapBytes / 16 * 11;
     seniorLimit = limit - heapBytes / 32;
     sharedLimit = heapBytes / 4;
@@ -85,21 +87,6 @@ public final class HeapBudget {
   /** For work that can be left out: it is refused at once where another would wait in line. */
   public Account openForExtras() {
     return new Account(this, null, false);
-  }
-
-  /**
-   * A reply is charged only when it arrives, and until then it lies in queues. So the reads that
-   * are under way share a small part of the heap. Returns how many of the wanted bytes this one may
-   * ask for. Call {@link #arrived} with the wanted bytes once it has ended.
-   */
-  public long expect(long wanted) {
-    long all = expected.addAndGet(wanted);
-    long shared = heapBytes / UNDER_WAY_SHARE;
-    return all <= shared ? wanted : wanted * shared / all;
-  }
-
-  public void arrived(long wanted) {
-    expected.addAndGet(-wanted);
   }
 
   /** The reclaimer is run, on any thread, whenever work is refused for lack of memory. */

@@ -73,7 +73,7 @@ class ChunkedRowTest {
             .filter(version -> version.getStamp() > since)
             .toList();
 
-    Page page = row.page(span, since, limit);
+    Page page = row.page(span, since, limit, Integer.MAX_VALUE);
 
     assertThat(Pages.versions(page)).isEqualTo(all.subList(0, Math.min(limit, all.size())));
     assertThat(page.getResume())

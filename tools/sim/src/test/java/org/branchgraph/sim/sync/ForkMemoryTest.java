@@ -108,6 +108,22 @@ class ForkMemoryTest {
         });
   }
 
+  /** Strong reads wait for one round of heartbeats, and are then all answered at once. */
+  @Test
+  void aCrowdOfReadersOfOneHubDoesNotHaveItUnderWayForEach() {
+    play(
+        128,
+        site -> {
+          SimBranch main = site.branch("main");
+          Map<String, Object> props = Map.of("hydrograph", HYDROGRAPH);
+          write(main, 500, (tx, id) -> tx.link("root", "feeds", "root", id, props));
+          List<Integer> readers = IntStream.range(0, 200).boxed().toList();
+
+          assertThat(Parallel.map(site.world.lane(), readers, 200, reader -> rootsLinks(main)))
+              .containsOnly(500);
+        });
+  }
+
   @Test
   void theEndOfAChainIsComparedWithItsStart() {
     play(
@@ -239,6 +255,13 @@ class ForkMemoryTest {
       }
       query.setCursor(page.getCursor());
     }
+  }
+
+  private static int rootsLinks(SimBranch branch) {
+    SimTransaction tx = branch.strong();
+    int links = tx.linksFrom("root").size();
+    tx.rollback();
+    return links;
   }
 
   private static long changed(Site site, String from, long stamp, String to) {

@@ -49,17 +49,19 @@ public final class ChunkedRow {
     return count;
   }
 
-  /** As {@link Row#page}. */
-  public Page page(Span span, long since, int limit) {
+  /** As {@link Row#page}. It also ends with the chunk that takes it to so many bytes. */
+  public Page page(Span span, long since, int limit, int bytesMax) {
     List<Page> pieces = new ArrayList<>();
     int last = chunkOf(Slice.of(span.getTo()));
     int room = limit;
+    int taken = 0;
     ByteString resume = ByteString.EMPTY;
     for (int i = chunkOf(Slice.of(span.getFrom())); i <= last && i < chunks.size(); i++) {
       if (stamps.getLong(i) > since) {
         Page piece = Row.page(chunks.get(i), span, since, room);
         pieces.add(piece);
-        room -= piece.getCount();
+        taken += piece.bytes();
+        room = taken > 0 && taken >= bytesMax ? 0 : room - piece.getCount();
         resume = piece.getResume();
         if (!resume.isEmpty()) {
           break;
@@ -69,7 +71,7 @@ public final class ChunkedRow {
     if (pieces.size() <= 1) {
       return pieces.isEmpty() ? Pages.EMPTY : pieces.getFirst();
     }
-    PageWriter page = new PageWriter(pieces.stream().mapToInt(piece -> piece.bytes()).sum());
+    PageWriter page = new PageWriter(taken);
     pieces.forEach(page::addAll);
     return page.build(resume);
   }

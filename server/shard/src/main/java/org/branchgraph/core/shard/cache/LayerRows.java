@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -76,7 +77,8 @@ final class LayerRows {
   }
 
   /** As {@link Rows#read}. The rows that are not in memory are loaded together, with one seek. */
-  Rows.@Nullable Present read(Span span, long since, int limit, Function<KeyRange, Cursor> source) {
+  Rows.@Nullable Present read(
+      Span span, long since, int limit, int bytesMax, Function<KeyRange, Cursor> source) {
     long position = span.position(layer);
     int parts = span.parts();
     Map<Side, byte[]> loaded = Map.of();
@@ -96,7 +98,9 @@ final class LayerRows {
       if (row == null) {
         row = keepLoaded(position, side, Invariants.present(loaded.get(side), "a loaded row"));
       }
-      Rows.Present some = present(row, span, since, limit - all.page().getCount());
+      Page before = all.page();
+      Rows.Present some =
+          present(row, span, since, limit - before.getCount(), bytesMax - before.bytes());
       if (some == null) {
         return null;
       }
@@ -146,7 +150,9 @@ final class LayerRows {
   /** The present version of one record, if memory has its row. */
   Rows.@Nullable Present peek(byte[] stored) {
     Object row = known(Longs.fromByteArray(stored), Side.of(stored), false);
-    return row == null ? null : present(row, Spans.of(Keys.recordKey(stored)), 0, 1);
+    return row == null
+        ? null
+        : present(row, Spans.of(Keys.recordKey(stored)), 0, 1, Integer.MAX_VALUE);
   }
 
   /** Whether the header is among those noted as live. */
@@ -276,11 +282,13 @@ final class LayerRows {
     return missing;
   }
 
-  private static Rows.@Nullable Present present(Object row, Span span, long since, int limit) {
+  private static Rows.@Nullable Present present(
+      Object row, Span span, long since, int limit, int bytesMax) {
     if (row instanceof ChunkedRow chunked) {
       return chunked.newest() <= since
           ? Rows.Present.NOTHING
-          : new Rows.Present(chunked.page(span, since, limit), chunked.newest(), chunked.count());
+          : new Rows.Present(
+              chunked.page(span, since, limit, bytesMax), chunked.newest(), chunked.count());
     }
     byte[] packed = (byte[]) row;
     if (packed.length == TOO_LONG.length) {

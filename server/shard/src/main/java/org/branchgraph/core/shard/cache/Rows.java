@@ -83,13 +83,23 @@ public final class Rows {
 
   /** The span's records above the stamp, up to the limit; null if they are not kept here. */
   public @Nullable Present read(int layer, Span span, long since, int limit) {
-    return read(layer, span, since, limit, store::scan);
+    return read(layer, span, since, limit, Integer.MAX_VALUE, store::scan);
   }
 
-  /** The same, with any rows that are missing taken from the source. */
+  /**
+   * The same, with any rows that are missing taken from the source.
+   *
+   * @param bytesMax a long row's page ends soon after so many
+   */
   public @Nullable Present read(
-      int layer, Span span, long since, int limit, Function<KeyRange, Cursor> source) {
-    Present present = span.isWithinEntity() ? of(layer).read(span, since, limit, source) : null;
+      int layer,
+      Span span,
+      long since,
+      int limit,
+      int bytesMax,
+      Function<KeyRange, Cursor> source) {
+    Present present =
+        span.isWithinEntity() ? of(layer).read(span, since, limit, bytesMax, source) : null;
     Fiber.countRecords(RECORDS_PER_LOOK_UP + (present == null ? 0 : present.page().getCount()));
     return present;
   }
@@ -148,7 +158,7 @@ public final class Rows {
       Fiber.giveWayIfDue();
       try {
         if (replica.holds(span.position(layer))) {
-          read(layer, span, Long.MAX_VALUE, 1, store::scanWithoutWaiting);
+          read(layer, span, Long.MAX_VALUE, 1, 1, store::scanWithoutWaiting);
         }
       } catch (CacheMiss e) {
         cold.add(span);

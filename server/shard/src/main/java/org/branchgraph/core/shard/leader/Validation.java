@@ -189,6 +189,6 @@ final class Validation implements AutoCloseable {
   private Page present(Span span) {
     return mayScan
         ? LayerScan.present(replica, layer, span)
-        : LayerScan.get(replica, layer, span, 0, Long.MAX_VALUE, 0);
+        : LayerScan.get(replica, layer, span, 0, Long.MAX_VALUE, 0, Integer.MAX_VALUE);
   }
 }

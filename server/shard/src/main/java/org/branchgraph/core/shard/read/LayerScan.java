@@ -136,11 +136,13 @@ public final class LayerScan {
    * One entity's records between two stamps, straight from its rows. Throws {@link CacheMiss} if
    * that takes a scan: for the disk, for staged records, or for versions that have been replaced.
    */
-  public static Page get(Replica replica, int layer, Span span, long since, long stamp, int limit) {
+  public static Page get(
+      Replica replica, int layer, Span span, long since, long stamp, int limit, int bytesMax) {
     int most = limit > 0 ? Math.min(limit, REPLY_RECORDS_VISITED) : REPLY_RECORDS_VISITED;
     Rows.Present present =
         replica.state.stages.committed(layer).isEmpty()
-            ? replica.rows.read(layer, span, since, most, replica.store::scanWithoutWaiting)
+            ? replica.rows.read(
+                layer, span, since, most, bytesMax, replica.store::scanWithoutWaiting)
             : null;
     if (present == null || present.newest() > stamp) {
       throw new CacheMiss();
@@ -285,9 +287,13 @@ public final class LayerScan {
     since = Math.max(spec.getSince(), span.since());
     long counted = Fiber.recordsCounted();
     Rows.Present present =
-        usesRows ? replica.rows.read(spec.getLayer(), span, since, room(), this::scan) : null;
+        usesRows
+            ? replica.rows.read(spec.getLayer(), span, since, room(), bytesLeft(), this::scan)
+            : null;
     steps += Fiber.recordsCounted() - counted;
-    if (present == null || (present.newest() > stamp && !isWorthRewinding(present))) {
+    if (present == null
+        || overruns(present.page())
+        || (present.newest() > stamp && !isWorthRewinding(present))) {
       return readStore(span);
     }
     boolean asItIs = present.newest() <= stamp && !spec.getContent();
@@ -295,6 +301,11 @@ public final class LayerScan {
     visited += page.getCount();
     bytes += page.bytes();
     return page;
+  }
+
+  /** Rows end a page only between chunks. A scan ends it at any record, or asks for more room. */
+  private boolean overruns(Page page) {
+    return spec.getRoom() > 0 && page.bytes() > 2L * spec.getRoom();
   }
 
   /**
@@ -529,9 +540,12 @@ public final class LayerScan {
     return spec.getLimit() > 0 && versions >= spec.getLimit();
   }
 
+  private int bytesLeft() {
+    return (spec.getRoom() > 0 ? Math.min(spec.getRoom(), REPLY_BYTES) : REPLY_BYTES) - bytes;
+  }
+
   private boolean isSpent() {
-    int bytesMax = spec.getRoom() > 0 ? Math.min(spec.getRoom(), REPLY_BYTES) : REPLY_BYTES;
-    return bytes >= bytesMax || visited >= REPLY_RECORDS_VISITED || steps >= stepsMax;
+    return bytesLeft() <= 0 || visited >= REPLY_RECORDS_VISITED || steps >= stepsMax;
   }
 
   private static byte[] keyAt(Cursor cursor) {

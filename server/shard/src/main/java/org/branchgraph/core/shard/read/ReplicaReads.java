@@ -11,7 +11,6 @@ import java.util.List;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -59,6 +58,11 @@ public final class ReplicaReads {
    */
   public @Nullable LayerPages get(
       int layer, long wanted, boolean recent, List<Span> spans, int limit) {
+    return get(layer, wanted, recent, spans, limit, GET_BYTES_MAX);
+  }
+
+  private @Nullable LayerPages get(
+      int layer, long wanted, boolean recent, List<Span> spans, int limit, int bytesMax) {
     long closed = replica.state.closed();
     long stamp = recent ? Math.max(wanted, closed) : wanted;
     long safe = replica.state.safe(layer);
@@ -77,9 +81,9 @@ public final class ReplicaReads {
           return null;
         }
         Span span = spans.get(i);
-        Page page = LayerScan.get(replica, layer, span, span.since(), stamp, limit);
+        Page page = LayerScan.get(replica, layer, span, span.since(), stamp, limit, bytesMax);
         bytes += page.bytes();
-        if (bytes > GET_BYTES_MAX) {
+        if (bytes > bytesMax) {
           return null;
         }
         pages.add(page);
@@ -102,10 +106,9 @@ public final class ReplicaReads {
                 request.getStamp(),
                 request.getFreshness() == Freshness.RECENT,
                 spans,
-                request.getLimit());
+                request.getLimit(),
+                request.getRoom() > 0 ? Math.min(request.getRoom(), GET_BYTES_MAX) : GET_BYTES_MAX);
     return found != null
-            && (request.getRoom() == 0
-                || Pages.weight(found.pages()) <= (long) Pages.COPIES * request.getRoom())
         ? Promise.of(found.toMessage())
         : replica.lane.spawn(() -> getInTurn(request, spans).toMessage());
   }
