@@ -14,4 +14,4 @@ A merge that is decided cannot be taken back, so a revival that hits a spool qua
 
 **Cost.** Each revival restarts the merges that are under way. A target can be quarantined although the spool that was hit is another's.
 
-**Test.** `MergeDuringRevivalTest`. All three tests failed on 4 of 4 seeds without the fix.
+**Test.** `MergeDuringRevivalTest`. Its three tests of this failed on 4 of 4 seeds without the fix. On six real processes, a merge of 200,000 entities reported them all, and left about 190,000, 120,000 and 150,000 in three of four runs. Merging again brought nothing. The target was whole in a run in which the survivor had missed nothing, and in both runs with the fix.

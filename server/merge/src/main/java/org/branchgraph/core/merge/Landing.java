@@ -181,6 +181,12 @@ final class Landing {
     }
   }
 
+  /** For a hold that no job has. */
+  static void release(Gateway gateway, int target, long epoch, Deadline deadline) {
+    Job ended = Job.newBuilder().setTarget(target).setEpoch(epoch).build();
+    tell(gateway, ended, LayerHold.Phase.RELEASED, 0, deadline);
+  }
+
   private void tell(LayerHold.Phase phase) {
     tell(gateway, driver.job(), phase, 0, driver.step());
   }

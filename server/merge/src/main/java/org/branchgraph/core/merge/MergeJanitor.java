@@ -4,13 +4,16 @@ import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Optional;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.StrayHolds;
 import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 
 /** Finishes the large merges whose nodes have fallen silent, and clears away what merges leave. */
 public final class MergeJanitor {
   private static final long WATCH_MILLIS = 1000;
+  private static final long RELEASE_MILLIS = 5000;
   private static final long SWEEP_MILLIS = 60_000;
   private static final long SILENCE_MAX = 6 * Stamps.SECOND;
 
@@ -23,6 +26,7 @@ public final class MergeJanitor {
   public static void register(Gateway gateway, Duties duties) {
     MergeJanitor janitor = new MergeJanitor(gateway);
     duties.every(WATCH_MILLIS, janitor::watch);
+    duties.every(WATCH_MILLIS, janitor::releaseStrayHolds);
     duties.every(SWEEP_MILLIS, janitor::sweep);
   }
 
@@ -44,6 +48,24 @@ public final class MergeJanitor {
             .ifPresent(this::finish);
       }
     }
+  }
+
+  private void releaseStrayHolds() {
+    CatalogView catalog = gateway.catalog().view();
+    StrayHolds.all(catalog)
+        .forEach(
+            (target, epoch) -> {
+              Job job = Driver.jobOn(catalog, target);
+              if (job == null || job.getEpoch() != epoch) {
+                gateway.lane().start(() -> release(target, epoch)).settle();
+              }
+            });
+  }
+
+  private void release(int target, long epoch) {
+    Deadline deadline = gateway.lane().deadline(RELEASE_MILLIS);
+    Landing.release(gateway, target, epoch, deadline);
+    gateway.catalog().change(deadline, update -> StrayHolds.forget(update, target, epoch));
   }
 
   private void finish(Driver driver) {

@@ -77,7 +77,7 @@ class MergeDuringRevivalTest {
           SimBranch main = stage.site.branch("main");
           Graph before = stage.site.graph("main");
           Promise<MergeResult> merging = stage.startMerging();
-          while (requireNonNull(stage.catalog().branch(Charter.MAIN_ID)).getReadableUntil() == 0) {
+          while (!isDecided(stage.driver)) {
             world.sleep(1);
           }
           // What was staged on the target's shard expires meanwhile.
@@ -95,6 +95,48 @@ class MergeDuringRevivalTest {
           long kept = Admin.at(stage.cluster).plan(List.of()).getQuarantined(0).getKeptStamp();
           assertThat(Site.graph(main.at(kept))).isEqualTo(before);
         });
+  }
+
+  @Test
+  void aTargetWhoseSurvivorMissedTheEndOfAMergeTakesCommitsOnceItIsAccepted() {
+    Seeds.run(
+        4,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withShards(1, 1));
+          SimCluster cluster = site.cluster;
+          SimBranch main = site.branch("main");
+          main.fork("wet");
+          site.populate("wet", "r", REACHES);
+          int shard = cluster.shardOf(main, "root").getId();
+          List<SimNode> lost = new ArrayList<>(cluster.nodes());
+          SimNode survivor = lost.remove(cluster.leaderOf(shard) == cluster.node(0) ? 1 : 0);
+          cluster.nodes().forEach(node -> node.host().setDiskMillis(20));
+          Merges merges = new Merges(site);
+          var merging =
+              world
+                  .lane()
+                  .spawn(() -> merges.run(merges.request("wet", "main").setPieceRecords(2)));
+          while (!isDecided(survivor)) {
+            world.sleep(1);
+          }
+          cluster.replication().hold(shard, survivor.address());
+          merging.await();
+          world.sleep(1000);
+
+          lost.forEach(SimNode::crash);
+          cluster.replication().releaseAll();
+          world.sleep(10_000);
+          Admin.at(cluster, survivor).reviveAndAccept(lost);
+          world.sleep(15_000);
+
+          main.write(tx -> tx.create("weir", "Dam", Map.of()));
+          assertThat(main.strong().get("weir")).isNotNull();
+        });
+  }
+
+  private static boolean isDecided(SimNode node) {
+    CatalogView catalog = node.gateway().catalog().view();
+    return requireNonNull(catalog.branch(Charter.MAIN_ID)).getReadableUntil() != 0;
   }
 
   /** Three nodes have only the doomed shard. One of them misses all that is written to it. */

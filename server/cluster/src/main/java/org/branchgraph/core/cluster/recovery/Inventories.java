@@ -27,6 +27,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Entry;
+import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Upkeep;
 
@@ -156,6 +157,7 @@ public final class Inventories {
           .setSafe(replica.status(0).getSafe());
       noteCatalog(found, replica.horizon().getCatalogVersion());
       noteCatalog(found, replica.state.progress().getForgottenIn());
+      replica.state.heldLayers().forEach(layer -> noteHold(found, layer));
     }
     replication.forEachUnapplied(
         group,
@@ -189,6 +191,13 @@ public final class Inventories {
     }
     noteCatalog(replica, upkeep.getHorizon().getCatalogVersion());
     noteCatalog(replica, upkeep.getLayer().getKnownIn());
+    noteHold(replica, upkeep.getLayer());
+  }
+
+  private static void noteHold(ReplicaInventory.Builder replica, LayerState layer) {
+    if (layer.getHold().getEpoch() > replica.getHoldsOrDefault(layer.getLayer(), 0)) {
+      replica.putHolds(layer.getLayer(), layer.getHold().getEpoch());
+    }
   }
 
   private static void noteCatalog(ReplicaInventory.Builder replica, long version) {

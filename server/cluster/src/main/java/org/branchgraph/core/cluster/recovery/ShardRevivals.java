@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.branchgraph.api.Revival;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -15,6 +16,7 @@ import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.StrayHolds;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.cluster.Change;
 import org.branchgraph.core.cluster.Changes;
@@ -73,6 +75,19 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     return kept;
   }
 
+  /** The last epoch in which any survivor has each layer held. */
+  private Map<Integer, Long> holds() {
+    Map<Integer, Long> holds = new TreeMap<>();
+    for (Plan plan : plans) {
+      for (Part part : plan.parts()) {
+        if (part.survivor() instanceof ReplicaInventory survivor) {
+          survivor.getHoldsMap().forEach((layer, epoch) -> holds.merge(layer, epoch, Math::max));
+        }
+      }
+    }
+    return holds;
+  }
+
   void write(Catalog.Update update, long now) {
     long revival = Figure.REVIVALS.in(update) + 1;
     for (Plan plan : plans) {
@@ -84,6 +99,7 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     kept.forEach((shard, stamp) -> LostCommits.after(update, shard, stamp));
     RevivedMirrors.mark(update, kept, now);
     Quarantine.impose(update, kept);
+    holds().forEach((layer, epoch) -> StrayHolds.note(update, layer, epoch));
     casualties.markAbsent(update);
   }
 

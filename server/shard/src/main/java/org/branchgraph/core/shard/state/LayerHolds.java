@@ -50,8 +50,12 @@ public final class LayerHolds {
     }
   }
 
+  static boolean isHeld(LayerState state) {
+    return state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED;
+  }
+
   public static void requireWritable(LayerState state) {
-    if (state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED) {
+    if (isHeld(state)) {
       throw held();
     }
   }

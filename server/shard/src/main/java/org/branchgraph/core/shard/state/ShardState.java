@@ -119,6 +119,10 @@ public final class ShardState {
     return layers.getOrDefault(layer, LayerState.getDefaultInstance());
   }
 
+  public List<LayerState> heldLayers() {
+    return layers.values().stream().filter(LayerHolds::isHeld).toList();
+  }
+
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
   public long safe(int layer) {
     long safe = Math.min(closed(), readableUntil(layer));
