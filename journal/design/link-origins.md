@@ -26,7 +26,8 @@ listed for the user instead, all the rules can go.
   `diversion` one table. All tables of links share `links`, which keeps what `--replace` has always meant for them.
 - **A default name can be wrong, so it is questioned.** After a column is renamed, the old links look like another table's, and would stay beside the new ones. So a reach that has only another
   table's links is refused, and so is giving up a link that a second default name holds. We first refused when the second name was added to a link. That stopped two honest tables that agree on a link,
-  which had always loaded. Names that the user gives are never questioned.
+  which had always loaded. Two names that the user gave are never questioned. At first the questions ended once the table had any link of its own, which
+  [left stale links](../bugs/import/correction-under-another-name.md).
 - **A program's `link` drops the origins.** It is a blind write, and keeping them would cost every commit a read. The link is then in doubt, which is right: it holds a user's work.
 - **A row does not adopt a link that lacks origins.** The link may be a program's, or shared with an old table that has not been imported since. Adopting would bring back both losses, one import later.
   `--adopt` lets the user say so once, after an upgrade.

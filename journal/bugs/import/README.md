@@ -8,6 +8,7 @@
 | [code-spelled-with-exponent](code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
 | [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
+| [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name kept the old link beside the new one |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |

@@ -279,8 +279,9 @@ final class EntityPlanner {
   private Tag fateOfDescribed(Link link, Subject source, LinkTable table) {
     boolean own = table.owns(link, "");
     if (!options.existing.replaces()) {
-      boolean rival = options.existing == Existing.ASK && (own || staging.mayHaveMade(link, table));
-      return rival ? Tag.RIVAL : Tag.STAYS;
+      boolean mayBeOwn =
+          own || staging.mayHaveMade(link, table) || staging.mayBeUnderAnotherName(link, table);
+      return mayBeOwn && options.existing == Existing.ASK ? Tag.RIVAL : Tag.STAYS;
     } else if (own && !table.isNamed && !table.types.contains(link.type())) {
       return Tag.IN_DOUBT; // Another river with a column of types may share the default name.
     } else if (own) {
@@ -292,7 +293,7 @@ final class EntityPlanner {
     if (anyKey || staging.mayHaveMade(link, table)) {
       return Tag.IN_DOUBT;
     }
-    return staging.mayBeUnderAnotherName(link, table) ? Tag.FOREIGN_IF_TABLE_IS_NEW : Tag.STAYS;
+    return staging.mayBeUnderAnotherName(link, table) ? Tag.FOREIGN : Tag.STAYS;
   }
 
   private void write(Subject subject, Edit edit) {

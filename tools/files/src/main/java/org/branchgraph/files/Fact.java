@@ -63,8 +63,6 @@ record Fact(
     IN_DOUBT_IF_LINK_IS_LOST,
     /** It is in doubt, since the table that made it may be this one under an earlier name. */
     FOREIGN,
-    /** The same, unless {@link LinkTable#isOnBranch}. */
-    FOREIGN_IF_TABLE_IS_NEW,
     /** The user has named it, so it goes if it is in doubt. */
     NAMED,
     /** If it stays, its target cannot be deleted. */

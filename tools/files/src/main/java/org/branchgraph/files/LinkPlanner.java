@@ -379,6 +379,8 @@ final class LinkPlanner {
               .formatted(quote(link.target()), quote(link.source())));
     } else if (release != null) {
       planForStored(release, link, Edits.link(Edits.withOrigins(link, old.remaining())));
+      plan.shared.offer(
+          release, "that %s, for %s".formatted(ends(link), quote(old.remaining().getFirst().table())));
     } else if (doubt != null) {
       plan.linksInDoubt.add(doubt, link);
     } else if (old.fates.containsKey(Tag.RIVAL)) {
@@ -386,14 +388,13 @@ final class LinkPlanner {
     }
   }
 
-  /** A river whose column was renamed lists its links under two names, as two rivers would. */
+  /** A table whose name has changed lists its links under two names, as two tables would. */
   private boolean mayBeHeldByEarlierName(Stored old, Fact release) {
-    return LinkTable.isRiversDefault(staging.table(release).name)
-        && old.remaining().stream()
+    return old.remaining().stream()
             .map(Origin::table)
             .allMatch(
                 name ->
-                    LinkTable.isRiversDefault(name)
+                    staging.table(release).mayHaveBeenNamed(name)
                         && staging.tables.stream().noneMatch(table -> table.name.equals(name)));
   }
 
@@ -404,7 +405,6 @@ final class LinkPlanner {
                 switch (fact.tag()) {
                   case IN_DOUBT, FOREIGN -> true;
                   case IN_DOUBT_IF_LINK_IS_LOST -> staging.table(fact).hasLostLink;
-                  case FOREIGN_IF_TABLE_IS_NEW -> !staging.table(fact).isOnBranch;
                   default -> false;
                 })
         .findFirst()

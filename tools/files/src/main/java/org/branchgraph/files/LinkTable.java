@@ -52,9 +52,6 @@ final class LinkTable {
   /** Those of its rows' links. */
   final Set<String> types = ConcurrentHashMap.newKeySet();
 
-  /** Whether any link that the import has read is its own. */
-  volatile boolean isOnBranch;
-
   /** Whether it has a stored reach between junctions whose link is not known. */
   volatile boolean hasLostLink;
 
@@ -68,7 +65,18 @@ final class LinkTable {
     this.file = file;
   }
 
-  static boolean isRiversDefault(String name) {
+  /**
+   * Whether a table may have had the other name earlier: a default name changes with the columns,
+   * and when {@code --table} is added or left out. A river and a table of links are two tables.
+   */
+  boolean mayHaveBeenNamed(String other) {
+    if (name.equals(PLAIN) || other.equals(PLAIN)) {
+      return !isRiversDefault(name) && !isRiversDefault(other);
+    }
+    return isRiversDefault(name) || isRiversDefault(other);
+  }
+
+  private static boolean isRiversDefault(String name) {
     return name.startsWith(FROM) || name.startsWith(TO);
   }
 
@@ -104,13 +112,8 @@ final class LinkTable {
         .toList();
   }
 
-  /** The same as a test, which also notes that the branch knows the table. */
   boolean owns(Link link, String reach) {
-    boolean owns = !originsIn(link, reach).isEmpty();
-    if (owns && !isOnBranch) {
-      isOnBranch = true;
-    }
-    return owns;
+    return !originsIn(link, reach).isEmpty();
   }
 
   private static Shape shapeOf(Sheet sheet) {

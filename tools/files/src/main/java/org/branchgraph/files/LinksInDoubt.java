@@ -57,14 +57,16 @@ final class LinksInDoubt {
     String cause;
     if (other == null) {
       cause = "and the branch does not show whether this table made it";
-    } else if (at.tag() == Tag.OWN) {
+    } else if (name.isEmpty()) {
+      cause = "which came from the table %s, not from an export".formatted(quote(other));
+    } else if (at.tag() == Tag.OWN || at.tag() == Tag.UNLISTED) {
       cause =
-          "which the table %s has too, and the branch does not show whether that is this one with other columns"
+          "which the table %s has too, and the branch does not show whether that is this one under another name"
               .formatted(quote(other));
     } else {
       cause =
-          "which came from the table %s; pass --table with that name if the files correct that table, or with a new one if they are another"
-              .formatted(quote(other));
+          "which came from the table %s; pass --table with that name if the files correct that table, or with their own, %s, if they are another"
+              .formatted(quote(other), quote(name));
     }
     first.offer(at, subject + ", " + cause);
     links.add(at);

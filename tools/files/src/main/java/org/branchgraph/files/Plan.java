@@ -60,6 +60,9 @@ final class Plan {
   /** The imported links of the files' sources that stay although the files do not list them. */
   final Earliest unlisted = new Earliest();
 
+  /** The links that the files give up, and that stay because another table lists them. */
+  final Earliest shared = new Earliest();
+
   /** Whether any of the files' links is on the branch, which is a sign of a correction. */
   volatile boolean overlaps;
 
@@ -123,6 +126,11 @@ final class Plan {
             progress.note(
                 "links that the files do not list stay, such as %s (%s in all); --replace removes them"
                     .formatted(link, Progress.number(unlisted.count()))));
+    shared.ifAny(
+        (_, link) ->
+            progress.note(
+                "links that another table or row still lists stay, such as %s (%s in all)"
+                    .formatted(link, Progress.number(shared.count()))));
   }
 
   /**

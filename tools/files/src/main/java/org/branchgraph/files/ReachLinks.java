@@ -63,13 +63,9 @@ final class ReachLinks {
         .filter(this::hasPossibleKey)
         .forEach(link -> pass(withoutCopies(link), Tag.IN_DOUBT));
     if (own.isEmpty()) {
-      for (Link link : foreign) {
-        if (!listed.isEmpty()) {
-          pass(link, Tag.FOREIGN);
-        } else if (!staging.isOfPlainTable(link)) { // A canal may well leave an outlet.
-          pass(link, Tag.FOREIGN_IF_TABLE_IS_NEW);
-        }
-      }
+      foreign.stream()
+          .filter(link -> !listed.isEmpty() || !isCanal(link))
+          .forEach(link -> pass(link, Tag.FOREIGN));
       return;
     }
     List<Link> channels = own.stream().filter(link -> !isOfAnotherRiver(link)).toList();
@@ -115,6 +111,12 @@ final class ReachLinks {
       return true;
     }
     return false;
+  }
+
+  /** A link from a table of links, with a prop that these rows could not give, may leave an outlet. */
+  private boolean isCanal(Link link) {
+    return link.origins().stream().allMatch(origin -> origin.table().equals(LinkTable.PLAIN))
+        && !link.props().keySet().stream().allMatch(sheet::mayHaveGivenLinks);
   }
 
   /** The first release gave a river's link the type of its reach. */

@@ -136,10 +136,6 @@ final class Staging {
         && tables.stream().allMatch(each -> each.originsIn(link, "").isEmpty());
   }
 
-  boolean isOfPlainTable(Link link) {
-    return link.origins().stream().allMatch(origin -> origin.table().equals(LinkTable.PLAIN));
-  }
-
   /** Says what becomes of a stored link, unless a row takes it. */
   void pass(Link link, Tag fate) {
     byEnds.add(Fact.of(link, fate, sheets.size() - 1, 0, -1));

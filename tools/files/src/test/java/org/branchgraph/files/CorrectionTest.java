@@ -117,11 +117,16 @@ class CorrectionTest {
   }
 
   @Test
-  void anOldRiversLinksLoseTheirCopies() throws IOException {
+  void anOldRiversLinksLoseTheirCopiesAndTheirDoubles() throws IOException {
     graph.put("a", "", Map.of("to", "b", "km", 1.5));
     graph.put("b", "", Map.of());
     graph.link(new Link("a", "link", "b", "0", Map.of("km", 1.5, "loss", 0.5)));
-    river("id,to,km\na,b,2.5\na,b,2.5\n", "id", "to", Existing.ASK);
+    graph.link(new Link("a", "link", "b", "0-1", Map.of("km", 1.5)));
+    ImportOptions options = options(Existing.ASK);
+    options.entities = options.links = file("id,to,km\na,b,2.5\na,b,2.5\n");
+    options.sourceColumn = "id";
+    options.removeLinks = MemoryGraph.listInDoubt(catchThrowable(() -> graph.load(options, 0)));
+    graph.load(options, Long.MAX_VALUE);
     assertThat(graph.shownLinks()).containsExactly("a>b:0{loss=0.5}");
   }
 
