@@ -1,9 +1,12 @@
 package org.branchgraph.files;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +27,9 @@ import org.branchgraph.files.LinkTable.Shape;
 final class JunctionLinks {
   private static final int BATCH_IDS = 1_000;
 
+  /** With more reaches to seek, the filter only lets more links through. */
+  private static final int FILTER_IDS = 100_000;
+
   /** Sorts a link after the rows of its reach. */
   private static final int AFTER_ROWS = Integer.MAX_VALUE;
 
@@ -33,10 +39,18 @@ final class JunctionLinks {
   /** The rows whose links are still sought, and then the links that may be theirs. */
   private final Sorter byReach;
 
+  /** The ids of those rows. It spares sorting the links of all other reaches. */
+  private final BloomFilter<CharSequence> sought =
+      BloomFilter.create(Funnels.unencodedCharsFunnel(), FILTER_IDS);
+
+  /** Sorted, they are read by many threads, and each batch from few shards. */
+  private final Sorter allEntities;
+
   JunctionLinks(Staging staging, Graph graph, Scratch scratch) {
     this.staging = staging;
     this.graph = graph;
     this.byReach = new Sorter(scratch);
+    this.allEntities = new Sorter(scratch);
   }
 
   /** Takes one row for each reach and table, and those of the reaches that are on the branch. */
@@ -62,6 +76,7 @@ final class JunctionLinks {
     for (Fact row : rows) {
       if (!found.contains(row)) {
         Tag tag = stored.containsKey(row.name()) ? Tag.ON_BRANCH : Tag.ROW;
+        sought.put(row.name());
         byReach.add(Fact.about(row.name(), tag, row.file(), row.line(), -1));
       }
     }
@@ -72,18 +87,16 @@ final class JunctionLinks {
     if (byReach.size() == 0) {
       return;
     }
-    List<String> ids = new ArrayList<>();
     graph.scan(
         null,
         entity -> {
-          ids.add(entity.id());
-          if (ids.size() == BATCH_IDS) {
-            graph.linksFrom(List.copyOf(ids), this::sort);
-            ids.clear();
-          }
+          allEntities.add(Fact.about(entity.id(), Tag.ON_BRANCH, 0, 0, -1));
           return true;
         });
-    graph.linksFrom(ids, this::sort);
+    allEntities.forEachRange(
+        range ->
+            Iterators.partition(Iterators.transform(range, Fact::name), BATCH_IDS)
+                .forEachRemaining(ids -> graph.linksFrom(ids, this::sort)));
     byReach.forEachRange(
         facts -> {
           while (facts.hasNext()) {
@@ -100,6 +113,7 @@ final class JunctionLinks {
     }
     if (staging.tables.stream().anyMatch(table -> table.isNamed || table.speaksOf(link.type()))) {
       reaches(link)
+          .filter(sought::mightContain)
           .forEach(id -> byReach.add(Fact.of(link, Tag.STAYS, AFTER_ROWS, 0, -1).under(id)));
     }
   }
