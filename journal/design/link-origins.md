@@ -35,7 +35,7 @@ listed for the user instead, all the rules can go.
   We tried to narrow it further: a reach that has a marked link has been imported since the upgrade. That is unsound, since a user may have edited one of its two channels.
 - **Digests and diffs leave origins out.** Otherwise the same table would give other digests before and after the upgrade. Owner hashes cover them, so a sync carries a change of origins alone.
 - **A merge joins origins as sets,** and compares props without them, so the same link by hand and by import is no conflict. If a user rewrote the link on one side, it has none afterwards.
-  A removal against a new origin is a conflict.
+  A removal against one more table is a conflict, but [not against a link's first origins](../bugs/merge/adopted-link-resists-removal.md).
 - **An export carries origins, and adds none.** Were its links given the name `links`, that name would hold every one of them against its river's corrections.
 - **A merge takes a new link for another route if the removed link's table made it.** For links without origins it asks whether both sides used the same key, as old imports did. That also stops
   programs that give all links one key, where both sides replace the same link. Keeping their merges clean would have needed the old pattern of keys, or let two old forks merge into a forked river.
@@ -49,5 +49,16 @@ test showed it before any release. `MessagesTest` now covers both readers that w
 
 A table of reaches between junctions reads the whole branch if some reach has no link where its props say. That includes new reaches, which used to be spared: the reach may have been deleted
 and its link left. An index of links by origin would end that.
+
+These are wall times of imports into one node, which shared four busy cores with the importer and with other work. The files had a million reaches, and the corrections 10 rows, or 2 between junctions.
+All but the last row are single runs.
+
+| Import | 0.3.2 | With origins |
+| --- | --- | --- |
+| River: first, repeated, corrected | 56 s, 68 s, 1.9 s | 51 s, 61 s, 2.6 s |
+| Between junctions: first, repeated | 57 s, 164 s | 59 s, 131 s |
+| Between junctions: a correction with a new reach | 1.9 to 2.2 s | 29 to 31 s at first, now 21 to 23 s |
+
+The last gain came from two changes, which were measured only together: 32 threads read the links, and a Bloom filter of the reaches that are sought keeps the other links out of the sort. The rest needs the index.
 
 A link of a release before 0.3.0 is known by a key that hashes its props. If a program has changed those, it cannot be told from a generated key, and it stays as a program's.

@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [adopted-link-resists-removal](adopted-link-resists-removal.md) | A link that an import had only adopted was in conflict with its removal |
 | [base-of-a-third-branch-is-not-synced](base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [busy-record-stops-merge-and-check](busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -49,6 +50,18 @@ record Sides(
     boolean isUnchanged() {
       return Objects.equals(Side.value(record), inBase);
     }
+
+    boolean yieldsToRemoval() {
+      return Sides.yieldsToRemoval(inBase, Side.value(record));
+    }
+  }
+
+  /** Whether a link is as in the base, as far as the other side's removal of it is concerned. */
+  static boolean yieldsToRemoval(@Nullable ByteString base, @Nullable ByteString now) {
+    return base != null
+        && now != null
+        && !base.equals(Bases.UNCLEAR_BYTES)
+        && Origins.yieldsToRemoval(base, now);
   }
 
   boolean sourceWins() {

@@ -205,6 +205,10 @@ final class ThreeWay {
       ByteString theirs = inTarget.get(i);
       Set<Fate> ends = verdicts.isEmpty() ? Set.of() : meetEnds(link.key(), verdicts, revived);
       ByteString before = unexplained.contains(link.key()) ? Bases.UNCLEAR_BYTES : link.before();
+      ByteString left = link.after() == null ? theirs : theirs == null ? link.after() : null;
+      if (!ends.contains(Fate.REVIVED) && Sides.yieldsToRemoval(before, left)) {
+        before = left;
+      }
       var values = withMergedOrigins(before, link.after(), theirs);
       boolean taken = fields.takes(link.key(), values, () -> conflicts.link(link, theirs));
       taken &= sides.sourceWins() || !reroutes.isDisputed(link.key());

@@ -69,6 +69,16 @@ public final class Origins {
         Sets.intersection(some, others), Sets.difference(Sets.union(some, others), before));
   }
 
+  /**
+   * Whether a merge takes the link for unchanged, if the other side has removed it. So it does if
+   * only its origins have changed, unless one more table lists it. A link's first origins only say
+   * whose it has been all along.
+   */
+  public static boolean yieldsToRemoval(ByteString base, ByteString now) {
+    List<LinkOrigin> before = of(base);
+    return with(base, of(now)).equals(now) && (before.isEmpty() || before.containsAll(of(now)));
+  }
+
   /** Where the props end. */
   private static int start(ByteString value) {
     if (value.isEmpty()) {

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.Edit;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.PageRequest;
+import org.branchgraph.sim.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tables that list a link go wherever the link goes, but are no part of the visible graph. */
 class LinkOriginsTest {
@@ -97,6 +102,164 @@ class LinkOriginsTest {
               .extracting(MergeConflict::getTarget)
               .containsExactly("{km: 1.0} in the table canals and in the table river");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "river canals"})
+  void aLinkThatWasOnlyAdoptedOrGivenUpByOneTableGoesIfTheOtherSideRemovedIt(String before) {
+    Site.play(
+        6,
+        site -> {
+          fork(site, before.isEmpty() ? new String[0] : before.split(" "));
+          boolean inSource = site.world.seed() % 2 == 0;
+          write(site, inSource ? "study" : "main", 1, "river");
+          site.branch(inSource ? "main" : "study").write(tx -> tx.unlink("a", "flows", "b", "0"));
+
+          assertThat(new Merges(site).mergeAnyWay("study", "main").getConflictCount()).isZero();
+          assertThat(targets(site, "a")).isEmpty();
+          site.assertSound();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aLinkThatWasOnlyAdoptedGoesWithAnEndThatTheOtherSideDeleted(String end) {
+    Site.play(
+        6,
+        site -> {
+          fork(site);
+          boolean inSource = site.world.seed() % 2 == 0;
+          write(site, inSource ? "study" : "main", 1, "river");
+          String deleting = inSource ? "main" : "study";
+          new Merges(site).cut(deleting, "root", end);
+          site.branch(deleting).write(tx -> tx.unlink("a", "flows", "b", "0"));
+          site.branch(deleting).write(tx -> tx.delete(end));
+          var expected = site.graph(deleting);
+
+          assertThat(new Merges(site).mergeAnyWay("study", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main")).isEqualTo(expected);
+          site.assertSound();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void anAdoptedLinkStaysWithAnEndThatThePreferredSideHasChanged(String end) {
+    Site.play(
+        4,
+        site -> {
+          fork(site);
+          boolean inSource = site.world.seed() % 4 < 2;
+          String adopting = inSource ? "study" : "main";
+          String deleting = inSource ? "main" : "study";
+          write(site, adopting, 1, "river");
+          site.branch(adopting).write(tx -> tx.set(end, Map.of("name", "Aare")));
+          new Merges(site).cut(deleting, "root", end);
+          site.branch(deleting).write(tx -> tx.unlink("a", "flows", "b", "0"));
+          site.branch(deleting).write(tx -> tx.delete(end));
+          new Merges(site).merge("study", "main", inSource ? Side.SOURCE : Side.TARGET);
+
+          assertThat(tables(site, "main")).containsExactly("river");
+          site.assertSound();
+        });
+  }
+
+  @Test
+  void aLinkThatWasAdoptedWithOtherPropsIsInConflictWithItsRemoval() {
+    Site.play(
+        2,
+        site -> {
+          fork(site);
+          boolean inSource = site.world.seed() % 2 == 0;
+          write(site, inSource ? "study" : "main", 2, "river");
+          site.branch(inSource ? "main" : "study").write(tx -> tx.unlink("a", "flows", "b", "0"));
+
+          assertThat(new Merges(site).merge("study", "main").getConflictCount()).isOne();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a link that both sides still have stays, whatever became of its origins",
+      failsWith = "links that no table lists")
+  void aSharedLinkGoesIfEachSideGaveItUpForOneOfItsTables() {
+    Site.play(
+        1,
+        site -> {
+          fork(site, "river", "canals");
+          write(site, "study", 1, "river");
+          write(site, "main", 1, "canals");
+
+          assertThat(new Merges(site).merge("study", "main").getConflictCount()).isZero();
+          assertThat(targets(site, "a")).as("links that no table lists").isEmpty();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a link that stays for another table does not count as replaced",
+      failsWith = "the routes after the merge")
+  void theSourceDecidesWhereBothSidesLedARiverAwayFromASharedLink() {
+    Site.play(
+        1,
+        site -> {
+          new Merges(site).draw("main", "root>c", "root>d");
+          site.branch("main").write(tx -> tx.create("a", "Reach", Map.of("down", "b")));
+          fork(site, "river", "canals");
+          for (String branch : List.of("study", "main")) {
+            String end = branch.equals("study") ? "c" : "d";
+            write(site, branch, 1, "canals");
+            site.branch(branch)
+                .write(
+                    tx -> {
+                      tx.set("a", Map.of("down", end));
+                      tx.importLink("a", "flows", end, "0", Map.of(), "river");
+                    });
+          }
+          new Merges(site).merge("study", "main", Side.SOURCE);
+
+          assertThat(targets(site, "a"))
+              .as("the routes after the merge")
+              .containsExactlyInAnyOrder("b", "c");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "links from different sources are never taken for routes of one reach",
+      failsWith = "the link of the losing side")
+  void theSourceDecidesWhereBothSidesGaveAReachAnotherUpperJunction() {
+    Site.play(
+        1,
+        site -> {
+          new Merges(site).draw("main", "root>a", "root>b", "root>c", "root>d", "root>pipe");
+          leadPipe(site, "main", "a");
+          site.branch("main").fork("study");
+          leadPipe(site, "study", "c");
+          leadPipe(site, "main", "d");
+          new Merges(site).merge("study", "main", Side.SOURCE);
+
+          assertThat(targets(site, "c")).containsExactly("b");
+          assertThat(targets(site, "d")).as("the link of the losing side").isEmpty();
+        });
+  }
+
+  /** As the import of a table of reaches between junctions does. */
+  private static void leadPipe(Site site, String branch, String from) {
+    var link = Link.newBuilder().setSource(from).setType("flows").setTarget("b").setKey("pipe");
+    link.addOriginsBuilder().setTable("from:up,to:down").setRow("pipe");
+    site.branch(branch)
+        .write(
+            tx -> {
+              tx.unlink("a", "flows", "b", "pipe");
+              tx.edit(Edit.newBuilder().setLink(link).build());
+              tx.set("pipe", Map.of("up", from, "down", "b"));
+            });
+  }
+
+  private static List<String> targets(Site site, String source) {
+    List<Link> links = site.branch("main").read(tx -> tx.linksFrom(source));
+    return links.stream().map(Link::getTarget).toList();
   }
 
   private static void fork(Site site, String... tables) {
