@@ -148,7 +148,9 @@ class ReimportTest {
             dir.resolve("links.jsonl")));
     assertThat(branch.digest().digest()).isEqualTo(digest);
 
-    succeeds(river("id,toid\na,c\nb,\n", "id", "toid"));
+    String corrected = "id,toid\na,c\nb,\n";
+    assertThat(river(corrected, "id", "toid").err()).contains("'canals' has too", "(1 in all)");
+    succeeds(river(corrected, "id", "toid", "--add"));
     assertThat(links()).containsExactly("a>c", "b>c");
   }
 

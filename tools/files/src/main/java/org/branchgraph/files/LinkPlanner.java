@@ -380,7 +380,8 @@ final class LinkPlanner {
     } else if (release != null) {
       planForStored(release, link, Edits.link(Edits.withOrigins(link, old.remaining())));
       plan.shared.offer(
-          release, "that %s, for %s".formatted(ends(link), quote(old.remaining().getFirst().table())));
+          release,
+          "that %s, for %s".formatted(ends(link), quote(old.remaining().getFirst().table())));
     } else if (doubt != null) {
       plan.linksInDoubt.add(doubt, link);
     } else if (old.fates.containsKey(Tag.RIVAL)) {
@@ -391,11 +392,11 @@ final class LinkPlanner {
   /** A table whose name has changed lists its links under two names, as two tables would. */
   private boolean mayBeHeldByEarlierName(Stored old, Fact release) {
     return old.remaining().stream()
-            .map(Origin::table)
-            .allMatch(
-                name ->
-                    staging.table(release).mayHaveBeenNamed(name)
-                        && staging.tables.stream().noneMatch(table -> table.name.equals(name)));
+        .map(Origin::table)
+        .allMatch(
+            name ->
+                staging.table(release).mayHaveBeenNamed(name)
+                    && staging.tables.stream().noneMatch(table -> table.name.equals(name)));
   }
 
   private @Nullable Fact doubtAbout(Stored old) {

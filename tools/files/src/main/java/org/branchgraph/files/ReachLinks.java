@@ -113,7 +113,9 @@ final class ReachLinks {
     return false;
   }
 
-  /** A link from a table of links, with a prop that these rows could not give, may leave an outlet. */
+  /**
+   * A link from a table of links, with a prop that these rows could not give, may leave an outlet.
+   */
   private boolean isCanal(Link link) {
     return link.origins().stream().allMatch(origin -> origin.table().equals(LinkTable.PLAIN))
         && !link.props().keySet().stream().allMatch(sheet::mayHaveGivenLinks);
