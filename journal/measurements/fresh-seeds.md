@@ -87,7 +87,7 @@ All were traced later, the last two on 2c0366c5, since they no longer deal the s
 | --- | --- |
 | 5200500 | [A put's former header](../bugs/merge/restored-merges-differ.md) counted only once the base had been pruned. Fixed. |
 | 5240253, 5240373 | [A restored mirror](../bugs/merge/restored-partner-doubts-a-deletion.md) was not trusted. Fixed. |
-| 5220240 | There were two bases, and one had no record of the entity. In the twin that base had private garbage under the same id, whose prop by chance had the other base's value. Both list the same five conflicts, and only the base shown for that prop differs. No store that frees garbage can show the twin's value. The test is unchanged, so such a seed still fails. |
+| 5220240 | There were two bases, and one had no record of the entity. In the twin that base had private garbage under the same id, whose prop by chance had the other base's value. Both list the same five conflicts, and only the base shown for that prop differs. No store that frees garbage can show the twin's value. The test is unchanged, so such a seed still fails. This one now deals another history, so `NamedSweepsTest.baseThatHasPrunedItsOwnGarbage…` stages the case. |
 
 ## With named sweeps
 
@@ -105,3 +105,5 @@ The first build lacked `Studies`, and had [a third case](../design/named-sweeps.
 
 With `Studies` back and that case gone, those three seeds pass, and none of these failed: 150 of `variedWithAPartner` from 6400000, 150 of `withAPartner` from 7310000,
 and 100 each of `RoundTripTest` from 6420000, `ReusedIdsModelTest` from 6430000 and `variedOnOneCluster` from 6440000.
+
+Once `main` kept [all that its mirror keeps](../bugs/merge/scenario-seems-to-delete-a-reused-id.md), 7310011 and 7310033 still passed. None of these failed: 80 seeds of each twin test with a partner from 8100000, and 80 of each on one cluster from 8200000.

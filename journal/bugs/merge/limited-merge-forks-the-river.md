@@ -22,3 +22,16 @@ A merge of dams that prefers the source takes the removal, and then the new link
 
 It now hears of the links that are taken besides the selection, and judges their ends again. The merge lists a `route` conflict and removes the target's link, as a full merge does.
 The tests are `PartialMergeTest.restOfTheChangeReplacesTheTargetsOtherRoute` and the one after it.
+
+## Open: preferring the source can take too much
+
+Every opposite change at an end counts as a counterpart. On a real node, with `--type Dam --prefer source`:
+
+| The scenario | The merge |
+| --- | --- |
+| Dams one tributary of a confluence, and diverts the other to the sea | Takes the diversion too. |
+| Adds a dam to a basin, and unlinks 2,000 of its gauges by links of another type | Removes those 2,000 links, so the gauges become garbage. |
+
+Each is listed as a `partial` conflict, and without a preference the merge stops. Release 0.3.2 took none of them.
+Pairing each taken link with at most one counterpart, and refusing where that is ambiguous, would cover both, but not a basin that loses a single gauge. It is not built.
+`PartialMergeTest.preferringTheSourceLeavesAnotherTributaryAlone` is marked.

@@ -293,6 +293,32 @@ class NamedSweepsTest {
         });
   }
 
+  /** Without collection both bases would have the value, which no other branch ever saw. */
+  @Test
+  void baseThatHasPrunedItsOwnGarbageDiffersFromOneWithThatId() {
+    play(
+        1,
+        home -> {
+          Site site = home.site;
+          home.fork("main", "wet");
+          home.fork("main", "dry");
+          home.set("dry", "r0", 7);
+          site.branch("dry").write(tx -> tx.create("dam", "Dam", Map.of("height", 1)));
+          home.age();
+          make(site, "wet", "Dam");
+          site.branch("wet").write(tx -> tx.set("dam", Map.of("height", 1)));
+          for (String study : List.of("high", "higher")) {
+            home.fork("wet", study);
+            new Merges(site).merge("dry", study);
+            site.branch(study).write(tx -> tx.set("dam", Map.of("height", study)));
+          }
+
+          assertThat(conflicts(site, "high", "higher"))
+              .extracting(MergeConflict::getName, MergeConflict::getBase)
+              .containsExactly(tuple("height", "(bases differ)"));
+        });
+  }
+
   private static void assertThatStudyKeepsItsWeir(Site lab) {
     put(lab, "study", "Weir");
     assertThat(new Merges(lab).merge("basin/wet", "study", Side.SOURCE).getConflictsList())

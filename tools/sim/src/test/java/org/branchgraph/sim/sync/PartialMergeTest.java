@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.Selection;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 
@@ -169,6 +170,24 @@ class PartialMergeTest {
 
           assertThat(merge(merges, Side.NEITHER, "Dam")).isEmpty();
           assertThat(outflows(merges, "root")).containsExactlyInAnyOrder("up", "down", "dam");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "any link that is removed at a confluence passes for one that the dam replaces",
+      failsWith = "the other tributary")
+  void preferringTheSourceLeavesAnotherTributaryAlone() {
+    play(
+        merges -> {
+          merges.draw("main", "root>brook>down", "root>sea");
+          merges.merge("main", "wet");
+          insertDam(merges);
+          merges.cut("wet", "brook", "down");
+          merges.draw("wet", "brook>sea");
+
+          merge(merges, Side.SOURCE, "Dam");
+          assertThat(outflows(merges, "brook")).as("the other tributary").containsExactly("down");
         });
   }
 
