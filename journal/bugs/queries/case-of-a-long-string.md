@@ -12,7 +12,7 @@ The meter counted one pass over the string. But for each letter that becomes two
 
 ## Fix
 
-Case is changed in pieces of 256 characters, with a tick after each. A piece ends at a space if it has one, since the small sigma depends on its place in a word. In a longer run without spaces, a sigma at the edge of a piece may get the other form.
+Case is changed in pieces of 256 characters, with ticks after each, and many more for each sigma, for which the JDK searches the piece. Without those, a run of sigmas held another client's commit for 2 s. A piece ends at a space if it has one, since the small sigma depends on its place in a word. In a longer run without spaces, a sigma at the edge of a piece may get the other form.
 
 ## Test
 

@@ -148,6 +148,11 @@ final class ExpressionCompiler {
       noteBody(call.arguments().getFirst());
     }
     List<Evaluator> arguments = compileAll(call.arguments());
+    if (call.name().equals("in")) {
+      Membership membership =
+          new Membership(operands -> function.apply(operands, context.environment()), meter);
+      return row -> membership.test(values(arguments, row));
+    }
     return row -> function.apply(values(arguments, row), context.environment());
   }
 

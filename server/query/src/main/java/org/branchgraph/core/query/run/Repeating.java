@@ -1,12 +1,16 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
@@ -88,12 +92,8 @@ final class Repeating {
     }
     // Its nodes and links are shared with other trails.
     batch.add((long) Long.BYTES * trail.length * (1 + repeat.lists().size()));
-    meter.tick(trail.length);
-    Trail[] steps = new Trail[trail.length + 1];
-    steps[trail.length] = trail;
-    for (int i = trail.length; i > 0; i--) {
-      steps[i - 1] = steps[i].previous();
-    }
+    // A later filter drops most trails, before anything has looked at their steps.
+    Supplier<Trail[]> steps = Suppliers.memoize(() -> stepsOf(trail));
     for (String variable : repeat.lists()) {
       int node = repeat.segment().nodes().indexOf(variable);
       int link = Lists.transform(repeat.segment().hops(), Step.Hop::link).indexOf(variable);
@@ -101,20 +101,38 @@ final class Repeating {
           list(
               trail.length,
               hops.size(),
-              i -> node >= 0 ? steps[i + node].end : steps[i + link + 1].link()));
+              i -> node >= 0 ? steps.get()[i + node].end : steps.get()[i + link + 1].link()));
     }
     if (repeat.links() != null) {
-      values.add(list(trail.length, 1, i -> steps[i + 1].link()));
+      values.add(list(trail.length, 1, i -> steps.get()[i + 1].link()));
     }
     return values.toArray();
   }
 
+  private Trail[] stepsOf(Trail trail) {
+    meter.tick(trail.length);
+    Trail[] steps = new Trail[trail.length + 1];
+    steps[trail.length] = trail;
+    for (int i = trail.length; i > 0; i--) {
+      steps[i - 1] = steps[i].previous();
+    }
+    return steps;
+  }
+
   /** In the order of the pattern. */
   private List<Object> list(int length, int stride, IntFunction<Object> itemAt) {
-    List<Object> items = new ArrayList<>(length / stride);
-    for (int i = 0; i < length; i += stride) {
-      items.add(itemAt.apply(i));
-    }
+    List<Object> items =
+        new AbstractList<>() {
+          @Override
+          public Object get(int index) {
+            return itemAt.apply(stride * Objects.checkIndex(index, size()));
+          }
+
+          @Override
+          public int size() {
+            return length / stride;
+          }
+        };
     return repeat.backwards() ? items.reversed() : items;
   }
 }
