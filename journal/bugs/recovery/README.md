@@ -17,4 +17,4 @@
 | [rival-revivals](rival-revivals.md) | A second revival that missed the first mixes two histories |
 | [split-at-an-unlisted-child](split-at-an-unlisted-child.md) | After `revive`, a split at the start of an unlisted child makes a shard without data |
 | [split-missed-by-revival](split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
-| [stray-hold](stray-hold.md) | After `revive`, a branch stayed held for a large merge that had ended |
+| [stray-hold](stray-hold.md) | After `revive`, a branch stayed held for a large merge that had ended, or deleted after its undeletion |

@@ -11,3 +11,8 @@
 **Considered.** Releasing every quarantined branch under a new epoch needs no list, but an epoch taken from the clock could overtake that of the next merge, whose hold would then be ignored. Dropping holds when a shard is founded again would also drop those of merges that still have to be copied.
 
 **Test.** `MergeDuringRevivalTest.aTargetWhoseSurvivorMissedTheEndOfAMergeTakesCommitsOnceItIsAccepted`, which failed on 4 of 4 seeds without the fix.
+
+## The same for an undeletion
+
+A survivor that had heard of a branch's deletion, and not of its undeletion, answered "the branch has been deleted" for a branch that the catalog listed. The catalog forgets such news once the shard has logged it.
+Survivors now list those layers too, and the revival has the shards told again of each that lives. `QuarantineTest.aBranchWhoseSurvivorMissedItsUndeletionTakesCommitsOnceItIsAccepted` failed on 4 of 4 seeds without that.

@@ -19,6 +19,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.route.LayerStates;
 import org.branchgraph.core.transaction.Gateway;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +82,7 @@ public final class Janitor {
 
   private void tellShards() {
     for (List<LayerState> batch :
-        Iterables.partition(catalog.view().rows(Lifecycle.UNTOLD, "").values(), BATCH)) {
+        Iterables.partition(catalog.view().rows(LayerStates.UNTOLD, "").values(), BATCH)) {
       Deadline deadline = lane.deadline(STEP_MILLIS);
       List<LayerState> told = new ArrayList<>();
       List<Promise<Done>> calls = new ArrayList<>();
@@ -98,8 +99,8 @@ public final class Janitor {
           told,
           (update, state) -> {
             String key = Integer.toString(state.getLayer());
-            if (Objects.equals(state, update.get(Lifecycle.UNTOLD, key))) {
-              update.remove(Lifecycle.UNTOLD, key);
+            if (Objects.equals(state, update.get(LayerStates.UNTOLD, key))) {
+              update.remove(LayerStates.UNTOLD, key);
             }
           });
     }

@@ -24,7 +24,6 @@ import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.runtime.Deadline;
@@ -44,13 +43,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes, restores and alters branches. The catalog decides, and the branch's shards are told
  * afterwards, since a gateway with an old copy would go on committing. Until they surely have been,
- * a row in {@link #UNTOLD} reminds the {@link Janitor}.
+ * a row in {@link LayerStates#UNTOLD} reminds the {@link Janitor}.
  */
 public record Lifecycle(Gateway gateway) {
   private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
-
-  /** Keyed by the branch's decimal id. */
-  static final Table<LayerState> UNTOLD = new Table<>("untold", LayerState.parser());
 
   private static final long TTL_MILLIS_MAX = Duration.ofDays(3650).toMillis();
   private static final long CLOCK_ERROR_MILLIS = 100;
@@ -196,7 +192,7 @@ public record Lifecycle(Gateway gateway) {
     update.put(branch.setEpoch(epoch));
     LayerState state =
         LayerState.newBuilder().setLayer(branch.getId()).setLife(life).setEpoch(epoch).build();
-    update.put(UNTOLD, Integer.toString(branch.getId()), state);
+    update.put(LayerStates.UNTOLD, Integer.toString(branch.getId()), state);
   }
 
   Receipt awaitShards(Receipt receipt, Deadline deadline) {
@@ -217,7 +213,7 @@ public record Lifecycle(Gateway gateway) {
   public void awaitShards(Set<String> names, Deadline deadline) {
     CatalogView view = gateway.catalog().view();
     List<Promise<Done>> calls = new ArrayList<>();
-    for (LayerState untold : view.rows(UNTOLD, "").values()) {
+    for (LayerState untold : view.rows(LayerStates.UNTOLD, "").values()) {
       Branch branch = view.branch(untold.getLayer());
       if (branch != null && names.contains(branch.getName())) {
         calls.add(gateway.lane().start(() -> tell(untold, deadline)));
@@ -235,7 +231,7 @@ public record Lifecycle(Gateway gateway) {
       return;
     }
     // Any row may have taken the place of one that told of new writers.
-    long version = view.versionOf(UNTOLD, Integer.toString(state.getLayer()));
+    long version = view.versionOf(LayerStates.UNTOLD, Integer.toString(state.getLayer()));
     LayerState news = state.toBuilder().setWritersChangedIn(version).build();
     List<Promise<Done>> replicas = new ArrayList<>();
     for (ReplicaStatus leader : LayerStates.tell(gateway.router(), news, deadline)) {

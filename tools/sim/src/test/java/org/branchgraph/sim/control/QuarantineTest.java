@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.MergeRequest;
@@ -130,6 +132,35 @@ class QuarantineTest {
           SimBranch whole = stage.main().forkAt("whole", stage.keptStamp("main"));
 
           assertThat(whole.read(stage::amounts)).containsExactly(100L, 0L);
+        });
+  }
+
+  @Test
+  void aBranchWhoseSurvivorMissedItsUndeletionTakesCommitsOnceItIsAccepted() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
+          SimBranch study = cluster.client().branch("main").fork("study");
+          Checks.create(study, "old", 10);
+          int shard = cluster.shardOf(study, "root").getId();
+          List<SimNode> lost = new ArrayList<>(cluster.nodes());
+          SimNode survivor = lost.remove(cluster.leaderOf(shard) == cluster.node(0) ? 1 : 0);
+          cluster.client().deleteBranch("study");
+          world.sleep(3000);
+          cluster.replication().hold(shard, survivor.address());
+          BranchName name = BranchName.newBuilder().setName("study").build();
+          cluster.client().call(BranchesGrpc.getUndeleteBranchMethod(), name);
+          world.sleep(10_000);
+
+          lost.forEach(SimNode::crash);
+          cluster.replication().releaseAll();
+          world.sleep(10_000);
+          Admin.at(cluster, survivor).reviveAndAccept(lost);
+          world.sleep(15_000);
+
+          Checks.create(study, "new", 10);
+          assertThat(Checks.entities(study)).isEqualTo(21);
         });
   }
 

@@ -30,6 +30,7 @@ import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.shard.state.LayerHolds;
 
 /** Collects what the nodes have left, for a revival to plan from. It changes no replica. */
 public final class Inventories {
@@ -157,7 +158,7 @@ public final class Inventories {
           .setSafe(replica.status(0).getSafe());
       noteCatalog(found, replica.horizon().getCatalogVersion());
       noteCatalog(found, replica.state.progress().getForgottenIn());
-      replica.state.heldLayers().forEach(layer -> noteHold(found, layer));
+      replica.state.layers().forEach(layer -> noteLayer(found, layer));
     }
     replication.forEachUnapplied(
         group,
@@ -191,11 +192,16 @@ public final class Inventories {
     }
     noteCatalog(replica, upkeep.getHorizon().getCatalogVersion());
     noteCatalog(replica, upkeep.getLayer().getKnownIn());
-    noteHold(replica, upkeep.getLayer());
+    noteLayer(replica, upkeep.getLayer());
   }
 
-  private static void noteHold(ReplicaInventory.Builder replica, LayerState layer) {
-    if (layer.getHold().getEpoch() > replica.getHoldsOrDefault(layer.getLayer(), 0)) {
+  private static void noteLayer(ReplicaInventory.Builder replica, LayerState layer) {
+    if (layer.getLife() == LayerState.Life.RETIRED
+        && layer.getEpoch() > replica.getRetiredOrDefault(layer.getLayer(), 0)) {
+      replica.putRetired(layer.getLayer(), layer.getEpoch());
+    }
+    if (LayerHolds.isHeld(layer)
+        && layer.getHold().getEpoch() > replica.getHoldsOrDefault(layer.getLayer(), 0)) {
       replica.putHolds(layer.getLayer(), layer.getHold().getEpoch());
     }
   }

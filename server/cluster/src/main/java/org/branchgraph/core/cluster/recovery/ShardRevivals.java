@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.branchgraph.api.Revival;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -24,6 +25,8 @@ import org.branchgraph.core.cluster.Groups;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.route.LayerStates;
 
 /** The plans for some shards, as the operator is told them and as the catalog records them. */
 record ShardRevivals(Casualties casualties, List<Plan> plans) {
@@ -75,17 +78,37 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     return kept;
   }
 
-  /** The last epoch in which any survivor has each layer held. */
-  private Map<Integer, Long> holds() {
-    Map<Integer, Long> holds = new TreeMap<>();
+  /** By layer, the last epoch that any survivor has in that map. */
+  private Map<Integer, Long> lastEpochs(Function<ReplicaInventory, Map<Integer, Long>> map) {
+    Map<Integer, Long> last = new TreeMap<>();
     for (Plan plan : plans) {
       for (Part part : plan.parts()) {
         if (part.survivor() instanceof ReplicaInventory survivor) {
-          survivor.getHoldsMap().forEach((layer, epoch) -> holds.merge(layer, epoch, Math::max));
+          map.apply(survivor).forEach((layer, epoch) -> last.merge(layer, epoch, Math::max));
         }
       }
     }
-    return holds;
+    return last;
+  }
+
+  /** The survivor may have missed an undeletion, or the catalog a deletion. */
+  private static void tellIfLive(Catalog.Update update, int layer, long retiredIn) {
+    String key = Integer.toString(layer);
+    if (update.branch(layer) instanceof Branch branch
+        && branch.getDeletedAt() == 0
+        && !branch.getMirror()
+        && branch.getEpoch() != retiredIn
+        && update.get(LayerStates.UNTOLD, key) == null) {
+      long epoch = Math.max(branch.getEpoch(), retiredIn);
+      update.put(
+          LayerStates.UNTOLD,
+          key,
+          LayerState.newBuilder()
+              .setLayer(layer)
+              .setLife(LayerState.Life.LIVE)
+              .setEpoch(epoch)
+              .build());
+    }
   }
 
   void write(Catalog.Update update, long now) {
@@ -99,7 +122,10 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     kept.forEach((shard, stamp) -> LostCommits.after(update, shard, stamp));
     RevivedMirrors.mark(update, kept, now);
     Quarantine.impose(update, kept);
-    holds().forEach((layer, epoch) -> StrayHolds.note(update, layer, epoch));
+    lastEpochs(ReplicaInventory::getHoldsMap)
+        .forEach((layer, epoch) -> StrayHolds.note(update, layer, epoch));
+    lastEpochs(ReplicaInventory::getRetiredMap)
+        .forEach((layer, epoch) -> tellIfLive(update, layer, epoch));
     casualties.markAbsent(update);
   }
 

@@ -2,6 +2,7 @@ package org.branchgraph.core.shard.route;
 
 import java.util.List;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerState;
@@ -11,6 +12,9 @@ import org.branchgraph.core.shard.Upkeep;
 
 /** Tells shards what has become of a layer: deleted, restored, erased, or taken over by a job. */
 public final class LayerStates {
+  /** What the shards may not have heard yet. Keyed by the decimal layer. */
+  public static final Table<LayerState> UNTOLD = new Table<>("untold", LayerState.parser());
+
   private LayerStates() {}
 
   /** Returns once every shard of the layer has logged it, with what each then said of itself. */

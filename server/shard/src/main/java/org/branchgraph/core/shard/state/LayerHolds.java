@@ -50,7 +50,7 @@ public final class LayerHolds {
     }
   }
 
-  static boolean isHeld(LayerState state) {
+  public static boolean isHeld(LayerState state) {
     return state.hasHold() && state.getHold().getPhase() != LayerHold.Phase.RELEASED;
   }
 

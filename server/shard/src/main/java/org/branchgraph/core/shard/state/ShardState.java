@@ -119,8 +119,8 @@ public final class ShardState {
     return layers.getOrDefault(layer, LayerState.getDefaultInstance());
   }
 
-  public List<LayerState> heldLayers() {
-    return layers.values().stream().filter(LayerHolds::isHeld).toList();
+  public List<LayerState> layers() {
+    return List.copyOf(layers.values());
   }
 
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
