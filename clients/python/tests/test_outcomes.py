@@ -19,6 +19,7 @@ from branchgraph import (
     InvalidArgument,
     OutcomeUnknown,
     Transaction,
+    Unavailable,
     _branch,
     _conversation,
     connect,
@@ -291,3 +292,18 @@ def test_an_idle_client_whose_session_has_ended_still_learns_of_new_nodes(
         assert len(db._nodes) == 2
 
     eventually(knows_both, AssertionError)
+
+
+def test_a_refusal_is_not_hidden_by_later_tries_that_get_no_answer(
+    nodes: list[Scripted], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    errors = [NodeLost.at("dead", "refused"), Unavailable("no token yet")]
+
+    def fails(*_: Any) -> None:
+        raise errors.pop()
+
+    monkeypatch.setattr(Session, "await_greeting", fails)
+    monkeypatch.setattr(Attempts, "failed", lambda *_: bool(errors))
+
+    with pytest.raises(Unavailable, match=r"answered: no token yet.*no answer from dead"):
+        connect(nodes=[nodes[0].address], token="t").branch("main")

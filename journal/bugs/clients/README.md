@@ -9,6 +9,7 @@
 | [commit-after-slow-reply](commit-after-slow-reply.md) | A commit after a slow reply was refused, and a late one outlasted its timeout |
 | [ctrl-c-drops-edits](ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
 | [ctrl-c-hangs-exit](ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
+| [dead-node-hides-refusal](dead-node-hides-refusal.md) | A dead node's "connection refused" hid a live node's reason |
 | [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
 | [frame-judges-props-by-another-snapshot](frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |
 | [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |

@@ -292,6 +292,7 @@ class Attempts:
 
     def ask(self, method: str, request: Message, reply: type[M]) -> tuple[Node, M]:
         """As `send`, with the node that answered."""
+        refusal = ""
         while True:
             node = self.next("")
             sent = False
@@ -304,7 +305,12 @@ class Attempts:
                 if sent and (isinstance(error, NodeLost) or self.nodes.closed):
                     self.unanswered |= not is_idempotent(method)
                 if not (isinstance(error, Unavailable) and self.failed(node)):
+                    if refusal and isinstance(error, NodeLost):
+                        # This node may be dead, while a live one has said what is wrong.
+                        raise NodeLost(f"{refusal}. After that, {error}") from None
                     raise
+                if not isinstance(error, NodeLost):
+                    refusal = f"{node.address} answered: {error}"
 
     def postponed(self) -> bool:
         """Has the same node tried again after a pause; returns whether there is time for that."""

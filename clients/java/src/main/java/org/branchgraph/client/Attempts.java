@@ -25,6 +25,7 @@ final class Attempts {
   private List<Node> failedNodes = List.of();
   private @Nullable FreshSearch search;
   private @Nullable Node last;
+  private @Nullable String refusal;
   private long startedAt = System.nanoTime();
   private int failures;
   private int slowFailures;
@@ -134,6 +135,18 @@ final class Attempts {
       slowFailures++;
     }
     return deadline - now > RESERVE;
+  }
+
+  /** Keeps the reason for a failed attempt, if the node itself gave one. */
+  void noteRefusal(Node node, BranchgraphException error) {
+    if (!(error instanceof NodeLostException)) {
+      refusal = node.address() + " answered: " + error.getMessage();
+    }
+  }
+
+  /** The last failure may be a dead node's, while a live one has said what is wrong. */
+  BranchgraphException explained(BranchgraphException error) {
+    return refusal != null && error instanceof NodeLostException lost ? lost.after(refusal) : error;
   }
 
   /** Has the same node tried again after a pause, and returns whether there is time for that. */

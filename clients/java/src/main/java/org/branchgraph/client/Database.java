@@ -275,8 +275,9 @@ public final class Database implements AutoCloseable {
         boolean repeats =
             node != null && e instanceof UnavailableException && attempts.failed(node);
         if (!repeats || Thread.currentThread().isInterrupted()) {
-          throw e;
+          throw attempts.explained(e);
         }
+        attempts.noteRefusal(node, e);
       }
       attempts.pause().join();
     }

@@ -21,6 +21,10 @@ final class NodeLostException extends UnavailableException {
             + " is up, but is overloaded or waits for other nodes; try again later, or allow a longer timeout");
   }
 
+  NodeLostException after(String refusal) {
+    return new NodeLostException(refusal + ". After that, " + getMessage());
+  }
+
   /** The failure that cost a commit its answer, once the commit is known to have had no effect. */
   static NodeLostException uncommitted(BranchgraphException cause) {
     return new NodeLostException("nothing was committed; " + cause.getMessage());
