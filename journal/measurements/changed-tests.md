@@ -436,3 +436,19 @@ after the old one has been removed as the refusal advises.
 | `LastCopyTest.replaceAWitness` | Only its signature changed. | As strict |
 | `LostStampTest`, `RestoredRescueTest`, `RevivedPartnerTest` | More cases, and parts of the set-up moved. | None yet |
 | `LostChangeTest` | It connects before a test's timeout of 3 s runs. On a crowded machine, loading the classes had once used that up. | None yet |
+
+## The wait after a boot
+
+A model that had not written [that rule](../design/boots.md) read these changes.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The campaign's crashes are boots half of the time | Stricter | A lone boot counts as the loss of one node, so weak reads must stay fresh through it. |
+| `Nemesis` records the wait for a lost disk as a fault (seed 8168) | Sound | The disk was still unrepaired when the faults ended and its episode was closed. A lost disk beside a boot leaves one voter of three, and the judge has always excused both a lost disk and any two faults. |
+| `Nemesis` runs `retire --lost` when `status` asks for it | Too lenient, now narrower | It went on doing so after the disk had been refilled, until another was lost. If that node was later merely down beside a boot, it was declared lost and a wipe was recorded. That hid whether the wait ends by itself. The operator now stops at the repair. |
+| The same, for a wait that no boot explains | Narrower, covered elsewhere | The operator would end that wait too. `LastCopyTest.twoNodesThatStartTogether…` and `BootTest.aMajorityOfKilledProcesses…` have no operator, and fail then. |
+| `LastCopyTest.aFolderThatNamesAReplica…` boots, where it moved the folder | As strict | Both break the seal, and lose nothing. |
+| `LastCopyTest.aMachineThatIsRolledBackWhole…` no longer mends the seal | The design changed, and stricter | A rollback now always breaks it. The witness is frozen for 60 s, in place of 20. |
+| `LastCopyTest.aReplacedWitnessKeeps…HasLeftItsGroups` | Stricter | Its mark is gone. Only the set-up's two calls go to another node. |
+| `LastCopyTest.aDiskThatComesBack…` and `aDiskThatHasLostWrites…` get an operator | The promise changed | Two disks of three are away or old, which P1 does not cover. They now also demand that `status` asks for the command. All data must still be there. |
+| `LastCopyTest.aClusterWhoseFoldersAreMoved…` boots, and gets an operator | Hid a fault, now fixed | No test was left of a move, and [a real one did wait](../bugs/disks/cold-copy-meets-its-tally.md). `ClusterMemoryTest` now demands that it needs no operator. The old test is renamed for what it shows. |

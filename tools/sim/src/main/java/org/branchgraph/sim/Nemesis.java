@@ -72,8 +72,7 @@ public final class Nemesis {
   private final List<Episode> episodes = new ArrayList<>();
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
-  private @Nullable SimNode lastVictim;
-  private boolean healed;
+  private @Nullable SimNode unrepaired;
   private boolean wiping;
   private boolean clockIsWild;
   private boolean stopped;
@@ -107,7 +106,7 @@ public final class Nemesis {
     stopped = true;
     Promise.awaitAll(underWay);
     cluster.awaitHealthy();
-    healed = true;
+    unrepaired = null;
   }
 
   /** The faults that have ended. */
@@ -191,12 +190,16 @@ public final class Nemesis {
     }
     wiping = true;
     if (cluster.problems().isEmpty()) {
-      lastVictim = node;
+      unrepaired = node;
       int disks = node.host().disksLost();
       world.start(() -> declareLostWhenAsked(node, disks));
       loss.run();
       while (!stopped && !cluster.problems().isEmpty()) {
         world.sleep(500);
+      }
+      if (!stopped) {
+        // It is repaired, so any later wait for this node must end by itself.
+        unrepaired = null;
       }
     }
     wiping = false;
@@ -204,11 +207,11 @@ public final class Nemesis {
 
   /** The operator's part: replicas that have booted wait for those of a disk that is gone. */
   private void declareLostWhenAsked(SimNode node, int disksLostBefore) {
-    while (lastVictim == node && !healed) {
+    while (unrepaired == node) {
       long asked = world.millis();
       if (node.host().disksLost() > disksLostBefore
           && cluster.waitsFor(node)
-          && lastVictim == node) {
+          && unrepaired == node) {
         ClientError.codeOf(() -> cluster.declareLost(node));
         // The loss was still in force, also if its own episode was closed when the faults ended.
         episodes.add(new Episode(Fault.WIPE, asked - OPERATOR_MILLIS, world.millis()));

@@ -305,7 +305,7 @@ class LastCopyTest {
   }
 
   @Test
-  void aClusterWhoseFoldersAreMovedDuringARefillStarts() {
+  void aClusterThatBootsDuringARefillStartsOnceTheEmptyNodeIsNamed() {
     Seeds.run(
         6,
         world -> {
