@@ -1,6 +1,7 @@
 import shutil
 import uuid
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from cluster import Cluster
@@ -13,6 +14,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     started = Cluster(tmp_path_factory.mktemp("nodes") / "cluster")
     yield started
     started.down()
+    shutil.rmtree(Path("/dev/shm", (started.folder / "run/memory").read_text()))
     shutil.rmtree(started.folder)
 
 

@@ -10,4 +10,4 @@ Found by a model, testing independently. Every folder looked restored, so every 
 
 **Taken back.** That cost was a loss, so the excuse [is gone](../../design/boots.md). A folder that is moved within one boot is no longer doubted. After a boot, `status` names the emptied node, and `retire --lost` ends the wait.
 
-**Test.** `LastCopyTest.aClusterWhoseFoldersAreMovedDuringARefillStarts`.
+**Test.** `ClusterMemoryTest.aClusterThatIsMovedWithAnEmptyNodeNeedsNoOperator`, and for a boot `LastCopyTest.aClusterThatBootsDuringARefillStartsOnceTheEmptyNodeIsNamed`.

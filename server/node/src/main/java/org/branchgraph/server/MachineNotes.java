@@ -46,12 +46,13 @@ final class MachineNotes {
    * vouches only for the last.
    */
   Path tallyIn(Path memoryDir) throws IOException {
+    // It is gone after a boot. If it cannot be made, the refusal below says what to do.
+    memoryDir.toFile().mkdirs();
     if (!Files.isWritable(memoryDir) || !Files.getFileStore(memoryDir).type().equals("tmpfs")) {
       throw new IOException(
           memoryDir + " is no writable folder in memory; give --memory-dir one on a tmpfs");
     }
-    Path name = pathOf("branchgraph-tally", dir.toAbsolutePath().normalize().toString());
-    return memoryDir.resolve(name.getFileName());
+    return memoryDir.resolve(pathOf("tally", "").getFileName());
   }
 
   /** False once a node with this address and certificate has been in a cluster. */

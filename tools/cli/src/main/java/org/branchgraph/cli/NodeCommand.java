@@ -3,6 +3,8 @@ package org.branchgraph.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.TextFormat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.branchgraph.core.cluster.Policy;
 import org.branchgraph.core.cluster.Rules;
@@ -119,8 +122,8 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description =
           "A folder on a tmpfs, for a few bytes that tell a restart of this process from a boot."
-              + " Default: /dev/shm.")
-  private Path memoryDir = Path.of("/dev/shm");
+              + " Default: one in /dev/shm.")
+  private @Nullable Path memoryDir;
 
   @Option(
       names = "--trust-disk-after-boot",
@@ -152,12 +155,18 @@ final class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Apart for each user, who could not write to another's, and for clusters on the same ports. */
+  private Path defaultMemoryDir() {
+    String owner = System.getProperty("user.name") + notesDir.toAbsolutePath().normalize();
+    return Path.of("/dev/shm", "branchgraph-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)));
+  }
+
   private ServerSettings settings() {
     Address address = Address.parse(listen);
     return new ServerSettings(
         dir,
         notesDir,
-        memoryDir,
+        memoryDir != null ? memoryDir : defaultMemoryDir(),
         trustsDiskAfterBoot,
         credentials,
         address,

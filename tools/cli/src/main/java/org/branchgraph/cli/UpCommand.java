@@ -1,11 +1,13 @@
 package org.branchgraph.cli;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
+import org.branchgraph.local.ClusterMemory;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.LocalNode;
@@ -120,6 +122,11 @@ final class UpCommand implements Callable<Integer> {
       LastCluster.remember(cluster.dir());
     } catch (IOException e) {
       output.progress("Other commands will need --config: could not write " + e.getMessage());
+    }
+    try {
+      ClusterMemory.enlistAndFreeDeleted(LastCluster.stateDir().resolve("memories"), cluster);
+    } catch (IOException | UncheckedIOException e) {
+      output.progress("Deleted clusters may leave files in /dev/shm: " + e.getMessage());
     }
 
     List<Started> started = cluster.nodes().stream().map(Started::new).toList();

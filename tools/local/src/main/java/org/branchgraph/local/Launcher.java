@@ -93,9 +93,15 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
     arguments.add("--replicas=" + spec.replicas());
     arguments.add("--retention=" + spec.retention());
     arguments.add("--native-dir=" + layout.run().resolve("native"));
-    if (site == null && spec.nodeOptions().stream().noneMatch(o -> o.startsWith("--notes-dir"))) {
+    if (site == null && !isGiven("--notes-dir")) {
       // With all nodes in one folder, the notes should share its fate.
       arguments.add("--notes-dir=" + layout.run().resolve("notes"));
+    }
+    // At a site, the node may next run on another folder, which must outdate this one's tally.
+    if (site == null && !isGiven("--memory-dir")) {
+      new ClusterMemory(layout)
+          .ofNode(index)
+          .ifPresent(memory -> arguments.add("--memory-dir=" + memory));
     }
     if (Files.exists(layout.founding())) {
       arguments.add("--founders=" + (site == null ? spec.nodes() : site.founders()));
@@ -105,6 +111,10 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
     }
     arguments.addAll(spec.nodeOptions());
     return arguments;
+  }
+
+  private boolean isGiven(String option) {
+    return spec.nodeOptions().stream().anyMatch(given -> given.startsWith(option));
   }
 
   private List<String> addresses(int count) {

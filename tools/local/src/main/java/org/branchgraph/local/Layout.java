@@ -49,6 +49,11 @@ record Layout(Path dir) {
     return dir.resolve("run");
   }
 
+  /** Holds the name of the {@link ClusterMemory}. */
+  Path memoryName() {
+    return run().resolve("memory");
+  }
+
   Path pid(int node) {
     return run().resolve(name(node) + ".pid");
   }

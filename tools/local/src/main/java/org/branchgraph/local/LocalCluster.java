@@ -152,7 +152,8 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     if (temporary) {
-      nodes.forEach(LocalNode::cutPower);
+      nodes.forEach(LocalNode::kill);
+      new ClusterMemory(layout).free();
       Layout.deleteTree(dir());
     }
   }
@@ -178,6 +179,9 @@ public final class LocalCluster implements AutoCloseable {
     Layout.replace(layout.spec(), spec.toJson());
     Files.createDirectories(layout.logs());
     List<LocalNode> started = nodes.stream().filter(node -> !node.isRunning()).toList();
+    if (started.size() == nodes.size()) {
+      new ClusterMemory(layout).claim();
+    }
     started.forEach(LocalNode::start);
     try {
       awaitServing(started, readiness);
@@ -258,6 +262,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Removes a cluster that never served, so that another try can have other options. */
   private void discard() {
     nodes.forEach(LocalNode::wipe);
+    new ClusterMemory(layout).free();
     Stream.of(layout.spec(), layout.credentials(), layout.founding()).forEach(Layout::deleteTree);
   }
 

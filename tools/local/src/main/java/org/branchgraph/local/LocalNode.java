@@ -1,6 +1,5 @@
 package org.branchgraph.local;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -123,22 +121,10 @@ public final class LocalNode {
     Poll.until(STOP_TIME, () -> !isRunning());
   }
 
-  /** Kills it, and clears the tally that it keeps in memory, as a boot of its machine would. */
+  /** Kills it, and clears the tally that it keeps in memory, as a boot of its machine would. Not for a site, or with a {@code --memory-dir} of its own. */
   public void cutPower() {
-    List<Path> tallies = mappedTallies();
     kill();
-    tallies.forEach(Layout::deleteTree);
-  }
-
-  private List<Path> mappedTallies() {
-    try {
-      return Files.readAllLines(Path.of("/proc/" + pid() + "/maps"), ISO_8859_1).stream()
-          .filter(line -> line.contains("/branchgraph-tally-"))
-          .map(line -> Path.of(line.substring(line.indexOf('/'))))
-          .toList();
-    } catch (IOException hasNoProcess) {
-      return List.of();
-    }
+    new ClusterMemory(layout).ofNode(index).ifPresent(Layout::deleteTree);
   }
 
   /** Freezes it, with its connections open. */
