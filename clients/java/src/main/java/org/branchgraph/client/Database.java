@@ -272,9 +272,9 @@ public final class Database implements AutoCloseable {
         if (changeSent && (e instanceof NodeLostException || pools.get(0).isClosed())) {
           unanswered.set(true);
         }
-        boolean repeats =
-            node != null && e instanceof UnavailableException && attempts.failed(node);
-        if (!repeats || Thread.currentThread().isInterrupted()) {
+        if (node == null
+            || !(e instanceof UnavailableException && attempts.failed(node))
+            || Thread.currentThread().isInterrupted()) {
           throw attempts.explained(e);
         }
         attempts.noteRefusal(node, e);

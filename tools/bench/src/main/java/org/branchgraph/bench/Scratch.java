@@ -92,7 +92,9 @@ public final class Scratch implements AutoCloseable {
 
   private synchronized void remove() {
     // Other threads of a process that is being stopped may yet start nodes, which end with it.
-    folders.forEach(folder -> nodesIn(folder).forEach(LocalNode::kill));
+    folders.stream()
+        .filter(folder -> LocalCluster.specOf(folder).isPresent())
+        .forEach(folder -> LocalCluster.open(folder).cutPower());
     deleteTree(root);
   }
 

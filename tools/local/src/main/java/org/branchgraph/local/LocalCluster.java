@@ -152,10 +152,15 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     if (temporary) {
-      nodes.forEach(LocalNode::kill);
-      new ClusterMemory(layout).free();
+      cutPower();
       Layout.deleteTree(dir());
     }
+  }
+
+  /** Kills all nodes, and frees what they keep in their machine's memory. */
+  public void cutPower() {
+    nodes.forEach(LocalNode::kill);
+    new ClusterMemory(layout).free();
   }
 
   private void startMissingNodes() throws IOException {

@@ -121,7 +121,10 @@ public final class LocalNode {
     Poll.until(STOP_TIME, () -> !isRunning());
   }
 
-  /** Kills it, and clears the tally that it keeps in memory, as a boot of its machine would. Not for a site, or with a {@code --memory-dir} of its own. */
+  /**
+   * Kills it, and clears the tally that it keeps in memory, as a boot of its machine would. Not for
+   * a site, or with a {@code --memory-dir} of its own.
+   */
   public void cutPower() {
     kill();
     new ClusterMemory(layout).ofNode(index).ifPresent(Layout::deleteTree);
