@@ -148,6 +148,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [roofline](measurements/roofline.md) | What a commit of the night costs, beside the hardware's limits |
 | [measuring](measurements/measuring.md) | How the benchmark measures, and finds the highest rate |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
+| [queries](measurements/queries.md) | What queries cost in each client, beside the older calls |
 | [past-performance](measurements/past-performance.md) | The figures of 0.1.0 and 0.2.0 on one machine, beside PostgreSQL's |
 | [past-scale](measurements/past-scale.md) | The figures of 0.1.0 on up to 1,000 nodes |
 | [scale](measurements/scale.md) | What broke in those runs, and how it was mended |
