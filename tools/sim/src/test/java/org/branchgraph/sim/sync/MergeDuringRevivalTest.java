@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MoveRequest;
@@ -21,6 +23,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
@@ -56,13 +59,15 @@ class MergeDuringRevivalTest {
         world -> {
           Stage stage = new Stage(world, true);
           Graph before = stage.site.graph("main");
-          Promise<MergeResult> merging = stage.startMerging();
+          var merging =
+              world.lane().spawn(() -> Optional.ofNullable(ClientError.codeOf(stage::merge)));
           stage.awaitSpooling();
 
           stage.loseAndRevive();
           Admin.at(stage.cluster, stage.driver).accept("wet");
-          merging.await();
 
+          // It is refused if it meets the quarantine before the admin has lifted it.
+          merging.await().ifPresent(code -> assertThat(code).isEqualTo(ErrorCode.INVALID_ARGUMENT));
           assertThat(stage.site.graph("wet")).isEqualTo(before);
           assertThat(stage.site.graph("main")).isEqualTo(before);
         });
@@ -198,9 +203,13 @@ class MergeDuringRevivalTest {
     }
 
     Promise<MergeResult> startMerging() {
+      return site.world.lane().spawn(this::merge);
+    }
+
+    MergeResult merge() {
       MergeRequest request = new Merges(site).request("wet", "main").setPieceRecords(2).build();
       var remote = cluster.client(driver).withTimeout(180_000).remote();
-      return site.world.lane().spawn(() -> Merger.merge(remote, request, progress -> {}));
+      return Merger.merge(remote, request, progress -> {});
     }
 
     void awaitSpooling() {
