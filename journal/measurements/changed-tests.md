@@ -452,3 +452,12 @@ A model that had not written [that rule](../design/boots.md) read these changes.
 | `LastCopyTest.aReplacedWitnessKeeps…HasLeftItsGroups` | Stricter | Its mark is gone. Only the set-up's two calls go to another node. |
 | `LastCopyTest.aDiskThatComesBack…` and `aDiskThatHasLostWrites…` get an operator | The promise changed | Two disks of three are away or old, which P1 does not cover. They now also demand that `status` asks for the command. All data must still be there. |
 | `LastCopyTest.aClusterWhoseFoldersAreMoved…` boots, and gets an operator | Hid a fault, now fixed | No test was left of a move, and [a real one did wait](../bugs/disks/cold-copy-meets-its-tally.md). `ClusterMemoryTest` now demands that it needs no operator. The old test is renamed for what it shows. |
+
+## `torture` no longer counts an outage as running time
+
+`TortureTest.promisesHoldUnderFaults` failed twice for want of progress, at a load of 150 to 220 on 32 cores, with no promise broken. Seed 1383256273 drew `lost-write` in its first second, and the three nodes took 28 of its 30 s
+to start one after another. Seed 1006936657 drew `power-cut`, which took 23 s. So the verdict depended on how fast the machine starts a JVM.
+
+The time from killing a majority to the start of its last node no longer counts toward `--seconds`. The recovery after it still counts, and the demands are unchanged: 150 commits of each kind for 30 s.
+
+`LostChangeTest` failed once under that load too, and is unchanged. Its scripted node must answer a last try that may have only 150 ms left; the client's `OutcomeUnknown` was right.
