@@ -16,6 +16,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [staged-commits](design/staged-commits.md) | Commits larger than memory, and limiting an entity's size without a read |
 | [freshness](design/freshness.md) | When a weak snapshot may be stale |
 | [reads-and-later-edits](design/reads-and-later-edits.md) | Which of its transaction's edits a read of several pages sees |
+| [queries](design/queries.md) | How Cypher is parsed, planned and run inside a transaction |
 
 ## The request path
 
@@ -139,6 +140,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [fault-harness](design/fault-harness.md) | Judging the histories of real processes |
 | [promise-check](measurements/promise-check.md) | The independent check of the promises, and what it found |
 | [changed-tests](measurements/changed-tests.md) | Every test that was changed, and whether it stayed as strict |
+| [revival-tests](measurements/revival-tests.md) | The same for the tests of the second design of `revive` |
 | [libraries](design/libraries.md) | Our code, read against the source of its libraries |
 
 ## Measurements
@@ -148,6 +150,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [roofline](measurements/roofline.md) | What a commit of the night costs, beside the hardware's limits |
 | [measuring](measurements/measuring.md) | How the benchmark measures, and finds the highest rate |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
+| [cost-of-stored-facts](measurements/cost-of-stored-facts.md) | What the fixes of 0.4.0 cost the night on 18 nodes |
+| [queries](measurements/queries.md) | Queries beside the older calls, before indexes and the image |
 | [queries](measurements/queries.md) | What queries cost in each client, beside the older calls |
 | [past-performance](measurements/past-performance.md) | The figures of 0.1.0 and 0.2.0 on one machine, beside PostgreSQL's |
 | [past-scale](measurements/past-scale.md) | The figures of 0.1.0 on up to 1,000 nodes |
@@ -173,3 +177,4 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [branches](bugs/branches/README.md) | Branches, tags and rights |
 | [transactions](bugs/transactions/README.md) | Transactions, snapshots and time |
 | [replication](bugs/replication/README.md) | Replication and the network |
+| [queries](bugs/queries/README.md) | Cypher queries |
