@@ -92,7 +92,10 @@ final class UnderFaults {
         loops.addAll(transactions.mirrorLoops(mirrors, partner.database()));
         loops.add(
             faultsOn(
-                partner, PARTNER_FAULTS, (done, outage) -> recorder.isStopped(), Duration.ofSeconds(10)));
+                partner,
+                PARTNER_FAULTS,
+                (done, outage) -> recorder.isStopped(),
+                Duration.ofSeconds(10)));
         demandPerMinute(3, Evidence.SYNCS, Evidence.MIRROR_READS);
         syncAgain = () -> transactions.finishMirrors(mirrors, partner.database());
       }
