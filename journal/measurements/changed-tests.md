@@ -453,11 +453,12 @@ A model that had not written [that rule](../design/boots.md) read these changes.
 | `LastCopyTest.aDiskThatComesBack…` and `aDiskThatHasLostWrites…` get an operator | The promise changed | Two disks of three are away or old, which P1 does not cover. They now also demand that `status` asks for the command. All data must still be there. |
 | `LastCopyTest.aClusterWhoseFoldersAreMoved…` boots, and gets an operator | Hid a fault, now fixed | No test was left of a move, and [a real one did wait](../bugs/disks/cold-copy-meets-its-tally.md). `ClusterMemoryTest` now demands that it needs no operator. The old test is renamed for what it shows. |
 
-## `torture` no longer counts an outage as running time
+## Two tests that fail on a saturated machine, and are unchanged
 
-`TortureTest.promisesHoldUnderFaults` failed twice for want of progress, at a load of 150 to 220 on 32 cores, with no promise broken. Seed 1383256273 drew `lost-write` in its first second, and the three nodes took 28 of its 30 s
-to start one after another. Seed 1006936657 drew `power-cut`, which took 23 s. So the verdict depended on how fast the machine starts a JVM.
+`TortureTest.promisesHoldUnderFaults` failed twice for want of progress, at a load of 150 to 220 on 32 cores, with no promise broken. Seed 1383256273 drew `lost-write` at its start. Its three nodes served again 21, 23 and 32 s
+into a run of 30. Seed 1006936657 drew `power-cut`, which took 23 s. A plain kill of one partner node took 25 and 13 s in those runs, so the machine's speed is the likely cause.
 
-The time from killing a majority to the start of its last node no longer counts toward `--seconds`. The recovery after it still counts, and the demands are unchanged: 150 commits of each kind for 30 s.
+**Tried and taken back:** not counting the time of faults that kill a majority toward `--seconds`. A model that had not written it showed that it missed the cause, since starting a node only spawns it. It was also less strict,
+since three of those faults wait for a commit, and so would have hidden a slow recovery. A sound replacement may leave out only the harness's own holds, and the time from a spawn until the node opens its data.
 
-`LostChangeTest` failed once under that load too, and is unchanged. Its scripted node must answer a last try that may have only 150 ms left; the client's `OutcomeUnknown` was right.
+`LostChangeTest` failed once under that load too. Its scripted node must answer a last try that may have only 150 ms left; the client's `OutcomeUnknown` was right.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.StatusQuery;
@@ -92,10 +93,7 @@ final class UnderFaults {
         loops.addAll(transactions.mirrorLoops(mirrors, partner.database()));
         loops.add(
             faultsOn(
-                partner,
-                PARTNER_FAULTS,
-                (done, outage) -> recorder.isStopped(),
-                Duration.ofSeconds(10)));
+                partner, PARTNER_FAULTS, done -> recorder.isStopped(), Duration.ofSeconds(10)));
         demandPerMinute(3, Evidence.SYNCS, Evidence.MIRROR_READS);
         syncAgain = () -> transactions.finishMirrors(mirrors, partner.database());
       }
@@ -145,8 +143,7 @@ final class UnderFaults {
         faultsOn(
             stage.source(),
             stage.faults(),
-            // Nothing can commit in an outage, and a slow machine could spend the whole run in one.
-            (done, outageNanos) -> done >= faultsMin && System.nanoTime() - outageNanos > end,
+            done -> done >= faultsMin && System.nanoTime() > end,
             Duration.ZERO);
     loops.add(
         () -> {
@@ -164,7 +161,7 @@ final class UnderFaults {
   }
 
   private Runnable faultsOn(
-      Stage.Side side, List<FaultKind> kinds, Nemesis.Enough enough, Duration gap) {
+      Stage.Side side, List<FaultKind> kinds, IntPredicate enough, Duration gap) {
     Consumer<String> progress =
         side == stage.source()
             ? stage.progress()

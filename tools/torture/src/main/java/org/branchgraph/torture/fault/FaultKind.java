@@ -42,14 +42,6 @@ public enum FaultKind {
     return this == PARTITION || this == ONE_WAY;
   }
 
-  /** Whether it kills a majority, and so lasts for as long as the machine takes to start nodes. */
-  boolean killsMajority() {
-    return switch (this) {
-      case KILL_ALL, POWER_CUT, LOST_WRITE, UNSEEN_OLD_DISK, OLD_MACHINE -> true;
-      default -> false;
-    };
-  }
-
   public boolean takesMajority() {
     return isolates() || this == PAUSE_MAJORITY;
   }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
@@ -62,7 +63,6 @@ public final class Nemesis {
   private final Set<LocalNode> mayStop = new HashSet<>();
 
   private String current = "";
-  private long outageNanos;
 
   public Nemesis(
       LocalCluster cluster,
@@ -93,23 +93,15 @@ public final class Nemesis {
     return possible;
   }
 
-  /** When a run of faults ends. */
-  public interface Enough {
-    /**
-     * @param outageNanos the time spent in faults that kill a majority, up to the last node's start
-     */
-    boolean test(int faults, long outageNanos);
-  }
-
   /** Goes through the kinds in random order, again and again, until so many are enough. */
-  public void run(List<FaultKind> kinds, Duration gap, Enough enough) {
+  public void run(List<FaultKind> kinds, Duration gap, IntPredicate enough) {
     List<FaultKind> deck = new ArrayList<>();
-    for (int done = 0; !enough.test(done, outageNanos); done++) {
+    for (int done = 0; !enough.test(done); done++) {
       Tasks.sleep(gap.plusMillis(random.nextInt(500, 2_000)));
       if (deck.isEmpty()) {
         deck.addAll(kinds);
       }
-      if (!deck.isEmpty() && !enough.test(done, outageNanos)) {
+      if (!deck.isEmpty() && !enough.test(done)) {
         inject(deck.remove(random.nextInt(deck.size())));
       }
     }
@@ -162,9 +154,6 @@ public final class Nemesis {
     Instant at = Instant.now();
     try {
       fault.accept(node);
-      if (kind.killsMajority()) {
-        outageNanos += System.nanoTime() - began;
-      }
       recover();
     } finally {
       history.add(
