@@ -23,7 +23,7 @@ A merge of dams that prefers the source takes the removal, and then the new link
 It now hears of the links that are taken besides the selection, and judges their ends again. The merge lists a `route` conflict and removes the target's link, as a full merge does.
 The tests are `PartialMergeTest.restOfTheChangeReplacesTheTargetsOtherRoute` and the one after it.
 
-## Open: preferring the source can take too much
+## Preferring the source took too much
 
 Every opposite change at an end counts as a counterpart. On a real node, with `--type Dam --prefer source`:
 
@@ -33,5 +33,11 @@ Every opposite change at an end counts as a counterpart. On a real node, with `-
 | Adds a dam to a basin, and unlinks 2,000 of its gauges by links of another type | Removes those 2,000 links, so the gauges become garbage. |
 
 Each is listed as a `partial` conflict, and without a preference the merge stops. Release 0.3.2 took none of them.
-Pairing each taken link with at most one counterpart, and refusing where that is ambiguous, would cover both, but not a basin that loses a single gauge. It is not built.
-`PartialMergeTest.preferringTheSourceLeavesAnotherTributaryAlone` is marked.
+Pairing each taken link with at most one counterpart would have covered both, but not a basin that loses a single gauge.
+
+**Fix.** The preference takes a removal only if selected links take its place at both of its ends, as `up > dam` and `dam > down` do for `up > down`. Any other makes the merge refuse, and name the link.
+Links that were themselves taken as the rest of a change do not count, or the diversion would vouch for its own removal. Additions are still taken, since they lose nothing.
+
+**Cost.** A dam that ends a river, or one at a confluence whose other tributary has changed, needs the links' type selected, or the target preferred and the old link removed by hand.
+
+**Tests.** `PartialMergeTest.preferringTheSourceLeavesAnotherTributaryAlone`, which was marked and now expects the refusal, and the one after it.

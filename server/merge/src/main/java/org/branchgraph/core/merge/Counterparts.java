@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * differ in type and the other has a counterpart of its own type that is left out too. The links of
  * the root only say what belongs to the graph, and replace nothing there.
  *
+ * <p>A basin that gains a dam and loses a gauge has counterparts too. So preferring the source
+ * takes a removal only if selected links replace it at both ends, and is otherwise refused.
+ *
  * <p>One merge's fibers share an instance.
  */
 final class Counterparts {
@@ -95,12 +98,19 @@ final class Counterparts {
    * @param sourceChanges hands over the source's changes again
    */
   void settle(Consumer<Consumer<Difference.Slice>> sourceChanges, Consumer<List<Change>> merge) {
-    for (boolean tookMore = leavesAnyOut && !taken.isEmpty(); tookMore; ) {
+    List<Change> doubtful = new ArrayList<>();
+    boolean selectedOnly = true;
+    for (boolean tookMore = leavesAnyOut && !taken.isEmpty(); tookMore; selectedOnly = false) {
       List<Change> missing = new ArrayList<>();
       Lists.partition(leftOut(sourceChanges), Side.SPANS_PER_READ)
           .forEach(some -> missing.addAll(listThoseMissing(some)));
       tookMore = sides.sourceWins() && !missing.isEmpty();
       if (tookMore) {
+        for (Change link : missing) {
+          if (link.after() == null && !(selectedOnly && isReplaced(link))) {
+            doubtful.add(link);
+          }
+        }
         for (List<Change> some : Lists.partition(missing, Side.SPANS_PER_READ)) {
           requireEnds(some);
           noteTaken(some);
@@ -108,6 +118,19 @@ final class Counterparts {
         merge.accept(missing);
       }
     }
+    // Only now, since an entity that the rest needs is the more helpful cause.
+    if (!doubtful.isEmpty()) {
+      var link = Keys.link(doubtful.getFirst().key());
+      throw INVALID_ARGUMENT.because(
+          ("the source has removed the link '%s' from '%s' to '%s', which the selected links may"
+                  + " or may not replace; select its type too, or prefer the target to keep it")
+              .formatted(link.getType(), link.getSource(), link.getTarget()));
+    }
+  }
+
+  /** Whether added links take its place at both ends, as those of a dam do in a river. */
+  private boolean isReplaced(Change removal) {
+    return ends(removal).stream().allMatch(end -> isTaken(end.opposite().ofAnyType()));
   }
 
   private void noteTaken(List<Change> links) {

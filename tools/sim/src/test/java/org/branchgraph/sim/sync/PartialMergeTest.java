@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.Selection;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 
@@ -174,9 +173,6 @@ class PartialMergeTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "any link that is removed at a confluence passes for one that the dam replaces",
-      failsWith = "the other tributary")
   void preferringTheSourceLeavesAnotherTributaryAlone() {
     play(
         merges -> {
@@ -186,8 +182,26 @@ class PartialMergeTest {
           merges.cut("wet", "brook", "down");
           merges.draw("wet", "brook>sea");
 
-          merge(merges, Side.SOURCE, "Dam");
+          assertThatThrownBy(() -> merge(merges, Side.SOURCE, "Dam"))
+              .hasMessageContaining("from 'brook' to 'down'");
           assertThat(outflows(merges, "brook")).as("the other tributary").containsExactly("down");
+        });
+  }
+
+  @Test
+  void norDoesItUnlinkTheGaugeOfABasinThatGainsADam() {
+    play(
+        merges -> {
+          merges.draw("main", "root>basin>gauge");
+          merges.merge("main", "wet");
+          merges.site().branch("wet").write(tx -> tx.create("dam", "Dam", Map.of()));
+          merges.draw("wet", "basin>dam");
+          merges.cut("wet", "basin", "gauge");
+
+          assertThatThrownBy(() -> merge(merges, Side.SOURCE, "Dam"))
+              .hasMessageContaining("from 'basin' to 'gauge'");
+          merge(merges, Side.TARGET, "Dam");
+          assertThat(outflows(merges, "basin")).containsExactlyInAnyOrder("dam", "gauge");
         });
   }
 
