@@ -9,7 +9,7 @@ from contextlib import ExitStack
 import grpc
 import pytest
 
-from branchgraph import Branch, Error, Unavailable, _pace, connect
+from branchgraph import Branch, Error, Unavailable, _nodes, _pace, connect
 from branchgraph._nodes import Attempts
 from branchgraph.v1 import branches_pb2, compare_pb2, graph_pb2
 from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests
@@ -119,6 +119,26 @@ def test_an_overloaded_leader_is_asked_again_within_a_budget(stubs: list[Stub]) 
         with pytest.raises(Unavailable, match="overloaded"):
             add(branch)
     assert [stub.requests() for stub in stubs] == [80 + 100, 0, 0, 0, 0, 0]
+
+
+def test_a_call_that_has_waited_in_a_queue_keeps_the_rest_of_its_time(
+    stubs: list[Stub], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    branch, leader = led_by_first(stubs), stubs[0]
+    leader.problem = OVERLOADED
+    for _ in range(80):
+        with pytest.raises(Unavailable, match="overloaded"):
+            add(branch)
+    leader.batches.clear()
+
+    def a_second_for_each_request() -> float:
+        if leader.requests() >= 4:
+            leader.problem = None
+        return time.monotonic() + leader.requests()
+
+    monkeypatch.setattr(_nodes, "monotonic", a_second_for_each_request)
+    add(branch)
+    assert [stub.requests() for stub in stubs] == [5, 0, 0, 0, 0, 0]
 
 
 def test_a_long_queue_at_a_node_holds_back_new_commits(stubs: list[Stub]) -> None:

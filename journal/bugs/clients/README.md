@@ -35,3 +35,4 @@
 | [worker-loses-commits-after-thread](worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
 | [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
 | [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |
+| [pipelined-commits-refused-early](pipelined-commits-refused-early.md) | Pipelined commits were refused with most of their time left |

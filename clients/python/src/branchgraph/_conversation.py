@@ -254,13 +254,15 @@ class Conversation:
                     attempts.cut_off(node, error.unreached)
                     if first:
                         continue
-                refusals += not isinstance(error, NodeLost)
                 overloaded = isinstance(error, Overloaded)
+                # Only this attempt's share of the time ran out, and the queue has paced the retry.
+                queued = overloaded and attempts.was_slow()
+                refusals += not (queued or isinstance(error, NodeLost))
                 # Any other node would have to ask the leader, and so deepen its overload.
                 stays = overloaded and node.address == self._route.hint
                 in_time = attempts.postponed() if stays else attempts.failed(node)
                 if not (in_time and first and refusals < _REFUSALS_MAX) or (
-                    overloaded and not node.retries.try_retry()
+                    overloaded and not queued and not node.retries.try_retry()
                 ):
                     raise
             else:

@@ -364,12 +364,16 @@ class Attempts:
         now = monotonic()
         return now + (self.deadline - now) * fraction
 
+    def was_slow(self) -> bool:
+        """Whether the latest attempt took long."""
+        return monotonic() - self._started_at > SLOW
+
     def failed(self, node: Node) -> bool:
         """Notes a failed attempt, and returns whether there is time for another."""
         now = monotonic()
         self._failures += 1
         self._failed_nodes = [*(each for each in self._failed_nodes if each is not node), node]
-        if now - self._started_at > SLOW:
+        if self.was_slow():
             # One that still commits is only busy, and the others would pass its work on to it.
             if now - node.committed_at > SLOW:
                 node.shunned_until = now + _SHUN_TIME
