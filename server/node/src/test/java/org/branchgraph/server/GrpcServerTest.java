@@ -55,6 +55,7 @@ import org.branchgraph.api.Requests;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.TransactionsGrpc;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
@@ -62,6 +63,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.branchgraph.core.transaction.session.Session;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.server.lane.Lanes;
@@ -552,6 +554,14 @@ class GrpcServerTest {
       authenticate(token, lane().deadline(0));
       return new Stream() {
         private final List<Account> accounts = new ArrayList<>();
+
+        @Override
+        public void receive(byte[] frame, Runnable started) {
+          receive(Protos.parseClients(Requests.parser(), frame), started);
+        }
+
+        @Override
+        public void meterWith(Session.Meter meter) {}
 
         @Override
         public void receive(Requests requests, Runnable started) {

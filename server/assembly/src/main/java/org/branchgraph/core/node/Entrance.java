@@ -61,6 +61,16 @@ final class Entrance implements Frontend {
     }
 
     @Override
+    public void receive(byte[] frame, Runnable started) {
+      session.receive(frame, started);
+    }
+
+    @Override
+    public void meterWith(Session.Meter meter) {
+      session.meterWith(meter);
+    }
+
+    @Override
     public void renew() {
       session.renew();
     }

@@ -9,6 +9,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.branchgraph.core.transaction.session.Session;
 
 /**
  * Where clients enter one lane. The methods that take a token run in a fiber of that lane, and
@@ -36,6 +37,14 @@ public interface Frontend {
   interface Stream {
     /** The task runs once all of them have started: a busy lane keeps new transactions waiting. */
     void receive(Requests requests, Runnable started);
+
+    /**
+     * The same for an encoded {@link Requests}, whose array must not change afterwards. If it is
+     * malformed, this throws {@code INVALID_ARGUMENT} and starts none of it.
+     */
+    void receive(byte[] frame, Runnable started);
+
+    void meterWith(Session.Meter meter);
 
     /** The client has given another sign of life than a batch. */
     void renew();

@@ -6,13 +6,33 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
+import org.branchgraph.core.runtime.Failure;
 
-/** Parses messages that a node of this cluster wrote. */
+/** Parses messages. Unless a method says otherwise, a node of this cluster wrote them. */
 public final class Protos {
   /** Earlier releases took requests of 100 levels, and logged parts of them some levels down. */
   private static final int DEPTH_MAX = 128;
 
+  /**
+   * Far below that, since parts of a request, unknown fields and all, go into log entries and
+   * replies, where they lie deeper.
+   */
+  public static final int CLIENTS_DEPTH_MAX = 32;
+
   private Protos() {}
+
+  /** For a client's message, which is refused with {@code INVALID_ARGUMENT} if it is malformed. */
+  public static <M> M parseClients(Parser<M> parser, byte[] bytes) {
+    CodedInputStream input = CodedInputStream.newInstance(bytes);
+    input.setRecursionLimit(CLIENTS_DEPTH_MAX);
+    try {
+      M message = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return message;
+    } catch (InvalidProtocolBufferException e) {
+      throw Failure.Kind.INVALID_ARGUMENT.because("the request is malformed: " + e.getMessage());
+    }
+  }
 
   public static <M> M parse(Parser<M> parser, byte[] bytes) {
     return parse(parser, bytes, 0);

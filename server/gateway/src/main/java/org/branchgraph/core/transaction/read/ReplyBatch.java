@@ -9,6 +9,7 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.Replies;
@@ -60,7 +61,19 @@ public final class ReplyBatch {
   }
 
   public void writeTo(OutputStream stream) throws IOException {
-    CodedOutputStream out = CodedOutputStream.newInstance(stream, Math.min(size, BUFFER_BYTES));
+    writeTo(CodedOutputStream.newInstance(stream, Math.min(size, BUFFER_BYTES)));
+  }
+
+  /** The buffer must have room for {@link #size} bytes, and its position moves past them. */
+  public void writeTo(ByteBuffer buffer) {
+    try {
+      writeTo(CodedOutputStream.newInstance(buffer));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writeTo(CodedOutputStream out) throws IOException {
     for (int i = 0; i < replies.size(); i++) {
       replies.get(i).writeTo(Replies.REPLIES_FIELD_NUMBER, out);
     }

@@ -12,6 +12,7 @@ import org.branchgraph.api.Replies;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -37,6 +38,12 @@ public final class Session {
   private static final int BUSY_REQUESTS = 48;
   private static final int BATCH_BYTES = 1 << 20;
 
+  /** Told of each request as it arrives. */
+  @FunctionalInterface
+  public interface Meter {
+    void received(long requestId, Request.OperationCase operation);
+  }
+
   private final Clock clock;
   private final Admission admission;
   private final Referrals referrals;
@@ -50,6 +57,7 @@ public final class Session {
   private final Long2ObjectMap<ClientTransaction> open = new SteadyMap<>();
   private final BooleanSupplier isClosed = () -> this.closed;
   private final Runnable dueFlush = this::flushAsDue;
+  private Meter meter = (requestId, operation) -> {};
   private ReplyBatch outgoing = new ReplyBatch();
   private int inFlight;
   private boolean flushDue;
@@ -83,6 +91,15 @@ public final class Session {
     nodesDueNanos = heardNanos;
   }
 
+  public void meterWith(Meter next) {
+    meter = next;
+  }
+
+  /** As the other, for an encoded batch. A malformed one is refused whole. */
+  public void receive(byte[] frame, Runnable started) {
+    receive(Protos.parseClients(Requests.parser(), frame), started);
+  }
+
   /** Runs the task once all the requests have started, which new ones may have to wait for. */
   public void receive(Requests requests, Runnable started) {
     if (closed) {
@@ -103,7 +120,9 @@ public final class Session {
       lane.pace().noteClient(urgency, requests.getRequestsCount());
     }
     for (int i = 0; i < requests.getRequestsCount(); i++) {
-      line.add(requests.getRequests(i), Math.max(0, travelledMillis));
+      Request request = requests.getRequests(i);
+      meter.received(request.getId(), request.getOperationCase());
+      line.add(request, Math.max(0, travelledMillis));
     }
     line.whenStarted(started);
   }
