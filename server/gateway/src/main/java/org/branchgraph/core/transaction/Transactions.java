@@ -199,10 +199,19 @@ public final class Transactions {
     } else if (kind != Transaction.Kind.SYSTEM && begin.getAt() != 0) {
       views.requireLive(branch, deadline);
     }
+    if (!SnapshotFactory.isFixed(branch, begin)) {
+      views.requireIssued(branch, begin.getAfter(), deadline);
+      views.requireIssued(branch, begin.getOwnLast(), deadline);
+    }
+    Transaction transaction = open(branch, begin, kind, deadline);
+    transaction.setMirrorAge(mirrorAgeMillis);
+    return transaction;
+  }
+
+  private Transaction open(Branch branch, Begin begin, Transaction.Kind kind, Deadline deadline) {
     Transaction transaction =
         new Transaction(
             this, snapshots, new BranchReader(catalog, reader, branch), begin, kind, deadline);
-    transaction.setMirrorAge(mirrorAgeMillis);
     open.add(transaction);
     return transaction;
   }

@@ -1,8 +1,6 @@
 package org.branchgraph.core.transaction.plan;
 
-import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.NEAR_LIMIT;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 import static org.branchgraph.core.runtime.Invariants.present;
 
@@ -14,7 +12,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +83,8 @@ public final class Plan {
   private final boolean binding;
 
   private final WriteSet writes;
-  private final Map<String, Subject> subjects = new LinkedHashMap<>(2);
+  private final Subjects subjects;
+  private final BlindEdits blind;
   private Map<Span, Page> fetched = Map.of();
 
   private final Rebirths rebirths = new Rebirths();
@@ -110,6 +108,8 @@ public final class Plan {
     this.work = work;
     this.memory = memory;
     writes = new WriteSet(!binding);
+    subjects = new Subjects(binding);
+    blind = new BlindEdits(subjects, this::write);
   }
 
   public WriteSet writes() {
@@ -157,11 +157,7 @@ public final class Plan {
   }
 
   Collection<Subject> subjects() {
-    return subjects.values();
-  }
-
-  private Subject subject(String id) {
-    return subjects.computeIfAbsent(id, Subject::new);
+    return subjects.all();
   }
 
   public void add(List<Step> steps) {
@@ -244,14 +240,14 @@ public final class Plan {
       draft = new Draft(entity, records.bytes() + Weights.ENTRY * (2L + entity.propCount()));
       work.take(draft.weight());
       drafts.put(id, draft);
-      Subject subject = subject(id);
+      Subject subject = subjects.of(id);
       subject.addPropBytes(records.bytes());
       if (propsDependedOn != null && subject.exists == null && entity.exists()) {
         // Its props may grow before the commit, so the leader must see that there is room.
         subject.expected = true;
       }
     }
-    see(id, draft.entity().exists());
+    subjects.see(id, draft.entity().exists());
     return draft.entity();
   }
 
@@ -315,63 +311,22 @@ public final class Plan {
 
   private void apply(Edit edit, List<Step> ahead) {
     switch (edit.getKindCase()) {
-      case CREATE -> create(edit.getCreate());
-      case SET -> set(edit.getSet(), ahead);
-      case SET_CONTENT -> {
-        require(edit.getSetContent().getId(), true);
-        write(Records.content(edit.getSetContent().getId(), edit.getSetContent().getContent()));
+      case CREATE, SET_CONTENT, LINK, UNLINK, KEEP, RELEASE -> blind.apply(edit);
+      case SET -> {
+        if (!BlindEdits.isBlind(edit)) {
+          touch(edit.getSet().getId(), ahead);
+        }
+        blind.apply(edit);
       }
-      case LINK -> link(edit.getLink(), Records.linkValue(edit.getLink()));
-      case UNLINK -> link(edit.getUnlink(), null);
       case DELETE -> delete(edit.getDelete(), edit.getDetach(), ahead);
       case ADD -> add(edit.getAdd(), ahead);
       case PUT -> put(edit, ahead);
-      case KEEP -> keep(edit.getKeep(), true);
-      case RELEASE -> keep(edit.getRelease(), false);
       case REQUIRE -> {
         if (operations != null) {
           operations.require(edit.getRequire());
         }
       }
       case SET_FRAME, KIND_NOT_SET -> throw new IllegalArgumentException("not a single edit");
-    }
-  }
-
-  private void create(Entity entity) {
-    require(entity.getId(), false);
-    subject(entity.getId()).exists = true;
-    writeProps(
-        entity.getId(), Records.header(entity.getId(), entity.getType(), entity.getPropsList()));
-    if (!entity.getContent().isEmpty()) {
-      write(Records.content(entity.getId(), entity.getContent()));
-    }
-    if (entity.getKept()) {
-      keep(entity.getId(), true);
-    }
-  }
-
-  private void keep(String id, boolean kept) {
-    require(id, true);
-    write(Records.kept(id, kept));
-  }
-
-  private void set(SetProps set, List<Step> ahead) {
-    String id = set.getId();
-    if (set.getPropsCount() == 0) {
-      touch(id, ahead);
-    }
-    require(id, true);
-    for (int i = 0; i < set.getPropsCount(); i++) {
-      Prop prop = set.getProps(i);
-      writeProps(id, Records.of(Keys.prop(id, prop.getName()), prop.getValue()));
-    }
-  }
-
-  private void link(Link link, @Nullable ByteString value) {
-    require(link.getSource(), true);
-    require(link.getTarget(), true);
-    for (ByteString key : List.of(Keys.out(link), Keys.in(link))) {
-      write(value == null ? Records.tombstone(key) : Records.of(key, value));
     }
   }
 
@@ -384,8 +339,8 @@ public final class Plan {
     Span rest = whole(id);
     Page found = writes.over(rest, fetch(rest, ahead));
     deleted.add(id);
-    see(id, Messages.exists(found));
-    require(id, true);
+    subjects.see(id, Messages.exists(found));
+    subjects.require(id, true);
     for (Page page = found; deleteBytes > 0 && !writes.cleared().contains(id); page = read(rest)) {
       deleteRecords(id, detach, page);
       rest = Spans.after(rest, page);
@@ -396,19 +351,19 @@ public final class Plan {
     if (rest != null) {
       clear(id, detach);
     }
-    subject(id).exists = false;
+    subjects.of(id).exists = false;
   }
 
   /** What was stored is gone already, so only what has been written since is left. */
   private void deleteAgain(String id, boolean detach) {
-    require(id, true);
+    subjects.require(id, true);
     for (ByteString key : writes.liveKeys(whole(id))) {
       deleteRecord(id, detach ? Keys.atSource(key) : key);
     }
     if (writes.cleared().contains(id)) {
       writes.clear(id, detach);
     }
-    subject(id).exists = false;
+    subjects.of(id).exists = false;
   }
 
   private void clear(String id, boolean detach) {
@@ -452,7 +407,7 @@ public final class Plan {
   private void add(SetProps amounts, List<Step> ahead) {
     String id = amounts.getId();
     EntityDraft entity = isDelegated(amounts) ? null : look(id, ahead);
-    require(id, true);
+    subjects.require(id, true);
     if (amounts.getPropsCount() == 0) {
       touch(id, ahead);
     }
@@ -460,10 +415,10 @@ public final class Plan {
       String name = amount.getName();
       if (operations != null && operations.canAdd(id, name)) {
         operations.add(id, amount);
-        subject(id).addPropBytes(Keys.prop(id, name).size() + Values.NUMBER_BYTES_MAX);
+        subjects.of(id).addPropBytes(Keys.prop(id, name).size() + Values.NUMBER_BYTES_MAX);
       } else {
         Value value = Values.decodeFor(List.of(), present(entity, "a draft").encoded(name));
-        writeProps(
+        blind.writeProps(
             id, Records.of(Keys.prop(id, name), Values.sum(id, name, value, amount.getValue())));
       }
     }
@@ -486,10 +441,10 @@ public final class Plan {
     List<Version> rebirth = entity.exists() || deleted.contains(id) ? List.of() : rebirths.take(id);
     if (!rebirth.isEmpty()) {
       // Its props are written below, where they replace the remains of the old ones.
-      create(Entity.newBuilder().setId(id).setType(wanted.getType()).build());
+      blind.create(Entity.newBuilder().setId(id).setType(wanted.getType()).build());
       rebirth.forEach(this::write);
     } else if (!entity.exists()) {
-      create(wanted);
+      blind.create(wanted);
       return;
     }
     boolean writesAll = propsDependedOn != null;
@@ -520,7 +475,7 @@ public final class Plan {
     }
     for (Version change : changes) {
       if (Keys.part(change.getKey()) == Part.PROP) {
-        writeProps(id, change);
+        blind.writeProps(id, change);
       } else {
         write(change);
       }
@@ -534,39 +489,11 @@ public final class Plan {
     }
   }
 
-  private void see(String id, boolean exists) {
-    if (binding) {
-      Subject subject = subject(id);
-      Boolean assumed = subject.exists;
-      subject.exists = exists;
-      if (assumed != null && assumed && !exists) {
-        throw NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it");
-      }
-    }
-  }
-
-  private void require(String id, boolean exists) {
-    Subject subject = subject(id);
-    if (subject.exists == null) {
-      subject.exists = exists;
-      subject.expected = exists;
-    } else if (subject.exists != exists && binding) {
-      throw exists
-          ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
-          : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
-    }
-  }
-
   private void writeRaw(Version version) {
     if (Keys.part(version.getKey()) == Part.HEADER) {
-      subject(Keys.entity(version.getKey())).exists = version.hasValue();
+      subjects.of(Keys.entity(version.getKey())).exists = version.hasValue();
     }
     write(version.getStamp() == 0 ? version : version.toBuilder().clearStamp().build());
-  }
-
-  private void writeProps(String id, Version record) {
-    subject(id).addPropBytes(record.getSerializedSize());
-    write(record);
   }
 
   private void write(Version version) {

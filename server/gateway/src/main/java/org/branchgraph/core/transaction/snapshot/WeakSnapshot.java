@@ -10,11 +10,7 @@ import java.util.List;
 import org.branchgraph.api.Begin;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
-import org.branchgraph.core.catalog.Resumption;
-import org.branchgraph.core.catalog.Resumptions;
-import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -62,23 +58,15 @@ public final class WeakSnapshot implements Snapshot {
   /** Looking ahead only saves work, so it does not wait for a failover. */
   private static final long LOOK_AHEAD_MILLIS = 100;
 
-  /** The catalog mostly has all shards by then, which saves every node from asking each. */
-  private static final long RECORDING_MAX = 3 * Stamps.SECOND;
-
-  /** A shard within reach that has not entered an era of this age is taken to be down. */
-  private static final long RESUMING_MAX = 15 * Stamps.SECOND;
-
   private final BranchReader layers;
   private final Clock clock;
   private final SnapshotFloor floor;
   private final Views views;
   private final Fallbacks fallbacks;
-  private final RollCall rollCall;
+  private final SnapshotEra era;
   private final long ownLast;
   private final boolean freshOnly;
   private long takenAt;
-  private long era;
-  private long runningSince;
   private long stamp;
   private long oldest = Long.MAX_VALUE;
 
@@ -91,7 +79,6 @@ public final class WeakSnapshot implements Snapshot {
   private boolean mayBeStale;
   private boolean stale;
   private boolean fromAnotherEra;
-  private boolean lacksShard;
   private long ageMillis;
   private boolean behindFence;
 
@@ -108,7 +95,7 @@ public final class WeakSnapshot implements Snapshot {
     this.floor = floor;
     this.views = views;
     this.fallbacks = fallbacks;
-    this.rollCall = rollCall;
+    era = new SnapshotEra(layers, clock, views, rollCall, begin.getFreshOnly());
     ownLast = begin.getOwnLast();
     freshOnly = begin.getFreshOnly();
     lowest = Math.max(begin.getAfter(), firstStamp(layers.branch()));
@@ -208,7 +195,12 @@ public final class WeakSnapshot implements Snapshot {
     } else if (first && isPresent()) {
       views.branch(BranchRef.of(layers.branch()), deadline);
     }
-    fromAnotherEra |= (lacksShard || !isOfThisEra(reply)) && !isPresent();
+    noteRead(reply);
+    return reply;
+  }
+
+  private void noteRead(LayerPages reply) {
+    fromAnotherEra |= (era.lacksShard() || !isOfThisEra(reply)) && !isPresent();
     noteAge(reply.ahead());
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
     long horizon = Math.max(reply.horizon(), layers.catalog().view().horizon());
@@ -216,7 +208,6 @@ public final class WeakSnapshot implements Snapshot {
     for (int i = 0; i < reply.pages().size(); i++) {
       lowest = Math.max(lowest, Pages.newest(reply.pages().get(i)));
     }
-    return reply;
   }
 
   private LayerPages askUntilServed(
@@ -236,13 +227,11 @@ public final class WeakSnapshot implements Snapshot {
         }
         continue;
       }
-      // A recent stamp can lack old commits, if theirs ran far ahead of the clock.
-      boolean tooOld =
-          stamp >= takenAt - Liveness.LEASE && ageGiven(reply.ahead()) >= STALE_AGE_MILLIS - 1;
+      boolean tooOld = lacksOldCommits(stamp, reply);
       if ((isOfThisEra(reply) && !tooOld) || mayBeStale || isPresent()) {
         return reply;
       }
-      Failure ageUnknown = clockJustSet();
+      Failure ageUnknown = SnapshotEra.clockJustSet();
       if (first && droppedBack) {
         stamp = 0;
         droppedBack = false;
@@ -250,7 +239,10 @@ public final class WeakSnapshot implements Snapshot {
         continue;
       } else if (first) {
         stamp = 0;
-      } else if (tooOld || reply.newest() != 0 || era != clock.era() || reply.era() == era) {
+      } else if (tooOld
+          || reply.newest() != 0
+          || era.name() != clock.era()
+          || reply.era() == era.name()) {
         // Waiting helps only if the shard has yet to log this era, and nothing was missed.
         throw ageUnknown;
       }
@@ -261,9 +253,15 @@ public final class WeakSnapshot implements Snapshot {
     }
   }
 
+  /** A recent stamp can, if their stamps ran far ahead of the clock. */
+  private boolean lacksOldCommits(long readAt, LayerPages reply) {
+    return readAt >= takenAt - Liveness.LEASE
+        && ageOf(readAt, reply.ahead()) >= STALE_AGE_MILLIS - 1;
+  }
+
   /** A stamp that was dropped back to may be from before, although what was read is unchanged. */
   private boolean isOfThisEra(LayerPages reply) {
-    return reply.era() == era && !(droppedBack && stamp < reply.eraStart());
+    return reply.era() == era.name() && !(droppedBack && stamp < reply.eraStart());
   }
 
   private Fallbacks.Offer offerFor(List<Span> spans, Deadline deadline) {
@@ -274,10 +272,7 @@ public final class WeakSnapshot implements Snapshot {
   private LayerPages ask(List<Span> spans, int limit, boolean content, Deadline deadline) {
     if (stamp == 0) {
       takenAt = 0;
-      // Until then its clock is as old as its disk, and would pass a stale stamp as recent.
-      runningSince = clock.runningSince();
-      era = clock.era();
-      requireShardsResumed(deadline);
+      era.enter(deadline);
       takenAt = clock.now();
     }
     long beforeMerge = stamp == 0 ? beforeMergeUnderWay(deadline) : 0;
@@ -307,56 +302,6 @@ public final class WeakSnapshot implements Snapshot {
             exact.spec(limit, content).build(), spans, deadline, Router.Patience.IMPATIENT);
   }
 
-  /** The stamp stands for all of the branch's shards, also for those that are never read. */
-  private void requireShardsResumed(Deadline deadline) {
-    lacksShard = false;
-    if (!layers.isWide() || passRecordedEraStart().isEmpty()) {
-      return;
-    } else if (clock.now() - era < RECORDING_MAX) {
-      throw notResumed();
-    }
-    RollCall.Result result = passEraStart(deadline);
-    if (result == RollCall.Result.SOME_LATE && clock.now() - era < RESUMING_MAX) {
-      throw notResumed();
-    } else if (result != RollCall.Result.ALL_ENTERED) {
-      // The shard may have resumed before it fell silent.
-      views.catchUp(freshOnly, deadline);
-      lacksShard = passEraStart(deadline) != RollCall.Result.ALL_ENTERED;
-    }
-    if (era != clock.era()) {
-      throw clockJustSet();
-    } else if (lacksShard && freshOnly) {
-      throw CUT_OFF.because("this node has not heard of all the branch's shards since a restart");
-    }
-  }
-
-  /** Keeps the stamp above the commits of earlier eras, on the shards that have resumed. */
-  private RollCall.Result passEraStart(Deadline deadline) {
-    RollCall.Result result = rollCall.ask(passRecordedEraStart(), deadline);
-    runningSince = Math.max(runningSince, rollCall.start());
-    return result;
-  }
-
-  /** As {@link #passEraStart}, by the catalog alone. Returns the shards that this leaves out. */
-  private List<Shard> passRecordedEraStart() {
-    CatalogView catalog = layers.catalog().view();
-    Resumption resumption = Resumptions.last(catalog);
-    if (resumption == null) {
-      return List.of();
-    } else if (resumption.getEra() == era) {
-      runningSince = Math.max(runningSince, resumption.getStart());
-    }
-    return Resumptions.lacking(resumption, era, catalog, layers.id());
-  }
-
-  private static Failure notResumed() {
-    return UNAVAILABLE.because("the branch's shards have not all resumed yet; try again");
-  }
-
-  private static Failure clockJustSet() {
-    return UNAVAILABLE.because("the cluster's clock has just been set; try again");
-  }
-
   /**
    * 0 unless the catalog itself says so: this node's copy may not know that the merge has ended.
    */
@@ -370,7 +315,7 @@ public final class WeakSnapshot implements Snapshot {
 
   private long freshEnough() {
     long recent = takenAt - (layers.isWide() ? LAG_ON_MANY_SHARDS : LAG_ON_ONE_SHARD);
-    return Longs.max(recent, runningSince, lowest, ownLast, floor.stamp());
+    return Longs.max(recent, era.firstStamp(), lowest, ownLast, floor.stamp());
   }
 
   private boolean dropBack(Fallbacks.Offer offer) {
@@ -378,7 +323,7 @@ public final class WeakSnapshot implements Snapshot {
     boolean usable =
         !pinned && offer.stamp() != 0 && fallback >= lowest && (stamp == 0 || fallback < stamp);
     boolean fresh =
-        takenAt != 0 && fallback >= Longs.max(ownLast, takenAt - Liveness.LEASE, runningSince);
+        takenAt != 0 && fallback >= Longs.max(ownLast, takenAt - Liveness.LEASE, era.firstStamp());
     boolean fenced = takenAt == 0 || fallback < floor.stamp();
     if (offer.cutOff() && freshOnly && !(usable && fresh && !fenced)) {
       throw CUT_OFF.because("this node is cut off from every replica that is fresh enough");
@@ -399,12 +344,12 @@ public final class WeakSnapshot implements Snapshot {
     return present && !droppedBack;
   }
 
-  private long ageGiven(long ahead) {
-    return Math.max(0, takenAt - stamp + ahead) / Stamps.MILLISECOND + CLOCK_ERROR_MILLIS;
+  private long ageOf(long readAt, long ahead) {
+    return Math.max(0, takenAt - readAt + ahead) / Stamps.MILLISECOND + CLOCK_ERROR_MILLIS;
   }
 
   private void noteAge(long ahead) {
-    long millis = isPresent() ? 0 : ageGiven(ahead);
+    long millis = isPresent() ? 0 : ageOf(stamp, ahead);
     ageMillis =
         Math.max(
             ageMillis,

@@ -1,0 +1,79 @@
+package org.branchgraph.core.transaction;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Supplier;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.transaction.plan.RecordSource;
+import org.branchgraph.core.transaction.plan.Work;
+import org.branchgraph.core.transaction.snapshot.StrongSnapshot;
+import org.branchgraph.core.view.BranchReader;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the edits of one try at a commit depend on. It is read afresh, so that it is never the
+ * user's conflict. Most edits are blind, and need none.
+ */
+final class Basis implements RecordSource {
+  private final BranchReader layers;
+  private final Work work;
+  private final Supplier<StrongSnapshot> opener;
+  private @Nullable StrongSnapshot reader;
+
+  Basis(BranchReader layers, Work work, Supplier<StrongSnapshot> opener) {
+    this.layers = layers;
+    this.work = work;
+    this.opener = opener;
+  }
+
+  @Override
+  public List<Page> read(List<Span> spans) {
+    if (reader == null) {
+      reader = opener.get();
+    }
+    return reader.read(spans, 0, false, work.deadline());
+  }
+
+  @Override
+  public void hold(long bytes) {
+    work.hold(bytes);
+  }
+
+  @Override
+  public List<Version> stored(List<ByteString> keys) {
+    View view = View.of(layers.catalog().view(), layers.branch(), stamp());
+    RecordSource all = spans -> layers.reader().readStored(view, spans, 0, false, work.deadline());
+    return all.readAll(Lists.transform(keys, Spans::of), Part.OUT).stream()
+        .map(page -> Iterables.getFirst(Pages.versions(page), Version.getDefaultInstance()))
+        .toList();
+  }
+
+  @Override
+  public void narrow(Span read, List<Span> parts) {
+    Invariants.present(reader, "a read").narrow(read, parts);
+  }
+
+  boolean isUnread() {
+    return reader == null || reader.oldestStamp() == Long.MAX_VALUE;
+  }
+
+  long stamp() {
+    return reader == null ? 0 : reader.stamp();
+  }
+
+  void addTo(CommitRequest.Builder request) {
+    if (reader != null && reader.stamp() != 0) {
+      request.addReads(reader.reads().toBuilder().setOfEdits(true));
+    }
+  }
+}

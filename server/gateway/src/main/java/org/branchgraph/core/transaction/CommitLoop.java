@@ -1,0 +1,196 @@
+package org.branchgraph.core.transaction;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.primitives.Longs;
+import java.util.List;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.transaction.commit.Committer;
+import org.branchgraph.core.transaction.plan.Checks;
+import org.branchgraph.core.transaction.plan.Plan;
+import org.branchgraph.core.transaction.plan.PropOperations;
+import org.branchgraph.core.transaction.plan.RecordSource;
+import org.branchgraph.core.transaction.plan.Weights;
+import org.branchgraph.core.transaction.plan.Work;
+import org.branchgraph.core.transaction.plan.WriteSet;
+import org.branchgraph.core.transaction.snapshot.Snapshot;
+import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
+import org.branchgraph.core.transaction.snapshot.StrongSnapshot;
+import org.branchgraph.core.view.BranchReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a transaction's commit and sends it, again and again while other commits change what its
+ * edits depend on. A delete of many links is staged first, which can take several calls.
+ */
+final class CommitLoop implements AutoCloseable {
+  private static final int LARGE_DELETES_MAX = 3;
+
+  private final Transactions transactions;
+  private final SnapshotFactory snapshots;
+  private final BranchReader layers;
+  private final Snapshot snapshot;
+  private final List<Plan.Step> steps;
+  private final Work work;
+  private @Nullable LargeDelete largeDelete;
+  private int largeDeletes;
+  private boolean sent;
+
+  CommitLoop(
+      Transactions transactions,
+      SnapshotFactory snapshots,
+      BranchReader layers,
+      Snapshot snapshot,
+      List<Plan.Step> steps,
+      Work work) {
+    this.transactions = transactions;
+    this.snapshots = snapshots;
+    this.layers = layers;
+    this.snapshot = snapshot;
+    this.steps = steps;
+    this.work = work;
+  }
+
+  boolean hasSent() {
+    return sent;
+  }
+
+  /**
+   * Returns the commit's stamp, or {@link Transaction#UNFINISHED}.
+   *
+   * @param shell the request without what it reads, checks and writes
+   */
+  long run(CommitRequest shell, Caller author) {
+    Deadline deadline = work.deadline();
+    Committer committer = transactions.committer(deadline);
+    boolean nearLimit = false;
+    Account account = deadline.account();
+    long before = account.used();
+    for (int retries = 0; ; retries++) {
+      Basis basis = basisFor(shell, retries);
+      boolean planned = false;
+      try {
+        account.giveBack(account.used() - before);
+        CommitRequest.Builder request = plan(shell, basis, retries > 0, nearLimit);
+        if (request == null) {
+          account.giveBack(account.used() - before);
+          account.resign();
+          Deadline patience = deadline.within(deadline.millisLeft() * 3 / 4);
+          Invariants.present(largeDelete, "a delete").staged().endsBy(patience);
+          return Transaction.UNFINISHED;
+        }
+        // The plan's own tables are garbage by now.
+        account.giveBack(Math.min(account.used() - before, Weights.freedAfterPlanning(request)));
+        sent = true;
+        planned = true;
+        return committer.commit(request, author);
+      } catch (Failure failure) {
+        if (failure.kind() == Failure.Kind.NEAR_LIMIT) {
+          nearLimit = true;
+        } else if (retries > 0
+            && !nearLimit
+            && !planned
+            && failure.isTransient()
+            && deadline.passed()) {
+          throw contended();
+        } else {
+          requireWorthRetrying(failure, basis, planned);
+        }
+      }
+    }
+  }
+
+  /** Returns only if the failure came from a basis that is out of date, and there is time left. */
+  private void requireWorthRetrying(Failure failure, Basis basis, boolean planned) {
+    // Nothing holds the horizon for the basis, so a slow commit can outlast a short retention.
+    boolean basisOutdated =
+        failure.kind() == Failure.Kind.CONFLICT || failure.kind() == Failure.Kind.EXPIRED;
+    if (failure.isTransient()
+        || failure.kind() == Failure.Kind.OUTCOME_UNKNOWN
+        || (basisOutdated ? basis.isUnread() : planned)) {
+      throw failure;
+    }
+    // An edit that failed because of a stale read deserves another run, not an error.
+    if (snapshot instanceof StrongSnapshot strong) {
+      strong.requireUnchanged(work.deadline());
+    }
+    if (!basisOutdated) {
+      throw failure;
+    } else if (work.deadline().passed()) {
+      throw contended();
+    }
+  }
+
+  private static Failure contended() {
+    return UNAVAILABLE.because("other commits kept changing these entities; try again");
+  }
+
+  private Basis basisFor(CommitRequest shell, int retries) {
+    return new Basis(
+        layers,
+        work,
+        () -> {
+          Claim queued = shell.getClaim().toBuilder().setRetries(retries).build();
+          return snapshots.strong(layers, queued, shell.getAfter(), false);
+        });
+  }
+
+  /** Null while a large delete is being staged. */
+  private CommitRequest.@Nullable Builder plan(
+      CommitRequest shell, Basis basis, boolean isRetry, boolean nearLimit) {
+    Plan plan = Plan.binding(basis, work);
+    if (PropOperations.areAmong(steps)) {
+      plan.delegateTo(new PropOperations(steps, !nearLimit, work));
+    }
+    if (isRetry) {
+      plan.dependOnLittle(steps);
+    }
+    plan.add(steps);
+    CommitRequest.Builder request = request(shell, plan, basis, nearLimit);
+    if (!plan.writes().hasCleared()) {
+      return request;
+    }
+    LargeDelete delete = largeDeleteFor(plan.writes());
+    return delete.staged().isDone() ? delete.joinTo(request) : null;
+  }
+
+  private CommitRequest.Builder request(
+      CommitRequest shell, Plan plan, Basis basis, boolean nearLimit) {
+    RecordSource inherited = spans -> layers.inherited(spans, 0, false, work.deadline()).await();
+    CommitRequest.Builder request = shell.toBuilder();
+    // First, since it may read and write.
+    Checks.add(request, plan, inherited, nearLimit, work);
+    plan.addTo(request, inherited);
+    request.setAfter(Longs.max(shell.getAfter(), snapshot.stamp(), basis.stamp()));
+    basis.addTo(request);
+    if (snapshot instanceof StrongSnapshot strong && strong.stamp() != 0) {
+      request.addReads(strong.reads());
+    }
+    return request;
+  }
+
+  private LargeDelete largeDeleteFor(WriteSet writes) {
+    if (largeDelete != null && largeDelete.serves(writes)) {
+      return largeDelete;
+    } else if (++largeDeletes > LARGE_DELETES_MAX) {
+      throw UNAVAILABLE.because("other commits kept changing what is to be deleted; try again");
+    } else if (largeDelete != null) {
+      largeDelete.close();
+    }
+    largeDelete = transactions.deleteInStage(layers.branch(), writes);
+    return largeDelete;
+  }
+
+  @Override
+  public void close() {
+    if (largeDelete != null) {
+      largeDelete.close();
+    }
+  }
+}
