@@ -462,3 +462,8 @@ into a run of 30. Seed 1006936657 drew `power-cut`, which took 23 s. A plain kil
 since three of those faults wait for a commit, and so would have hidden a slow recovery. A sound replacement may leave out only the harness's own holds, and the time from a spawn until the node opens its data.
 
 `LostChangeTest` failed once under that load too. Its scripted node must answer a last try that may have only 150 ms left; the client's `OutcomeUnknown` was right.
+
+## The campaign's excuse for a swept entity
+
+`Garbage` lets a weak commit fail with `Expired` if a sweep had taken the cycle before the transaction read it. It asked the cluster whether that was so, and took any error for a yes, so under a fault it excused a sweep of what was held.
+Its question also came later than the read. It now looks into the nodes' stores in the step in which the read returns, and the error must name the very entity that the commit links.

@@ -57,7 +57,7 @@ final class Campaign {
   private final SimBranch main;
   private final Branching branching;
   private final List<Workload> workloads = new ArrayList<>();
-  private final Garbage garbage = new Garbage();
+  private final Garbage garbage;
   private final List<Promise<Done>> users = new ArrayList<>();
   private List<Episode> episodes = List.of();
   private boolean over;
@@ -66,6 +66,7 @@ final class Campaign {
     this.world = world;
     retentionMillis = spec.rules().getRetentionMillis();
     cluster = SimCluster.start(world, spec);
+    garbage = new Garbage(cluster);
     main = cluster.client().branch("main");
     branching = new Branching(main);
     workloads.addAll(

@@ -1,5 +1,12 @@
 package org.branchgraph.sim.campaign;
 
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.core.shard.StoredValues;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
 import static org.branchgraph.api.ErrorCode.EXPIRED;
@@ -32,7 +39,6 @@ import org.branchgraph.sim.world.World;
 final class Garbage implements Workload {
   private static final String KEEPER = "garbage";
   private static final Map<String, Integer> PROPS = Map.of("level", 1);
-  private static final String SWEPT = "has been collected since";
 
   private record Cycle(String name, int size, int branch, long askedMillis) {
     List<String> ids() {
@@ -46,7 +52,12 @@ final class Garbage implements Workload {
   private final List<Revival> revivals = new ArrayList<>();
   private final Set<Cycle> touched = new HashSet<>();
   private final List<Cycle> rewritten = new ArrayList<>();
+  private final SimCluster cluster;
   private int names;
+
+  Garbage(SimCluster cluster) {
+    this.cluster = cluster;
+  }
 
   /** All but the keeper, from which revived cycles hang, and which the history knows of. */
   static boolean owns(String id) {
@@ -175,37 +186,37 @@ final class Garbage implements Workload {
       return;
     }
     // A weak snapshot may show what a sweep had taken before the read.
-    Promise<Boolean> mayBeGone =
-        strong || !mayGo(user, cycle)
-            ? Promise.of(false)
-            : world.lane().spawn(() -> !isSeenNow(user, read));
+    boolean wasGone = !strong && mayGo(user, cycle) && isSwept(user.branch().id(), read);
     world.sleep(world.random().nextLong(2 * user.retentionMillis()));
     if (world.chance(0.5)) {
       assertThat(tx.traverse(read)).as("the rest of a held cycle").hasSize(cycle.size() - 1);
     }
-    tx.link(KEEPER, "keeps", world.pick(cycle.ids()));
+    String linked = world.pick(cycle.ids());
+    tx.link(KEEPER, "keeps", linked);
     try {
       tx.commit();
       revivals.add(new Revival(cycle, user.branch().id()));
     } catch (ClientError error) {
-      boolean swept = error.code() == EXPIRED && String.valueOf(error.getMessage()).contains(SWEPT);
-      if (!swept || !mayBeGone.await()) {
+      boolean namesIt = String.valueOf(error.getMessage()).contains("'" + linked + "' has been collected since");
+      if (!(wasGone && error.code() == EXPIRED && namesIt)) {
         throw error;
       }
     }
   }
 
-  /** Reads the past, which rescues nothing. False also if a fault keeps it from looking. */
-  private static boolean isSeenNow(User user, String id) {
-    SimBranch branch = user.branch();
-    AtomicBoolean seen = new AtomicBoolean();
-    ClientError.codeOf(
-        () -> {
-          SimTransaction now = branch.at(branch.latestStamp());
-          seen.set(now.get(id) != null);
-          now.rollback();
-        });
-    return seen.get();
+  /** Looks into the nodes' stores, so no fault can keep it from knowing, and no time passes. */
+  private boolean isSwept(int branch, String id) {
+    ByteString flag = Keys.condemned(id);
+    KeyRange versions =
+        new KeyRange(
+            Column.GRAPH,
+            Keys.storedBound(branch, flag),
+            Keys.storedBound(branch, Spans.of(flag).getTo()));
+    List<byte[]> stored = new ArrayList<>();
+    cluster.nodes().forEach(node -> node.host().store().forEachValue(versions, stored::add));
+    return stored.stream()
+        .filter(StoredValues::isLive)
+        .anyMatch(value -> StoredValues.value(value).equals(Condemned.SWEPT));
   }
 
   private static boolean sees(World world, SimTransaction tx, String id) {
