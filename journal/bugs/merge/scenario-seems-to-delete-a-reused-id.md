@@ -24,7 +24,15 @@ Preferring the side that lacks the entity still removes it, since that side may 
 **Cost.** One old fork or tag keeps the remains, with content, of all later garbage that a partner was sent. The mirror paid that already, and so did `main` if the old fork ever merged. A cluster without partners or exports pays nothing.
 [An earlier decision](restored-merges-differ.md) found this too dear for a conflict that loses nothing, but this one can lose an entity.
 
-**Left.** `partner forget` lets the remains go. If that partner is synced again all the same, the conflict can still say `deleted`.
+**After `partner forget`.** Forgetting removed the only record that anything had been sent, so `main` pruned the remains, and the false `deleted` came back if that partner was synced again.
+It now leaves one row for each branch, with the last stamp that was sent (`Pins.FORGOTTEN`). That keeps no snapshot readable, and has two uses:
 
-**Tests.** In `NamedSweepsTest`: `scenarioThatMergedMainAfterPruningHasDeletedNothing` and the three after it, `sentRemainsGoWithTheLastOlderScenario`, and `soDoesTheirLackInAScenarioWhileTheBaseHasThem`.
+- Pruning still counts the branch as sent up to there. While `wet` exists the remains stay, so the merge has no conflict.
+- It travels with each run. If only the partner had something older than the sweep, the remains do go, and a fork of that study can later merge `main` without them.
+  Its lack of a record is then `deleted or collected`, for the sweeps up to that stamp alone.
+
+Keeping the remains for a forgotten partner's studies too would make the second case exact. But nothing could ever free them, and freeing them is what the command is for.
+The cost is that `partner forget` frees no remains while the source itself has an older fork or tag.
+
+**Tests.** In `NamedSweepsTest`: `scenarioThatMergedMainAfterPruningHasDeletedNothing` and the five after it, `sentRemainsGoWithTheLastOlderScenario`, and `soDoesTheirLackInAScenarioWhileTheBaseHasThem`.
 All failed without the fix except the restored cluster's, which keeps such remains anyway.

@@ -93,7 +93,8 @@ final class Bygones {
         remains.stream().filter(each -> !bygone.contains(each.getKey())).toList();
     bygone.addAll(ofPrunedSweeps(others));
     bygone.addAll(withoutName(others));
-    bygone.addAll(lackedByOneSide(others));
+    bygone.addAll(
+        lackedByOneSide(others.stream().filter(each -> !bygone.contains(each.getKey())).toList()));
     return bygone;
   }
 
@@ -162,15 +163,16 @@ final class Bygones {
   }
 
   /**
-   * An earlier release pruned remains that a mirror kept. So if a base has them and one side has
-   * used the id again, the other's lack of any record may or may not be a deletion.
+   * An earlier release pruned remains that a mirror kept, and so may a source that has forgotten
+   * its partner. So if a base has such remains and one side has used the id again, the other's lack
+   * of any record may or may not be a deletion.
    */
   private List<ByteString> lackedByOneSide(List<Version> remains) {
     Set<String> ids =
         ids(
             remains.stream()
                 .filter(each -> Keys.part(each.getKey()) == Part.HEADER)
-                .filter(each -> Remains.sweep(each) == null)
+                .filter(this::mayBeKeptByABaseAlone)
                 .toList());
     Function<String, Version> inSource = stored(source, ids, Keys::header);
     Function<String, Version> inTarget = stored(target, ids, Keys::header);
@@ -192,6 +194,11 @@ final class Bygones {
       }
     }
     return ignored;
+  }
+
+  private boolean mayBeKeptByABaseAlone(Version remains) {
+    GlobalSnapshot sweep = Remains.sweep(remains);
+    return sweep == null || bases.stream().anyMatch(base -> base.mayKeepAlone(sweep));
   }
 
   /** Returns whether the live entity counts as a new one, as it does unless its side loses. */

@@ -1,8 +1,11 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.view.View;
@@ -16,12 +19,20 @@ final class Party {
   private final Side stored;
   private final Map<GlobalBranch, Long> line;
   private final Map<GlobalBranch, Long> held = new HashMap<>();
+  private final Supplier<Long> forgottenUntil;
 
   Party(Ancestry ancestry, View view, Side stored) {
     this.ancestry = ancestry;
     this.view = view;
     this.stored = stored;
     line = ancestry.descents().held(view);
+    forgottenUntil =
+        Suppliers.memoize(
+            () ->
+                Maps.filterKeys(ancestry.descents().forgottenUntil(), line::containsKey)
+                    .values()
+                    .stream()
+                    .reduce(0L, Math::max));
   }
 
   Side stored() {
@@ -31,6 +42,11 @@ final class Party {
   /** Through forks, syncs and restores alone, which all pass on the very records of the sweep. */
   boolean descendsFrom(GlobalSnapshot sweep) {
     return sweep.getStamp() <= line.getOrDefault(GlobalBranch.of(sweep), 0L);
+  }
+
+  /** Whether a partner that had these remains has been forgotten, so that others may lack them. */
+  boolean mayKeepAlone(GlobalSnapshot sweep) {
+    return sweep.getStamp() <= forgottenUntil.get();
   }
 
   /** By descent, or through any chain of merges. A limited merge passes on no sweep. */

@@ -25,6 +25,12 @@ public final class Pins {
    */
   public static final Table<Pin> ABROAD = new Table<>("abroad-pin", Pin.parser());
 
+  /**
+   * By branch, the last stamp that was sent to a partner which has been forgotten since. That
+   * partner may still have it, and be synced again. These keep nothing readable either.
+   */
+  public static final Table<Pin> FORGOTTEN = new Table<>("forgotten-pin", Pin.parser());
+
   /** A branch, a partner's id, a kind and a stamp. */
   private static final Pattern SYNC_KEY =
       Pattern.compile("\\d+" + SYNC + "(.+)/\\w+/\\w+", Pattern.DOTALL);
@@ -46,6 +52,12 @@ public final class Pins {
 
   public static boolean hold(CatalogView catalog, int branch, long stamp) {
     return on(catalog, branch).values().stream().anyMatch(pin -> pin.getStamp() == stamp);
+  }
+
+  /** See {@link #FORGOTTEN}; 0 if no such partner had the branch. */
+  public static long forgottenUntil(CatalogView catalog, int branch) {
+    Pin last = catalog.get(FORGOTTEN, Integer.toString(branch));
+    return last == null ? 0 : last.getStamp();
   }
 
   /** The time tells it from an earlier deletion, whose transactions may end sooner. */

@@ -1,12 +1,5 @@
 package org.branchgraph.sim.campaign;
 
-import org.branchgraph.sim.SimCluster;
-import org.branchgraph.core.shard.StoredValues;
-import org.branchgraph.core.store.Column;
-import org.branchgraph.core.store.KeyRange;
-import org.branchgraph.core.graph.Condemned;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.CONDITION_FAILED;
 import static org.branchgraph.api.ErrorCode.EXPIRED;
@@ -18,13 +11,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.shard.StoredValues;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.Edits;
-import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Query;
@@ -197,7 +194,8 @@ final class Garbage implements Workload {
       tx.commit();
       revivals.add(new Revival(cycle, user.branch().id()));
     } catch (ClientError error) {
-      boolean namesIt = String.valueOf(error.getMessage()).contains("'" + linked + "' has been collected since");
+      boolean namesIt =
+          String.valueOf(error.getMessage()).contains("'" + linked + "' has been collected since");
       if (!(wasGone && error.code() == EXPIRED && namesIt)) {
         throw error;
       }

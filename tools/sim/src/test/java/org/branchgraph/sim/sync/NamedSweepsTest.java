@@ -17,6 +17,7 @@ import org.branchgraph.core.graph.Remains;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Remains name their sweep, and count for nothing against a side that has pruned them. */
 class NamedSweepsTest {
@@ -121,7 +122,57 @@ class NamedSweepsTest {
   }
 
   @Test
-  void sentRemainsGoWithTheLastOlderScenario() {
+  void norOneThatIsSentToAPartnerThatWasForgotten() {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.fork("main", "wet");
+          collectDam(home.site, "main");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.site.forgetPartners();
+          home.age();
+          home.merge("main", "wet");
+          home.sync("wet", lab, "basin");
+
+          assertThatStudyKeepsItsWeir(lab.site);
+        });
+  }
+
+  /** Only the partner had a snapshot from before the sweep, so forgetting it frees the remains. */
+  @ParameterizedTest
+  @CsvSource({"NEITHER,true", "TARGET,true", "SOURCE,false"})
+  void lackInAForkOfAForgottenPartnersOlderStudyStopsTheMerge(Side prefer, boolean stays) {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "old");
+          lab.set("old", "r0", 7);
+          collectDam(home.site, "main");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          home.site.forgetPartners();
+          home.age();
+          assertThat(home.site.hasRemainsOf("dam")).isFalse();
+          lab.sync("old", home, "lab");
+          home.fork("lab/old", "wet");
+          home.merge("main", "wet");
+          home.sync("wet", lab, "basin");
+          put(lab.site, "study", "Weir");
+
+          assertThat(new Merges(lab.site).merge("basin/wet", "study", prefer).getConflictsList())
+              .extracting(MergeConflict::getId, MergeConflict::getSource)
+              .contains(tuple("dam", "deleted or collected"));
+          assertThat(lab.site.graph("study").live().contains("dam")).isEqualTo(stays);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sentRemainsGoWithTheLastOlderScenario(boolean forgotten) {
     play(
         1,
         home -> {
@@ -129,6 +180,9 @@ class NamedSweepsTest {
           collectDam(home.site, "main");
           home.sync("main", home.another("lab"), "basin");
           home.fork("main", "dry");
+          if (forgotten) {
+            home.site.forgetPartners();
+          }
           home.age();
           assertThat(home.site.hasRemainsOf("dam")).isTrue();
 
@@ -265,7 +319,7 @@ class NamedSweepsTest {
         });
   }
 
-  /** Release 0.3.2 pruned what it had sent. Forgetting the partner has the same effect. */
+  /** Release 0.3.2 pruned what it had sent. */
   @ParameterizedTest
   @CsvSource({"NEITHER,true", "TARGET,true", "SOURCE,false"})
   void soDoesTheirLackInAScenarioWhileTheBaseHasThem(Side prefer, boolean stays) {
@@ -280,7 +334,7 @@ class NamedSweepsTest {
               "main", List.of(Remains.of(Records.header("dam", "Dam", List.of()), since)));
           home.sync("main", lab, "basin");
           lab.fork("basin/main", "study");
-          home.site.forgetPartners();
+          home.site.forgetPartnersWithoutTrace();
           home.age();
           home.merge("main", "wet");
           home.sync("wet", lab, "basin");

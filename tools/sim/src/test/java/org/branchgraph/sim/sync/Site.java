@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
@@ -23,6 +25,7 @@ import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Remains;
@@ -118,6 +121,22 @@ final class Site {
     client.call(
         BranchesGrpc.getCreateTagMethod(),
         Tag.newBuilder().setBranch(branch).setName(name).setStamp(stamp).build());
+  }
+
+  /** Afterwards pruning knows nothing of what was sent. */
+  void forgetPartnersWithoutTrace() {
+    forgetPartners();
+    Gateway gateway = cluster.node(0).gateway();
+    Function<Catalog.Update, Set<String>> erase =
+        update -> {
+          Set<String> rows = update.rows(Pins.FORGOTTEN, "").keySet();
+          rows.forEach(row -> update.remove(Pins.FORGOTTEN, row));
+          return rows;
+        };
+    world
+        .lane()
+        .on(gateway.lane(), () -> gateway.catalog().update(gateway.lane().deadline(5000), erase))
+        .await();
   }
 
   void forgetPartners() {

@@ -60,6 +60,9 @@ public final class Burials {
         (update, layers) -> {
           for (int layer : layers) {
             update.put(ERASED, key(layer), erased);
+            if (Pins.forgottenUntil(update, layer) != 0) {
+              update.remove(Pins.FORGOTTEN, Integer.toString(layer));
+            }
             Pins.on(update, layer).keySet().forEach(pin -> update.remove(Table.PINS, pin));
             update
                 .rows(Pins.ABROAD, layer + "/")

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Shard;
@@ -68,8 +69,7 @@ final class Holds {
             (key, pin) -> {
               add(pin.getBranch(), pin.getStamp());
               if (Pins.isForPartner(key)) {
-                lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max);
-                lastSentOfFamily.merge(trunkOf(pin.getBranch()), pin.getStamp(), Math::max);
+                noteSent(pin);
               }
               BasePin base = BasePin.in(catalog, key);
               if (base != null) {
@@ -78,6 +78,7 @@ final class Holds {
                 }
               }
             });
+    catalog.rows(Pins.FORGOTTEN, "").values().forEach(this::noteSent);
     catalog.rows(Pins.LINGERING, "").values().forEach(pin -> add(pin.getBranch(), pin.getStamp()));
     catalog
         .rows(Pins.ABROAD, "")
@@ -94,6 +95,11 @@ final class Holds {
           trunk.getId(),
           new Relatives(trunk.getMirror() ? Stream.concat(others, Stream.of(source)) : others));
     }
+  }
+
+  private void noteSent(Pin pin) {
+    lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max);
+    lastSentOfFamily.merge(trunkOf(pin.getBranch()), pin.getStamp(), Math::max);
   }
 
   /**

@@ -10,6 +10,7 @@ import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.view.Layer;
@@ -62,7 +63,23 @@ public final class Descents {
           .setBranch(source.getId())
           .setAfter(source.getForkedAt());
     }
-    return descent.setRemainsSince(remainsSince(branch)).build();
+    return descent
+        .setRemainsSince(remainsSince(branch))
+        .setForgottenUntil(
+            Math.max(descent.getForgottenUntil(), Pins.forgottenUntil(catalog, branch.getId())))
+        .build();
+  }
+
+  /** For each branch, the last stamp that a forgotten partner had, as far as any copy knows. */
+  public Map<GlobalBranch, Long> forgottenUntil() {
+    Map<GlobalBranch, Long> until = new LinkedHashMap<>();
+    for (Descent descent : catalog.branches().map(this::of).toList()) {
+      descent
+          .getOwnList()
+          .forEach(
+              own -> until.merge(GlobalBranch.of(own), descent.getForgottenUntil(), Math::max));
+    }
+    return until;
   }
 
   private long remainsSince(Branch branch) {

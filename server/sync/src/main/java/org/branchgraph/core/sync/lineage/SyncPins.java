@@ -142,12 +142,21 @@ public final class SyncPins {
   /** Returns how many pins went. */
   public static int releaseAll(ClientChange change, Catalog.Update update, String partner) {
     int count = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).size();
+    Map<Integer, Long> lastSent = new TreeMap<>();
     for (Table<Pin> table : List.of(Table.PINS, Pins.ABROAD)) {
-      Set<String> keys =
-          byPartner(update.unguarded(), table).getOrDefault(partner, Map.of()).keySet();
-      keys.forEach(key -> change.requireUnchanged(update, table, key));
-      keys.forEach(key -> update.remove(table, key));
+      Map<String, Pin> pins = byPartner(update.unguarded(), table).getOrDefault(partner, Map.of());
+      pins.keySet().forEach(key -> change.requireUnchanged(update, table, key));
+      pins.keySet().forEach(key -> update.remove(table, key));
+      Maps.filterKeys(pins, Pins::isForPartner)
+          .values()
+          .forEach(pin -> lastSent.merge(pin.getBranch(), pin.getStamp(), Math::max));
     }
+    lastSent.forEach(
+        (branch, stamp) -> {
+          if (stamp > Pins.forgottenUntil(update, branch)) {
+            update.put(Pins.FORGOTTEN, branch.toString(), Pins.of(branch, stamp));
+          }
+        });
     return count;
   }
 

@@ -276,6 +276,9 @@ public final class Bookings {
       branch
           .getDescentBuilder()
           .setRemainsKeptAfter(run.getDescent().getRemainsKeptAfter())
+          .setForgottenUntil(
+              Math.max(
+                  branch.getDescent().getForgottenUntil(), run.getDescent().getForgottenUntil()))
           .setRemainsSince(Math.max(known, told == 0 ? Runs.stamp(run) : told));
     }
     save(branch, held.isHidden() ? copy.setOwedTo(name) : copy);
