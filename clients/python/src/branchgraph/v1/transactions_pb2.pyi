@@ -195,9 +195,10 @@ class ListLinks(_message.Message):
     def __init__(self, id: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ["cut_off", "draining", "nodes", "now", "partners", "queued_millis", "replies"]
+    __slots__ = ["cut_off", "draining", "end", "nodes", "now", "partners", "queued_millis", "replies"]
     CUT_OFF_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
     PARTNERS_FIELD_NUMBER: _ClassVar[int]
@@ -205,12 +206,13 @@ class Replies(_message.Message):
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     cut_off: bool
     draining: bool
+    end: _graph_pb2.Problem
     nodes: _containers.RepeatedScalarFieldContainer[str]
     now: int
     partners: _containers.RepeatedScalarFieldContainer[str]
     queued_millis: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "snapshot", "snapshot_age_millis", "stretches"]
