@@ -48,6 +48,11 @@ public final class Branch {
     this.route = route;
   }
 
+  /** The client that this handle belongs to. */
+  public Database database() {
+    return database;
+  }
+
   public String name() {
     return info.getName();
   }

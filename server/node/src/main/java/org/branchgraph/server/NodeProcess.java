@@ -21,6 +21,7 @@ import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.storage.NativeLibrary;
 import org.branchgraph.storage.RocksStore;
 import org.branchgraph.transport.Certificates;
+import org.branchgraph.transport.PacketCount;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,13 +133,13 @@ public final class NodeProcess {
     store = machinery.store();
     lanes = machinery.lanes();
     node = machinery.newNode(nodeSettings);
-    node.warmUpWith(new Rehearsal(folder, !address.isLoopback()));
+    node.warmUpWith(new Rehearsal(folder, settings.clientTls()));
 
     diskCare = new DiskCare(folder, machinery, node::holdsOnlyCopy, emergencies);
     node.reportFolder(diskCare::use);
     Metrics metrics = metrics(folder);
     node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));
-    TlsIdentity tls = address.isLoopback() ? null : Credentials.identity(settings.credentials());
+    TlsIdentity tls = settings.clientTls() ? Credentials.identity(settings.credentials()) : null;
     clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics, node.heap());
     new WebServer(
         address.httpSocket(),
@@ -186,6 +187,7 @@ public final class NodeProcess {
     metrics.gauge("inherited_limit_bytes", "Most kept of inherited data", settings::inheritedBytes);
     metrics.total("write_stall_seconds", "Writers' waits for the store", store::stalledSeconds);
     metrics.total("remote_reads", "Reads sent to other nodes", node::remoteReads);
+    metrics.total("packets_received", "From peers and clients", new PacketCount()::received);
     new ShardMetrics(node).register(metrics);
     node.reportRefusals(metrics::refusals);
     return metrics;

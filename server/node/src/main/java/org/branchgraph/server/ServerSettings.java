@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryDir for what must outlast the process, but not a boot
  * @param trustsDiskAfterBoot see {@link org.branchgraph.raft.wal.Tallies}
  * @param credentials this host's folder of {@link Credentials}
+ * @param clientTls whether clients and browsers are served over TLS
  * @param founders how many nodes a new cluster starts with; 0 only ever joins one
  * @param rules count only when the cluster is founded
  * @param storeBytes memory outside the heap, for the store's buffers and caches
@@ -27,6 +28,7 @@ public record ServerSettings(
     boolean trustsDiskAfterBoot,
     Path credentials,
     Address address,
+    boolean clientTls,
     List<Address> seeds,
     int founders,
     Rules rules,

@@ -65,6 +65,7 @@ public final class Bench {
 
   private Result run() {
     Branch main = Patience.get(() -> database.branch("main"));
+    result.put("client_tls", !venue.config().ca().isEmpty());
     load(main);
     Config partner = workload.sync() && team.isFirst() ? venue.partner() : null;
     if (partner != null) {
@@ -158,7 +159,7 @@ public final class Bench {
     LocalCluster local = venue.local();
     var metrics = new NodeMetrics(database);
     Servers servers = local != null ? new LocalServers(local) : new RemoteServers(metrics);
-    checkCacheShare(metrics, main);
+    checkCacheShare(metrics, main, List.of(base));
     try (Database observer = Database.connect(venue.config().withStreams(1));
         Passes passes =
             workload.gc() && team.isFirst() ? new Passes(database, workload.gcPeriod()) : null) {
@@ -170,7 +171,8 @@ public final class Bench {
         findings.attempt("collection", () -> checkCollection(passes, outcome.tally(), main));
       }
       countEdits(outcome.scenarios());
-      checkCacheShare(metrics, main);
+      checkCacheShare(
+          metrics, main, outcome.scenarios().forks().stream().map(Scenario::branch).toList());
       return outcome.scenarios();
     }
   }
@@ -185,16 +187,21 @@ public final class Bench {
     result.put("edits_stored", team.sum("stored", stored));
   }
 
-  private void checkCacheShare(NodeMetrics metrics, Branch main) {
+  private void checkCacheShare(NodeMetrics metrics, Branch main, List<Branch> forks) {
     Double share = workload.cacheShare();
     if (share != null && team.isFirst()) {
-      CacheShare.checkCaches(
-          workload.graph(), share, metrics.read("branchgraph_inherited_limit_bytes"), findings);
       ClusterStatus status =
           Patience.get(
               () ->
                   database.call(
                       ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()));
+      CacheShare.checkCaches(
+          workload.graph(),
+          share,
+          status,
+          forks.stream().map(Branch::id).toList(),
+          metrics.scrape(),
+          findings);
       CacheShare.checkReplicas(status, main.info().getId(), findings);
     }
   }

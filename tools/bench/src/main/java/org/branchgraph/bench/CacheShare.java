@@ -1,8 +1,12 @@
 package org.branchgraph.bench;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.ShardStatus;
 
@@ -13,10 +17,11 @@ final class CacheShare {
   private static final int PROP_BYTES = 10;
   private static final int LINK_BYTES = 40;
 
+  private static final double CUSTOMER_NODES = 600;
   private static final int TIMES_AN_EVEN_SHARE_MAX = 5;
 
-  /** A position is a branch's id and a hash of 32 bits, and main is the first branch. */
-  private static final long MAIN_POSITIONS = 1L << Integer.SIZE;
+  /** A position is a branch's id and a hash of 32 bits. */
+  private static final long BRANCH_POSITIONS = 1L << Integer.SIZE;
 
   private CacheShare() {}
 
@@ -24,29 +29,56 @@ final class CacheShare {
     return "--inherited-kib=" + kibAllowed(graph, share);
   }
 
-  /** Finds fault with each node that may cache more than the share, or does not say. */
+  /**
+   * Finds fault with each node that may keep more than its share, or does not say. A node that
+   * serves no fork may keep more for others to read, so that a small cluster has as many copies in
+   * all as the customer's.
+   */
   static void checkCaches(
-      Workload.Graph graph, double share, Map<String, Double> limitsBytes, Findings findings) {
-    long over =
-        limitsBytes.values().stream()
-            .filter(bytes -> bytes <= 0 || bytes > kibAllowed(graph, share) << 10)
-            .count();
-    if (over > 0 || limitsBytes.isEmpty()) {
+      Workload.Graph graph,
+      double share,
+      ClusterStatus status,
+      List<Integer> forkIds,
+      Map<String, ToDoubleFunction<String>> metricsByNode,
+      Findings findings) {
+    Set<String> serving = leadersOf(forkIds, status);
+    double forOthers = Math.max(1, CUSTOMER_NODES / status.getNodesCount());
+    int over = 0;
+    for (var node : metricsByNode.entrySet()) {
+      double allowed =
+          (kibAllowed(graph, share) << 10) * (serving.contains(node.getKey()) ? 1 : forOthers);
+      double limit = node.getValue().applyAsDouble("branchgraph_inherited_limit_bytes");
+      over += limit <= 0 || limit > allowed ? 1 : 0;
+    }
+    if (over > 0 || metricsByNode.isEmpty()) {
       findings.add(
           "%s nodes may keep more than cache_share allows; start them with %s"
               .formatted(over, nodeOption(graph, share)));
     }
   }
 
+  private static Set<String> leadersOf(List<Integer> branchIds, ClusterStatus status) {
+    return status.getShardsList().stream()
+        .filter(
+            shard ->
+                branchIds.stream()
+                    .anyMatch(
+                        id ->
+                            shard.getFrom() < (id + 1L) * BRANCH_POSITIONS
+                                && id * BRANCH_POSITIONS < shard.getTo()))
+        .map(ShardStatus::getLeader)
+        .collect(Collectors.toSet());
+  }
+
   /** Ids are hashed, so a shard's part of main is its part of the positions. */
   static void checkReplicas(ClusterStatus status, int mainId, Findings findings) {
-    long first = mainId * MAIN_POSITIONS;
+    long first = mainId * BRANCH_POSITIONS;
     Map<String, Double> held = new HashMap<>();
     for (ShardStatus shard : status.getShardsList()) {
       long positions =
-          Math.min(shard.getTo(), first + MAIN_POSITIONS) - Math.max(shard.getFrom(), first);
+          Math.min(shard.getTo(), first + BRANCH_POSITIONS) - Math.max(shard.getFrom(), first);
       for (String node : shard.getReplicasList()) {
-        held.merge(node, Math.max(0.0, positions) / MAIN_POSITIONS, Double::sum);
+        held.merge(node, Math.max(0.0, positions) / BRANCH_POSITIONS, Double::sum);
       }
     }
     double even = (double) status.getReplicas() / status.getNodesCount();

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.branchgraph.bench.Tally.Sum;
 import org.branchgraph.client.Database;
 
@@ -16,7 +17,10 @@ import org.branchgraph.client.Database;
 final class Measurement {
   private static final int WARMUP_CLIENTS = 1024;
   private static final double TRIAL_SECONDS_MAX = 3;
-  private static final String REMOTE_READS = "branchgraph_remote_reads_total";
+  private static final Map<Sum, String> COUNTED_BY_NODES =
+      Map.of(
+          Sum.REMOTE_READS, "branchgraph_remote_reads_total",
+          Sum.PACKETS, "branchgraph_packets_received_total");
   private static final long SCRAPE_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int QUIET_FORKS = 20;
 
@@ -168,7 +172,7 @@ final class Measurement {
     // Just outside the period, since a scrape is no part of the work.
     Tasks.sleepUntil(tally.from() - SCRAPE_LEAD_NANOS);
     long scrapedAt = System.nanoTime();
-    Map<String, Double> readsBefore = remoteReads();
+    Map<String, ToDoubleFunction<String>> before = scrape();
     Tasks.sleepUntil(tally.from());
     long clientCpu = ownCpuNanos();
     sample.run();
@@ -184,16 +188,21 @@ final class Measurement {
     sampleUntil(tally.to(), traffic, sample);
     tally.add(Sum.CLIENT_CPU_NANOS, ownCpuNanos() - clientCpu);
     double share = tally.seconds() / Tasks.secondsSince(scrapedAt);
-    remoteReads()
-        .forEach(
-            (node, reads) ->
-                tally.add(
-                    Sum.REMOTE_READS,
-                    (long) (share * Math.max(0, reads - readsBefore.getOrDefault(node, reads)))));
+    scrape()
+        .forEach((node, after) -> addGrowth(tally, before.getOrDefault(node, after), after, share));
   }
 
-  private Map<String, Double> remoteReads() {
-    return team.isFirst() ? metrics.read(REMOTE_READS) : Map.of();
+  private static void addGrowth(
+      Tally tally, ToDoubleFunction<String> before, ToDoubleFunction<String> after, double share) {
+    COUNTED_BY_NODES.forEach(
+        (sum, metric) -> {
+          double growth = after.applyAsDouble(metric) - before.applyAsDouble(metric);
+          tally.add(sum, (long) (share * Math.max(0, growth)));
+        });
+  }
+
+  private Map<String, ToDoubleFunction<String>> scrape() {
+    return team.isFirst() ? metrics.scrape() : Map.of();
   }
 
   private void sampleUntil(long end, Traffic traffic, Runnable sample) {

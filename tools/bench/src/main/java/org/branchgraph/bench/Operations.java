@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Sum;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Condition;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
@@ -35,9 +36,12 @@ final class Operations {
   private final WeakEdits edits;
   private final Audit audit;
   private final Tally tally;
+  private final Calls calls;
   private final double[] weights;
 
-  Operations(Workload workload, Draws draws, WeakEdits edits, Audit audit, Tally tally) {
+  Operations(
+      Workload workload, Draws draws, WeakEdits edits, Audit audit, Tally tally, Calls calls) {
+    this.calls = calls;
     this.workload = workload;
     this.draws = draws;
     this.edits = edits;
@@ -60,10 +64,12 @@ final class Operations {
   }
 
   private CompletableFuture<?> edit(Scenario scenario, long due) {
-    Transaction tx = scenario.branch().transaction(Isolation.WEAK);
+    Branch branch = scenario.branch();
+    Transaction tx = branch.transaction(Isolation.WEAK);
     List<WeakEdits.Trace> traces = edits.addTo(tx, scenario);
     LongConsumer book = stamp -> traces.forEach(trace -> trace.book().accept(stamp));
-    return tx.commitAsync()
+    return calls
+        .start(branch, tx::commitAsync, tx::commit)
         .handle(
             (stamp, error) -> {
               if (endCommit(Kind.WEAK_EDIT, scenario, due, error)) {
@@ -83,18 +89,17 @@ final class Operations {
     String id = Basin.id(draws.entity());
     boolean content = draws.chance(workload.weakRead().contentShare());
     int hops = workload.weakRead().hops();
+    Branch branch = scenario.branch();
     CompletableFuture<Integer> links =
         hops == 1
-            ? scenario
-                .branch()
-                .readAsync(id, content)
+            ? calls
+                .start(branch, () -> branch.readAsync(id, content), () -> branch.read(id, content))
                 .thenApply(this::linksOf)
                 .thenApply(List::size)
-            : scenario
-                .branch()
-                .runAsync(
-                    Isolation.WEAK,
-                    tx -> follow(tx, List.of(id), new HashSet<>(Set.of(id)), hops, content));
+            : calls.run(
+                branch,
+                Isolation.WEAK,
+                tx -> follow(tx, List.of(id), new HashSet<>(Set.of(id)), hops, content));
     return links.handle(
         (count, error) -> {
           if (end(Kind.WEAK_READ, due, error) && tally.covers(due)) {
@@ -109,7 +114,8 @@ final class Operations {
   /** Reads the entities and those that they link to, and returns how many links that showed. */
   private CompletableFuture<Integer> follow(
       Transaction tx, List<String> ids, Set<String> seen, int hops, boolean content) {
-    return tx.getLinkedAsync(ids, content)
+    return calls
+        .step(() -> tx.getLinkedAsync(ids, content), () -> tx.getLinked(ids, content))
         .thenCompose(
             found -> {
               List<Link> links = found.stream().flatMap(one -> linksOf(one).stream()).toList();
@@ -123,9 +129,11 @@ final class Operations {
   private CompletableFuture<?> traceUpstream(Scenario scenario, long due) {
     int entity = draws.entity();
     Traversal walk = Traversal.in(Basin.id(entity)).limit(UPSTREAM_ENTITIES);
-    return scenario
-        .branch()
-        .runAsync(Isolation.WEAK, tx -> tx.traverseAsync(walk))
+    return calls
+        .run(
+            scenario.branch(),
+            Isolation.WEAK,
+            tx -> calls.step(() -> tx.traverseAsync(walk), () -> tx.traverse(walk).toList()))
         .thenAccept(
             ids -> {
               // Every live entity is reached from root, so an unfinished trace is a full one.
@@ -147,15 +155,16 @@ final class Operations {
             draws.chance(strong.hubLinkShare()) ? Basin.id(draws.hub()) : null);
     List<String> ids = Arrays.stream(transfer.entities).mapToObj(Basin::id).toList();
     var attempts = new AtomicInteger();
-    return scenario
-        .branch()
-        .runAsync(
+    return calls
+        .run(
+            scenario.branch(),
             Isolation.STRONG,
             tx -> {
               attempts.incrementAndGet();
               return strong.oneRequest()
                   ? commitUnread(tx, transfer, ids)
-                  : tx.getManyAsync(ids, false)
+                  : calls
+                      .step(() -> tx.getManyAsync(ids, false), () -> tx.getMany(ids, false))
                       .thenCompose(found -> commitTransfer(tx, transfer, found));
             })
         .handle(
@@ -198,7 +207,7 @@ final class Operations {
     return linkAndCommit(tx, transfer);
   }
 
-  private static CompletableFuture<Long> commitUnread(
+  private CompletableFuture<Long> commitUnread(
       Transaction tx, Transfer transfer, List<String> ids) {
     ids.forEach(id -> tx.require(id, Basin.AMOUNT, WITHIN_CREDIT));
     for (int i = 0; i < transfer.writes; i++) {
@@ -207,11 +216,11 @@ final class Operations {
     return linkAndCommit(tx, transfer);
   }
 
-  private static CompletableFuture<Long> linkAndCommit(Transaction tx, Transfer transfer) {
+  private CompletableFuture<Long> linkAndCommit(Transaction tx, Transfer transfer) {
     if (transfer.hub != null) {
       tx.link(Basin.id(transfer.entities[0]), HUB_LINK, transfer.hub);
     }
-    return tx.commitAsync();
+    return calls.step(tx::commitAsync, tx::commit);
   }
 
   private List<Link> linksOf(Optional<LinkedEntity> found) {

@@ -64,9 +64,13 @@ public final class Result {
     put("strong_retry_share", ratio(tally.get(Sum.STRONG_RETRIES), tally.get(Sum.STRONG_ATTEMPTS)));
     put("links_per_read", ratio(tally.get(Sum.LINKS_READ), tally.get(Sum.LINK_READS)));
     put("remote_reads_per_commit", ratio(tally.get(Sum.REMOTE_READS), tally.get(Sum.COMMITS)));
+    put("packets_per_commit", ratio(tally.get(Sum.PACKETS), tally.get(Sum.COMMITS)));
     put("weak_lag_ms_max", tally.get(Max.LAG_NANOS) / 1e6);
     put("longest_commit_gap_ms", tally.get(Max.COMMIT_GAP_NANOS) / 1e6);
     put("client_cpu_seconds", tally.get(Sum.CLIENT_CPU_NANOS) / 1e9);
+    put(
+        "client_micros_per_commit",
+        ratio(tally.get(Sum.CLIENT_CPU_NANOS) / 1e3, tally.get(Sum.COMMITS)));
     put("timeline", tally.slices().stream().map(slice -> moment(slice, tally.from())).toList());
   }
 
@@ -89,6 +93,7 @@ public final class Result {
     put("nodes_measured", byNode.size());
     put("server_cpu_seconds", cpuSeconds);
     put("commits_per_core_second", ratio(commits, cpuSeconds));
+    put("server_micros_per_commit", ratio(cpuSeconds * 1e6, commits));
     if (!byNode.isEmpty()) {
       put("busiest_to_median_node_cpu", ratio(byNode.getLast(), byNode.get(byNode.size() / 2)));
     }

@@ -47,6 +47,7 @@ final class Tally {
     LINKS_READ,
     LINK_READS,
     REMOTE_READS,
+    PACKETS,
     CLIENT_CPU_NANOS,
     CUT_SHORT
   }

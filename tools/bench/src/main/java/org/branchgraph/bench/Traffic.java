@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +26,11 @@ final class Traffic {
   private static final int OPERATIONS_PER_DRIVER = 100_000;
   private static final double RAMP_START = 0.1;
   private static final int IN_FLIGHT_MAX = 500_000;
+  private static final int BLOCKED_THREADS_MAX = 10_000;
+
+  /** More waiting clients than this run on virtual threads, as a program's would. */
+  private static final int OWN_THREADS_MAX = 64;
+
   private static final Duration CHURN_LIFE = Duration.ofMillis(500);
 
   /** How operations are started. Rates and clients are for all processes together. */
@@ -41,7 +49,9 @@ final class Traffic {
   private final Scenarios scenarios;
   private final Audit audit;
   private final SplittableRandom seeds;
-  private final Semaphore inFlight = new Semaphore(IN_FLIGHT_MAX);
+  private final int inFlightMax;
+  private final Semaphore inFlight;
+  private final Map<Database, ExecutorService> threadsByClient = new ConcurrentHashMap<>();
   private int churned;
   private volatile boolean stopped;
 
@@ -59,6 +69,8 @@ final class Traffic {
     this.scenarios = scenarios;
     this.audit = audit;
     this.seeds = seeds;
+    inFlightMax = workload.blocking() ? BLOCKED_THREADS_MAX : IN_FLIGHT_MAX;
+    inFlight = new Semaphore(inFlightMax);
   }
 
   /** Whether the current period was given up. */
@@ -93,8 +105,10 @@ final class Traffic {
     tasks.add(() -> churn(churnDraws, tally));
     tasks.add(() -> beside.accept(tally));
     Tasks.together(tasks);
-    inFlight.acquireUninterruptibly(IN_FLIGHT_MAX);
-    inFlight.release(IN_FLIGHT_MAX);
+    inFlight.acquireUninterruptibly(inFlightMax);
+    inFlight.release(inFlightMax);
+    threadsByClient.values().forEach(ExecutorService::close);
+    threadsByClient.clear();
     audit.awaitSamples();
     return tally.merged(team);
   }
@@ -102,13 +116,14 @@ final class Traffic {
   private void addClients(List<Runnable> tasks, int clients, Tally tally) {
     for (int client = team.part(); client < clients; client += team.size()) {
       Draws draws = newDraws();
-      Operations operations = operations(draws, tally);
-      tasks.add(
+      Operations operations = operations(draws, tally, Calls.BLOCKING);
+      Runnable loop =
           () -> {
             for (long now; (now = System.nanoTime()) < tally.to(); ) {
               operations.start(draws.scenario(), now).join();
             }
-          });
+          };
+      tasks.add(clients <= OWN_THREADS_MAX ? onOwnThread("bench-caller", loop) : loop);
     }
   }
 
@@ -119,20 +134,21 @@ final class Traffic {
     for (int i = 0; i < drivers; i++) {
       Draws draws = newDraws();
       // On a thread of its own: a driver that is behind never gives way to virtual threads.
-      tasks.add(
-          () ->
-              CompletableFuture.runAsync(
-                      () -> drive(draws, rate / drivers, tally),
-                      Thread.ofPlatform().name("bench-driver").daemon()::start)
-                  .join());
+      tasks.add(onOwnThread("bench-driver", () -> drive(draws, rate / drivers, tally)));
     }
     if (load.stopsWhenLost) {
       tasks.add(() -> stopWhenLost(rate, tally));
     }
   }
 
+  private static Runnable onOwnThread(String name, Runnable task) {
+    return () ->
+        CompletableFuture.runAsync(task, Thread.ofPlatform().name(name).daemon()::start).join();
+  }
+
   private void drive(Draws draws, double rate, Tally tally) {
-    Operations operations = operations(draws, tally);
+    Calls calls = workload.blocking() ? Calls.blockingOn(this::threadsOf) : Calls.PIPELINED;
+    Operations operations = operations(draws, tally, calls);
     long now = System.nanoTime();
     long began = now;
     double rampNanos = Math.min(workload.rampSeconds() * 1e9, tally.from() - began);
@@ -164,6 +180,15 @@ final class Traffic {
         tally.refused(due, "the generator has too many operations in flight");
       }
     }
+  }
+
+  /** A client gets another thread whenever all that it has are blocked. */
+  private Executor threadsOf(Database client) {
+    return threadsByClient.computeIfAbsent(
+        client,
+        unused ->
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("bench-caller").daemon().factory()));
   }
 
   private void stopWhenLost(double rate, Tally tally) {
@@ -222,8 +247,8 @@ final class Traffic {
     return new Draws(workload, scenarios, seeds.split());
   }
 
-  private Operations operations(Draws draws, Tally tally) {
+  private Operations operations(Draws draws, Tally tally, Calls calls) {
     var edits = new WeakEdits(workload, basin, team, draws);
-    return new Operations(workload, draws, edits, audit, tally);
+    return new Operations(workload, draws, edits, audit, tally, calls);
   }
 }

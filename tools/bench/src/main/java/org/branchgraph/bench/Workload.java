@@ -23,6 +23,7 @@ public record Workload(
     @Omissible @Nullable Double commitsPerSecond,
     @Omissible @Nullable Integer clients,
     @Omissible @Nullable Integer separateClients,
+    @Omissible boolean blocking,
     @Omissible @Nullable Double cacheShare,
     @Omissible @Nullable Double killNodeAtSecond,
     @Omissible double rampSeconds,

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.branchgraph.bench.Bench;
 import org.branchgraph.bench.Result;
 import org.branchgraph.bench.Scratch;
@@ -54,6 +55,11 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "OPTION",
       description = "For its nodes' JVMs; repeats.")
   private List<String> jvmOptions = new ArrayList<>();
+
+  @Option(
+      names = "--no-tls",
+      description = "Let its clients go without TLS, to compare with a store that has none.")
+  private boolean noTls;
 
   @Option(names = "--client-cores", paramLabel = "LIST", description = "Pin this generator.")
   private @Nullable String clientCores;
@@ -116,9 +122,11 @@ final class BenchCommand implements Callable<Integer> {
     if (config == null && (loaded || parts != 1)) {
       throw new UsageException("--loaded and --parts are for a running cluster; pass --config");
     }
-    if (config != null && (nodes != null || serverCores != null || !jvmOptions.isEmpty())) {
+    if (config != null
+        && (nodes != null || serverCores != null || !jvmOptions.isEmpty() || noTls)) {
       throw new UsageException(
-          "--nodes, --server-cores and --jvm-option are for a fresh cluster; leave out --config");
+          "--nodes, --server-cores, --jvm-option and --no-tls are for a fresh cluster;"
+              + " leave out --config");
     }
     if (config != null && workload.killNodeAtSecond() != null) {
       throw new UsageException("kill_node_at_second needs a fresh cluster; leave out --config");
@@ -133,13 +141,15 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Venue prepare(Workload workload, Scratch scratch) {
-    ClusterSpec spec = ClusterSpec.defaults().withCores(serverCores);
+    List<String> tls = noTls ? List.of() : List.of("--tls");
+    ClusterSpec spec = ClusterSpec.defaults().withCores(serverCores).withNodeOptions(tls);
     List<ClusterSpec> specs = new ArrayList<>();
     if (config == null) {
       ClusterSpec tested =
           spec.withNodes(Objects.requireNonNullElse(nodes, 3))
               .withJvmOptions(jvmOptions)
-              .withNodeOptions(workload.nodeOptions());
+              .withNodeOptions(
+                  Stream.concat(tls.stream(), workload.nodeOptions().stream()).toList());
       specs.add(workload.gc() ? tested.withRetention(Venue.RETENTION) : tested);
     }
     boolean ownPartner = workload.sync() && partner == null && part == 0;

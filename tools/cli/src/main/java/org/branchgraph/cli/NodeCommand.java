@@ -51,6 +51,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "Clients use PORT, peers PORT+1 and HTTP PORT+2. Default: ${DEFAULT-VALUE}.")
   private String listen = "127.0.0.1:7400";
 
+  @Option(names = "--tls", description = "Serve clients over TLS on loopback too.")
+  private boolean tls;
+
   @Option(
       names = "--seeds",
       required = true,
@@ -169,6 +172,7 @@ final class NodeCommand implements Callable<Integer> {
         trustsDiskAfterBoot,
         credentials,
         address,
+        tls || !address.isLoopback(),
         seeds.stream().map(Address::parse).toList(),
         founders,
         rules(),

@@ -110,6 +110,24 @@ class BenchTest {
   }
 
   @Test
+  void blockingCallersRunTheMixOverTlsAndItsCostIsCounted() {
+    List<Object> arguments = new ArrayList<>(List.of("bench", "../../workloads/packed.json"));
+    TINY.forEach(field -> arguments.add("--set=" + field));
+    arguments.addAll(
+        List.of(
+            "--set=blocking=true",
+            "--set=commits_per_second=100",
+            "--set=separate_clients=3",
+            "--set=mix.strong=10"));
+    JsonNode result = Cli.json(arguments.toArray());
+    assertThat(result.get("client_tls").asBoolean()).isTrue();
+    assertThat(result.get("edits_stored").asInt()).isPositive();
+    assertThat(result.get("amounts_checked").asInt()).isPositive();
+    assertThat(result.get("packets_per_commit").asDouble()).isGreaterThan(1);
+    assertThat(result.get("server_micros_per_commit").asDouble()).isPositive();
+  }
+
+  @Test
   void refusesAnUnknownFieldBeforeStartingAnything() {
     Cli run = Cli.run("bench", "../../workloads/mix.json", "--set", "graph.size=5");
     assertThat(run.exitCode()).isEqualTo(1);

@@ -42,7 +42,7 @@ record Launcher(Layout layout, ClusterSpec spec, boolean detached) {
         Config.load(Files.exists(existing) ? existing : credentials().resolve("client.json"))
             .withNodes(addresses(spec.nodes()));
     try {
-      return admin.ca().isEmpty()
+      return admin.ca().isEmpty() && !isGiven("--tls")
           ? admin
           : admin.withCa(Files.readString(hostCredentials().resolve("ca.pem")));
     } catch (IOException e) {
