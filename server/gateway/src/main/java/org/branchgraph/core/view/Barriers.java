@@ -2,15 +2,16 @@ package org.branchgraph.core.view;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -20,6 +21,7 @@ import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Router;
 
 /**
@@ -29,6 +31,7 @@ import org.branchgraph.core.shard.route.Router;
 final class Barriers {
 
   private final Router router;
+  private final Bundles bundles;
   private final Catalog catalog;
   private final Clock clock;
   private final Lane lane;
@@ -41,6 +44,7 @@ final class Barriers {
     this.catalog = catalog;
     this.clock = clock;
     lane = router.lane();
+    bundles = new Bundles(router);
   }
 
   long pass(Branch branch, Deadline deadline) {
@@ -69,7 +73,9 @@ final class Barriers {
             .mapToLong(branch -> branch.getMirror() ? 0 : branch.getForkedAt())
             .reduce(0, Math::max);
     for (int tries = 0; ; tries++) {
-      List<ReplicaStatus> before = onShards(branches, deadline, shard -> status(shard, deadline));
+      List<ReplicaStatus> before =
+          onShards(
+              branches, ShardCalls.LEADER_STATUS, StatusRequest.getDefaultInstance(), deadline);
       long stamp =
           before.stream()
                   .mapToLong(ReplicaStatus::getClock)
@@ -77,7 +83,8 @@ final class Barriers {
               + margin;
 
       List<ReplicaStatus> after =
-          onShards(branches, deadline, shard -> closeShard(shard, stamp, deadline));
+          onShards(
+              branches, ShardCalls.UPKEEP, Upkeep.newBuilder().setClose(stamp).build(), deadline);
       // A majority in the same term proves that whoever gave the clock was no deposed leader.
       if (reigns(before).equals(reigns(after))) {
         return stamp;
@@ -86,19 +93,9 @@ final class Barriers {
     }
   }
 
-  private ReplicaStatus closeShard(Shard shard, long stamp, Deadline deadline) {
-    return router.leaderCall(
-        shard.getId(), ShardCalls.UPKEEP, Upkeep.newBuilder().setClose(stamp).build(), deadline);
-  }
-
-  private ReplicaStatus status(Shard shard, Deadline deadline) {
-    StatusRequest request = StatusRequest.getDefaultInstance();
-    return router.leaderCall(shard.getId(), ShardCalls.LEADER_STATUS, request, deadline);
-  }
-
   /** Calls each shard once, however many of the branches it holds. */
-  private List<ReplicaStatus> onShards(
-      List<Branch> branches, Deadline deadline, Function<Shard, ReplicaStatus> call) {
+  private <Q extends MessageLite> List<ReplicaStatus> onShards(
+      List<Branch> branches, Method<Q, ReplicaStatus> method, Q request, Deadline deadline) {
     return router.routed(
         deadline,
         map -> {
@@ -107,12 +104,14 @@ final class Barriers {
             int layer = branch.getId();
             map.shardsOf(layer).forEach(shard -> lastLayers.merge(shard, layer, Math::max));
           }
-          List<Promise<ReplicaStatus>> calls = new ArrayList<>();
+          List<Integer> ids = lastLayers.keySet().stream().map(Shard::getId).toList();
+          List<Promise<ReplicaStatus>> calls = bundles.callLeaders(ids, method, request, deadline);
+          List<ReplicaStatus> statuses = new ArrayList<>(calls.size());
           lastLayers.forEach(
               (shard, layer) ->
-                  calls.add(
-                      lane.spawn(() -> Router.requireUnsplit(layer, shard, call.apply(shard)))));
-          return Promise.awaitAll(calls);
+                  statuses.add(
+                      Router.requireUnsplit(layer, shard, calls.get(statuses.size()).await())));
+          return statuses;
         });
   }
 

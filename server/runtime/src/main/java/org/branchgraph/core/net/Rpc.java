@@ -89,6 +89,15 @@ public final class Rpc {
     return equals(target) ? 0 : target.laneIndex;
   }
 
+  /** A slot by which calls come to this lane. */
+  public int ownSlot() {
+    int slot = 0;
+    while (!equals(localEndpoints.apply(slot))) {
+      slot++;
+    }
+    return slot;
+  }
+
   public String self() {
     return network.self();
   }

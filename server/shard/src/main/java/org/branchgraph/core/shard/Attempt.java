@@ -42,6 +42,16 @@ public record Attempt(CommitId id, int number) {
         : id.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
   }
 
+  /** For an attempt that cannot have committed below the stamp. */
+  public Refusal refusal(Refusal.Effect effect, long since) {
+    return Refusal.newBuilder()
+        .setId(id)
+        .setAttempt(number)
+        .setSince(since)
+        .setEffect(effect)
+        .build();
+  }
+
   /** With stamp 0, the decision to abort. */
   public Decision decided(long stamp) {
     return Decision.newBuilder().setId(id).setAttempt(number).setStamp(stamp).build();

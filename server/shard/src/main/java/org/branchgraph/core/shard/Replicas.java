@@ -25,6 +25,7 @@ import org.branchgraph.core.shard.leader.Leader;
 import org.branchgraph.core.shard.leader.ReadLeases;
 import org.branchgraph.core.shard.leader.Recovery;
 import org.branchgraph.core.shard.read.TypeLists;
+import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.shard.state.Footprint;
@@ -74,9 +75,10 @@ public final class Replicas {
 
     router.findReplicasWith(replicas::get, () -> Replica.stored(store));
     Outcomes outcomes = new Outcomes(router);
-    recovery = new Recovery(rpc.lane(), clock, outcomes);
+    recovery = new Recovery(rpc, clock, outcomes);
     idChecks = new IdChecks(rpc.lane(), outcomes);
     serve();
+    Bundles.serve(rpc);
     rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import org.branchgraph.core.net.Method;
 
@@ -20,6 +21,10 @@ public final class ShardCalls {
 
   public static final Method<Refusal, Fate> REFUSE =
       new Method<>("shard.refuse", Refusal.parser(), Fate.parser());
+
+  /** The one call that goes the other way: to the slot and the gateway that a prepare names. */
+  public static final Method<CoordinatesRequest, BoolValue> COORDINATES =
+      new Method<>("gateway.coordinates", CoordinatesRequest.parser(), BoolValue.parser());
 
   /** Fails with {@code CONFLICT} if the reads do not hold. */
   public static final Method<RefreshRequest, Empty> REFRESH =

@@ -2,6 +2,7 @@ package org.branchgraph.sim.world;
 
 import java.nio.ByteBuffer;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.shard.route.Bundles;
 
 /** What a tap can tell from a frame's header. */
 public final class Frames {
@@ -18,8 +19,11 @@ public final class Frames {
     return calls(frame, method.name());
   }
 
+  /** Whether it is such a call, or a bundle of them. */
   public static boolean calls(byte[] frame, String method) {
-    return isRequest(frame) && ByteBuffer.wrap(frame).getInt(METHOD_OFFSET) == method.hashCode();
+    int called = ByteBuffer.wrap(frame).getInt(METHOD_OFFSET);
+    return isRequest(frame)
+        && (called == method.hashCode() || called == Bundles.nameFor(method).hashCode());
   }
 
   /** For a call to a shard and for its answer, the shard's id. */

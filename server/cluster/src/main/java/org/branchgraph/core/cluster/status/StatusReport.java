@@ -204,6 +204,13 @@ public final class StatusReport {
         shard -> !shard.getLeader().isEmpty() && !shard.getHealthy());
     shardProblem(
         "Weak reads may lag by more than 5 s", shard -> shard.getLagMillis() > LAG_WARNING_MILLIS);
+    addProblem(
+        "A commit has been undecided for over 5 s, so work on its records waits",
+        census.answers().stream()
+            .flatMap(report -> report.getReplicasList().stream())
+            .filter(replica -> replica.getUndecidedMillis() > LAG_WARNING_MILLIS)
+            .map(replica -> Groups.name(replica.getGroup()))
+            .toList());
     nodeProblem(
         "Its messages take over 30 ms longer than its peers', so others lead in its place",
         node ->

@@ -27,6 +27,7 @@ import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Stamped;
+import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.commit.Participants.Share;
@@ -34,6 +35,7 @@ import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.plan.Work;
 import org.branchgraph.core.view.BranchReader;
 import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one commit to its end. No request is ever sent twice: an attempt with no answer is settled
@@ -45,6 +47,11 @@ public final class Committer {
   private static final int FEW_SHARDS = 32;
 
   private static final long BARRIER_MILLIS = 2000;
+  private static final long BARRIER_WAIT_MILLIS = 20;
+
+  /** A barrier on healthy shards takes no longer than so many refused attempts. */
+  private static final int TRIES_PER_BARRIER = 5;
+
   private static final int TRIES_BEFORE_WIDE_BARRIER = 3;
   private static final long PART_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
 
@@ -52,6 +59,7 @@ public final class Committer {
   private final Clock clock;
   private final Views views;
   private final Outcomes outcomes;
+  private final Coordinator coordinator;
   private final ReplicaRoom room;
   private final ShardWindows shardWindows;
   private final AddWindows addWindows;
@@ -60,12 +68,16 @@ public final class Committer {
   private int unanswered;
   private boolean retried;
 
+  /** A stamp that all of the branch's shards have closed since the commit began. */
+  private @Nullable Promise<Long> barrier;
+
   /** What all of a lane's commits share. */
   public record Factory(
       Router router,
       Clock clock,
       Views views,
       Outcomes outcomes,
+      Coordinator coordinator,
       ReplicaRoom room,
       ShardWindows shardWindows,
       AddWindows addWindows) {
@@ -79,6 +91,7 @@ public final class Committer {
     clock = shared.clock();
     views = shared.views();
     outcomes = shared.outcomes();
+    coordinator = shared.coordinator();
     room = shared.room();
     shardWindows = shared.shardWindows();
     addWindows = shared.addWindows();
@@ -96,6 +109,7 @@ public final class Committer {
       if (clock.isAgreed()) {
         whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);
       }
+      long beganNanos = router.lane().nanos();
       try {
         return router.routed(
             deadline,
@@ -105,7 +119,7 @@ public final class Committer {
             });
       } catch (Failure failure) {
         if (failure.kind() == UNORDERED) {
-          placeAfterAllAcknowledged(whole, tries);
+          placeAfterAllAcknowledged(whole, tries, (router.lane().nanos() - beganNanos) / 1_000_000);
         } else if (failure.kind() != LOCKED && failure.kind() != WRONG_REPLICA) {
           throw failure;
         }
@@ -128,23 +142,28 @@ public final class Committer {
 
   /**
    * To wait for the other commit's decision would have prepares wait for each other, and most of
-   * them abort.
+   * them abort. But the barrier needs every shard, and one may be stuck. So the commit also keeps
+   * trying without it, and passes once the decision has come.
    */
-  private void placeAfterAllAcknowledged(CommitRequest.Builder whole, int tries) {
+  private void placeAfterAllAcknowledged(CommitRequest.Builder whole, int tries, long tryMillis) {
     CatalogView map = router.map();
     Branch branch = map.branch(whole.getLayer());
     boolean wide = map.firstShardsOf(whole.getLayer(), FEW_SHARDS + 1).size() > FEW_SHARDS;
     if (branch == null || branch.getMirror() || (wide && tries < TRIES_BEFORE_WIDE_BARRIER)) {
       return;
     }
-    try {
-      long latest = views.latest(branch, deadline.halfWithin(BARRIER_MILLIS)).stamp();
-      whole.setAfter(Math.max(whole.getAfter(), latest)).setAfterAllAcknowledged(true);
-    } catch (Failure failure) {
-      // Some other shard may be down. The next try can still pass once the decision has come.
-      if (!failure.isTransient()) {
-        throw failure;
-      }
+    if (barrier == null || barrier.failure() != null) {
+      Deadline patience = deadline.halfWithin(BARRIER_MILLIS);
+      barrier = router.lane().spawn(() -> views.latest(branch, patience).stamp());
+    }
+    if (!barrier.endsBy(deadline.halfWithin(BARRIER_WAIT_MILLIS + TRIES_PER_BARRIER * tryMillis))) {
+      return;
+    }
+    Failure failure = barrier.failure();
+    if (failure == null) {
+      whole.setAfter(Math.max(whole.getAfter(), barrier.await())).setAfterAllAcknowledged(true);
+    } else if (!failure.isTransient()) {
+      throw failure;
     }
   }
 
@@ -154,7 +173,9 @@ public final class Committer {
       entries += whole.getReads(i).getSpansCount();
     }
     return new Work(deadline)
-        .compute(Weights.ENTRY * entries, () -> requireSmallEnough(Participants.split(map, whole)));
+        .compute(
+            Weights.ENTRY * entries,
+            () -> requireSmallEnough(Participants.split(map, whole, coordinator)));
   }
 
   private long attempt(CatalogView map, CommitRequest whole) {
@@ -190,17 +211,18 @@ public final class Committer {
     if (deadline.passed()) {
       throw UNAVAILABLE.because("the commit could not be sent in time; try again");
     }
-    List<Promise<Stamped>> replies = new ArrayList<>(leaders.length);
-    int tries = unanswered + (leaders.length > FEW_SHARDS ? 2 : 0);
+    List<Bundles.Call<CommitRequest>> calls = new ArrayList<>(leaders.length);
     for (int i = 0; i < leaders.length; i++) {
-      Share part = parts.get(i);
-      Deadline patience = router.oneTry(deadline, tries, part.request());
-      replies.add(
-          router.send(leaders[i], part.shard(), ShardCalls.COMMIT, part.request(), patience));
+      calls.add(new Bundles.Call<>(leaders[i], parts.get(i).shard(), parts.get(i).request()));
     }
-    return leaders.length == 1 && replies.getFirst().settle() == null
-        ? replies.getFirst().await().getStamp()
-        : conclude(parts, replies);
+    int tries = unanswered + (leaders.length > FEW_SHARDS ? 2 : 0);
+    List<Promise<Stamped>> replies =
+        new Bundles(router).sendOnce(calls, ShardCalls.COMMIT, deadline, tries);
+    if (leaders.length == 1 && replies.getFirst().settle() == null) {
+      return replies.getFirst().await().getStamp();
+    }
+    Attempt attempt = Attempt.of(parts.getFirst().request());
+    return coordinator.during(attempt, () -> conclude(attempt, parts, replies));
   }
 
   private static List<Share> requireSmallEnough(List<Share> parts) {
@@ -215,14 +237,13 @@ public final class Committer {
     return parts;
   }
 
-  private long conclude(List<Share> parts, List<Promise<Stamped>> replies) {
-    Attempt attempt = new Attempt(parts.getFirst().request().getId(), attempts);
+  private long conclude(Attempt attempt, List<Share> parts, List<Promise<Stamped>> replies) {
     List<Integer> shards = parts.stream().map(Share::shard).toList();
     long stamp = 0;
     Failure refusal = null;
     Failure readsUnchecked = null;
     List<Integer> involved = new ArrayList<>(shards.size());
-    boolean unknown = false;
+    List<Integer> silent = new ArrayList<>(0);
     for (int i = 0; i < replies.size(); i++) {
       Failure failure = replies.get(i).settle();
       if (failure != null && !isVerdict(failure) && parts.get(i).request().getReadsCount() > 0) {
@@ -231,7 +252,7 @@ public final class Committer {
       if (failure == null) {
         stamp = Math.max(stamp, replies.get(i).await().getStamp());
       } else if (isSilence(failure)) {
-        unknown = true;
+        silent.add(shards.get(i));
       } else {
         boolean tellsMore = refusal == null || refusal.isTransient() || failure.kind() == CONFLICT;
         refusal = tellsMore ? failure : refusal;
@@ -246,19 +267,22 @@ public final class Committer {
       }
       // An edit that failed because of a stale read deserves another run, not an error.
       throw isSilence(readsUnchecked) ? lostWithLeader() : readsUnchecked;
-    } else if (unknown) {
-      return settle(attempt, shards);
+    } else if (!silent.isEmpty()) {
+      return settle(attempt, shards, silent, stamp);
     } else if (shards.size() > 1) {
       outcomes.announce(attempt.decided(stamp), shards);
     }
     return stamp;
   }
 
-  private long settle(Attempt attempt, List<Integer> shards) {
-    unanswered++;
+  private long settle(Attempt attempt, List<Integer> shards, List<Integer> silent, long prepared) {
+    int tries = unanswered++;
     long stamp;
     try {
-      stamp = outcomes.settle(attempt, shards, attempt.id().getSent(), deadline);
+      stamp =
+          shards.size() == 1
+              ? outcomes.settle(attempt, shards, attempt.id().getSent(), deadline)
+              : coordinator.settle(attempt, shards, silent, prepared, tries, deadline);
     } catch (Failure failure) {
       throw OUTCOME_UNKNOWN.because(
           "the commit was sent, but its fate is not known yet (%s); resolve it to find out"

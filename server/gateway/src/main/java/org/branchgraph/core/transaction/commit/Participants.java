@@ -14,6 +14,7 @@ import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.Keepers;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.Writes;
 
@@ -25,7 +26,7 @@ public final class Participants {
   private Participants() {}
 
   /** In the order of their shards. */
-  static List<Share> split(CatalogView map, CommitRequest whole) {
+  static List<Share> split(CatalogView map, CommitRequest whole, Coordinator coordinator) {
     int layer = whole.getLayer();
     Shard only = map.onlyShardOf(layer);
     if (only != null) {
@@ -50,14 +51,23 @@ public final class Participants {
     for (Reads reads : whole.getReadsList()) {
       split(map, layer, reads).forEach((shard, part) -> partOf.apply(shard).addReads(part));
     }
+    if (parts.size() > 1) {
+      parts.values().forEach(coordinator::sign);
+      listParticipants(parts);
+    }
     List<Share> requests = new ArrayList<>(parts.size());
-    parts.forEach(
-        (shard, part) ->
-            requests.add(
-                new Share(
-                    shard,
-                    (parts.size() > 1 ? part.addAllParticipants(parts.keySet()) : part).build())));
+    parts.forEach((shard, part) -> requests.add(new Share(shard, part.build())));
     return requests;
+  }
+
+  private static void listParticipants(SortedMap<Integer, CommitRequest.Builder> parts) {
+    List<Integer> all = List.copyOf(parts.keySet());
+    List<Integer> keepers = Keepers.among(all);
+    parts.forEach(
+        (shard, part) -> {
+          boolean keeps = keepers.contains(shard);
+          part.addAllParticipants(keeps ? all : keepers).setOnlyKeepers(!keeps);
+        });
   }
 
   /** Sorted records lie together on each shard, so the parts share their bytes. */

@@ -7,7 +7,9 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.Command;
+import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Fate;
 import org.branchgraph.core.shard.Prepared;
@@ -15,6 +17,7 @@ import org.branchgraph.core.shard.Refusal;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Writes;
 import org.branchgraph.core.shard.route.Outcomes;
+import org.branchgraph.core.shard.state.Prepares;
 
 /**
  * A leader's answers to those who ask what became of a commit. Finding one may take longer than
@@ -69,6 +72,18 @@ final class Fates {
   private Fate find(Refusal refusal) {
     Shard shard = replica.shard();
     CommitId id = refusal.getId();
+    Attempt attempt = new Attempt(id, refusal.getAttempt());
+    if (refusal.getEffect() == Refusal.Effect.LEAVE && leader.preparedAt(attempt) != 0) {
+      if (replica.state.prepares.get(attempt) == null) {
+        leader.proposer.nextEntry().await();
+      }
+      if (replica.state.prepares.get(attempt) instanceof Prepares.Undecided applied) {
+        return Fate.newBuilder().addPrepared(brief(applied.prepared(), refusal)).build();
+      }
+      leader.requireLeading();
+    } else if (refusal.getEffect() == Refusal.Effect.WITHDRAW && !mayBeBound(attempt)) {
+      leader.proposer.append(Command.newBuilder().setDecision(attempt.decided(0)).build());
+    }
     refusing.merge(id, refusal.getAttempt(), Math::max);
     leader.proposer.append(Command.newBuilder().setRefusal(refusal).build()).await();
     refusing.remove(id, refusal.getAttempt());
@@ -76,11 +91,7 @@ final class Fates {
 
     // In this order, because a decision moves a commit from the one place to the other.
     Fate.Builder fate = Fate.newBuilder().setShard(shard);
-    for (Prepared each : replica.state.prepares.of(id)) {
-      Prepared.Builder brief = each.toBuilder();
-      brief.setRequest(Writes.cleared(each.getRequest()));
-      fate.addPrepared(brief);
-    }
+    replica.state.prepares.of(id).forEach(each -> fate.addPrepared(brief(each, refusal)));
     Decision committed =
         replica.committedUnder(id, refusal.getSince()).stream()
             .max(Comparator.comparing(each -> each.getAttempt() == refusal.getAttempt()))
@@ -92,5 +103,22 @@ final class Fates {
       throw Outcomes.forgotten();
     }
     return fate.build();
+  }
+
+  /**
+   * Whether anybody but its gateway may have been told that the attempt is prepared here. They have
+   * left a refusal, unless that has expired.
+   */
+  private boolean mayBeBound(Attempt attempt) {
+    return refusedUpTo(attempt.id()) >= attempt.number()
+        || attempt.id().getSent() + Attempt.ADMISSION_WINDOW < leader.proposer.now();
+  }
+
+  /** Whoever asks about one attempt knows its participants already. */
+  private static Prepared brief(Prepared prepared, Refusal refusal) {
+    CommitRequest.Builder request = Writes.cleared(prepared.getRequest());
+    return prepared.toBuilder()
+        .setRequest(refusal.getAttempt() == Attempt.ALL ? request : request.clearParticipants())
+        .build();
   }
 }

@@ -312,7 +312,7 @@ public final class Leader {
   }
 
   /** 0 unless the attempt is prepared here, and undecided. */
-  private long preparedAt(Attempt attempt) {
+  long preparedAt(Attempt attempt) {
     Prepares.Undecided applied = state.prepares.get(attempt);
     return applied == null ? preparing.getOrDefault(attempt, 0L) : applied.prepared().getStamp();
   }

@@ -363,6 +363,11 @@ public final class Router {
     return reply;
   }
 
+  /** Learns from an answer that came in a bundle. */
+  public void noteReply(String node, int shard, @Nullable Failure failure) {
+    note(node, route(shard), failure);
+  }
+
   /** The replicas that are thought to answer: this node's, the best, others, slow ones. */
   private List<String> candidates(int shard, Patience patience) {
     List<String> nodes = members(shard);

@@ -125,8 +125,12 @@ public final class ShardState {
 
   /** The stamp up to which the store holds all of the layer; for layer 0, of every layer. */
   public long safe(int layer) {
-    long safe = Math.min(closed(), readableUntil(layer));
-    return Math.min(safe, prepares.below(layer));
+    return Math.min(served(layer), prepares.below(layer));
+  }
+
+  /** As {@link #safe}, for the records that no undecided prepare writes. */
+  public long served(int layer) {
+    return Math.min(closed(), readableUntil(layer));
   }
 
   private long readableUntil(int layer) {
