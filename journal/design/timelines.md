@@ -76,10 +76,50 @@ A take-over stores the range as the timeline's `Rollback`, and draws a new timel
 - The range is stored before the take-over moves the clock. The timeline of that leap would make it look like a return to a copy.
 - Drawing a timeline after each suspected suspension was rejected by reading: any client with a wrong clock raises that suspicion, and would use up the list.
 
+## Witnesses: when no record says where two histories parted
+
+A rollback with memory, a commit and a restart leave the very timelines of a return to a snapshot of the disk. `parted_at` then includes that commit, and a rescue undid it. So `parted_at` is only an upper bound,
+unless both histories have a start from the same commits, as after a cold copy.
+
+| Option | Result |
+| --- | --- |
+| Trust only the last sync that both have | Not built. It refuses every rescue in which the source committed between that sync and the snapshot, which is nearly all |
+| Send every commit's stamp, or a filter of them, with each sync | Not built. It is exact, and makes the nightly sync grow with the commits instead of the changed records |
+| Refuse if the lost copy has an older version than the base | Not built. It misses a record that both runs wrote |
+| Demand a *witness* wherever the two differ | Chosen (`merge/Witnesses`) |
+
+Copies keep their versions' stamps, and a stamp names the shard that issued it. A version that both snapshots have, with one key, stamp and value, shows that both had that shard's log up to there.
+That answers the objection in the first table: a version which the copy lacks was overwritten there if a later one of its shard has a witness. If none has, the merge is refused.
+A record of which the base has no version may have had a deletion that is pruned. It passes only if every shard is proven to its end, or up to the horizon.
+
+- `sent_until` looked like a safe place to start the scan. It is not, since a backup after the rollback raises it past the new commit. So the whole base is read.
+- A study that travels as a difference from a later mirror shows that mirror's stamps, which would be false witnesses. So a study now brings its fork point if that is lost, and a view that stands on anything later has no witnesses.
+- Letting `--prefer source` pass the refusal was rejected. It would give up the source's props without listing them. `--allow-unrelated` is the way forward instead, and lists each as a conflict.
+
+The cost is a refusal where the lost history overwrote all that a shard's last surviving commits wrote. Those rescues used to work. The two clusters then hold the same records and timelines as after the harmful rollback.
+Ordinary syncs and merges pay nothing for this check.
+
+## Marks on the shards: a catalog that is newer than a shard
+
+The catalog alone vouched for what was sent. If its snapshot was from after a sync and a shard's from before, the mirror kept a commit that the source lacked.
+
+| Option | Result |
+| --- | --- |
+| Compare digests before each sync | Not built. It reads the whole graph every night |
+| A take-over always sends the whole state | Not built. Ordinary syncs, exports and backups would stay wrong, and nobody would know to take over |
+| Record each shard's last commit with the plan, and compare at the next era | Not built. A commit in an era too short to be recorded would hide the gap, and a resume with memory has no era |
+| Each shard logs the plan's stamp before the catalog does | Chosen (`ShardMarker`, `SentMarks`) |
+
+A mark names the one that the catalog expects, and a shard that lacks that one stays where it is. So a plan that dies halfway cannot wipe out the sign. The loss is recorded as a revival's is, and mirrors, files and backups need nothing new.
+
+The first version checked only in plans. A test then merged a study before any sync, and the merge left the lost commit out without a word. So a merge of a copy that descends from a branch of this cluster checks that branch's shards too.
+
+A plan costs two more small log entries on each shard of its branches and their ancestors, and one more catalog read and update, whatever the size of the data. Those shards need a leader, also the ancestors'.
+A shard that lacks a mark counts as having lost something even if it was idle, and the loss applies to all branches, as after a revival.
+
 ## What it does not cover
 
-- A rollback with memory, then commits, and then a restart or leap before any partner has shown it. The record is that of an ordinary return to a copy. A take-over by files shows the source nothing either.
-- Snapshots in which the catalog is newer than a shard, with a sync in between. The catalog vouches for a commit that the shard lacks, and the mirror keeps it.
+The marks are on a source's own branches. A *partner* whose nodes are put back from snapshots with an incoming sync between them has not been examined.
 
 ## Tests
 

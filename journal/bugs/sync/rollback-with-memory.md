@@ -10,6 +10,6 @@
 
 **Cost.** That take-over needs an admin, since the range holds for all partners. Nobody knows the moment of the snapshot, so a rescue is refused if the source has a commit between the last shared sync and the study's start.
 
-**Still open.** If the source commits and then restarts before it has learnt of the rollback, the merge still undoes those commits.
+**With a restart.** If the source committed and then restarted before it had learnt of the rollback, the merge still undid those commits, since the timelines were those of a return to a copy. The merge now [looks for witnesses](../../design/timelines.md#witnesses-when-no-record-says-where-two-histories-parted) in the records, and refuses without them.
 
 **Tests.** `RunningCopiesTest`.

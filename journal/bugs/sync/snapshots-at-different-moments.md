@@ -10,6 +10,6 @@
 
 **Cost.** Up to a kilobyte for each of the last 33 timelines. With commits on over 64 shards, a rescue onto running snapshots is refused if the lost history had restarted since.
 
-**Still open.** If a sync falls between the two snapshots, and the catalog is in the later one, the source does not notice that it has lost a commit which it sent. The mirror keeps that commit, also through a take-over, until it is deleted and synced afresh. A cluster needs more nodes than replicas for this.
+**With a sync between the snapshots.** If the catalog was in the later one, the source did not notice that it had lost a commit which it had sent. The mirror kept that commit, also through a take-over. Now [each shard logs the stamp of a sync](../../design/timelines.md#marks-on-the-shards-a-catalog-that-is-newer-than-a-shard), and one that lacks it is treated like a revived shard.
 
 **Tests.** `RunningCopiesTest`.

@@ -53,7 +53,8 @@ final class MergeCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-unrelated",
-      description = "Take an empty base if the two have no common history.")
+      description =
+          "Take an empty base if the two have no common history, or none that can be shown.")
   private boolean allowUnrelated;
 
   @Mixin private SelectionOptions only;

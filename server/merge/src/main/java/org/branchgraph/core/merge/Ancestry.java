@@ -176,7 +176,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
    * What a copy stands on beyond the point that its original was forked at. Where the original
    * merged the same snapshots as its parent, the copy's markers lie there.
    */
-  private List<Stretch> borrowed(View view) {
+  List<Stretch> borrowed(View view) {
     CatalogView catalog = gateway.catalog().view();
     Descents descents = new Descents(catalog);
     List<Stretch> stretches = new ArrayList<>();

@@ -41,6 +41,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.sync.lineage.Markers;
+import org.branchgraph.core.sync.send.ShardMarker;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,8 @@ final class Merge {
       return earlier;
     }
     View into = targetView.get();
+    ShardMarker.checkAncestors(gateway, source, deadline.get());
+    ShardMarker.checkAncestors(gateway, into, deadline.get());
     Ancestry ancestry = new Ancestry(gateway, deadline);
     Map<GlobalBranch, Long> offered =
         ancestry.beyond(source, ancestry.held(into, target, ancestry.descent(source).keySet()));

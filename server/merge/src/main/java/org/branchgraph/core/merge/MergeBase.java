@@ -98,9 +98,14 @@ final class MergeBase {
     for (GlobalSnapshot base : candidates) {
       if (!rivals.sideHad(view(base), source, offered)
           || !rivals.sideHad(view(base), target, held)) {
+        if (request.getAllowUnrelated()) {
+          return List.of(Delta.NOTHING);
+        }
         throw EXPIRED.because(
-            ("the sides come from two histories of one cluster, which parted at a return to a cold copy or a revival,"
-                    + " and perhaps only one has all of %s; take what you need with `diff` or `export`")
+            ("the sides come from two histories of one cluster, which parted at a return to a copy or a revival,"
+                    + " and perhaps only one has all of %s; take what you need with `diff` or `export`,"
+                    + " or merge with --allow-unrelated, which makes a conflict of every value that differs"
+                    + " and sees nothing that either has removed")
                 .formatted(stored.describe(base)));
       }
     }

@@ -2,6 +2,7 @@ package org.branchgraph.core.merge;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.CatalogView;
@@ -18,6 +19,9 @@ import org.branchgraph.core.view.View;
  * {@code main} at noon in one history of its cluster, while the base is {@code main} at noon in
  * another. Such a base serves only if it has no commit from after the two parted, as when a cluster
  * was put back from an older copy. Any later commit would pass for one that the side has undone.
+ *
+ * <p>Timelines give the latest point at which they can have parted. A rollback with memory leaves
+ * no record, so unless both began from the same commits, {@link Witnesses} must show the rest.
  */
 record RivalHistories(
     CatalogView catalog, Histories histories, Ancestry ancestry, StoredSnapshots stored) {
@@ -31,7 +35,7 @@ record RivalHistories(
             .filter(each -> GlobalBranch.of(each.name()).equals(branch))
             .filter(each -> each.name().getStamp() >= placed.name().getStamp())
             .toList();
-    if (inherited.stream().anyMatch(each -> covers(each, placed, base))) {
+    if (inherited.stream().anyMatch(each -> covers(each, side, placed, base))) {
       return true;
     }
     long last = held.getOrDefault(branch, 0L);
@@ -48,16 +52,33 @@ record RivalHistories(
   private boolean covers(GlobalSnapshot merged, Placed placed, View base) {
     return stored
         .view(merged)
-        .map(view -> covers(histories.place(view.top()), placed, base))
+        .map(view -> covers(histories.place(view.top()), view, placed, base))
         .orElseGet(() -> merged.getCluster() == placed.name().getCluster() && !stored.isLost(base));
   }
 
-  private boolean covers(Placed holder, Placed placed, View base) {
+  /** The heir is the holder, or descends from it. */
+  private boolean covers(Placed holder, View heir, Placed placed, View base) {
     long parting = histories.holdsUntil(holder, placed);
-    return parting != 0
-        && base.layers().stream()
-            .filter(layer -> layer.stamp() > parting)
-            .map(layer -> new Stretch(Snapshots.branch(catalog, layer.id()), layer, parting))
-            .noneMatch(ancestry::hasCommit);
+    if (parting == Long.MAX_VALUE) {
+      return true;
+    } else if (parting == 0 || hasCommitAfter(base, parting)) {
+      return false;
+    }
+    return histories.startedAlike(holder, placed)
+        || new Witnesses(ancestry, base, viewOf(holder).orElse(heir)).showBaseWasHeld();
+  }
+
+  private boolean hasCommitAfter(View base, long parting) {
+    return base.layers().stream()
+        .filter(layer -> layer.stamp() > parting)
+        .map(layer -> new Stretch(Snapshots.branch(catalog, layer.id()), layer, parting))
+        .anyMatch(ancestry::hasCommit);
+  }
+
+  private Optional<View> viewOf(Placed snapshot) {
+    return Stream.of(snapshot.name(), LostCopies.alias(snapshot.name()))
+        .flatMap(stored::views)
+        .filter(view -> histories.place(view.top()).mark().timeline() == snapshot.mark().timeline())
+        .findFirst();
   }
 }

@@ -10,7 +10,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
 
-/** The stamps at which a sync or backup may have carried commits that a revival has given up. */
+/**
+ * The stamps at which a sync or backup may have carried commits that a shard has lost, in a revival
+ * or by a return to a copy that is older than the catalog.
+ */
 public final class LostCommits {
   /**
    * Keyed by the last stamp that surely lost nothing, and the shard's range of positions; the last
@@ -37,7 +40,13 @@ public final class LostCommits {
     update.put(SENT, "", Int64Value.of(Math.max(stamp, lastSent(update))));
   }
 
-  public static void after(Catalog.Update update, Shard shard, long kept) {
+  /** Records that each of the shards may lack what was sent after its stamp. */
+  public static void after(Catalog.Update update, Map<Shard, Long> kept) {
+    kept.forEach((shard, stamp) -> after(update, shard, stamp));
+    SentMarks.forget(update, kept.keySet());
+  }
+
+  private static void after(Catalog.Update update, Shard shard, long kept) {
     long sent = lastSent(update);
     if (sent > kept) {
       String key =

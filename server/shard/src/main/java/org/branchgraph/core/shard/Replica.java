@@ -230,6 +230,7 @@ public final class Replica implements StateMachine {
             .setSafe(state.safe(layer))
             .setEra(era())
             .setEraStart(eraStart())
+            .setSent(state.progress().getSent())
             .setAppliedIndex(appliedIndex());
     if (leader != null) {
       status.setTerm(leader.proposer.term()).setClock(leader.proposer.now());

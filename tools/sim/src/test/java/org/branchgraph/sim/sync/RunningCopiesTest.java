@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Timeline;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.OwnTimelines;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.pump.Pump;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimUser;
@@ -209,48 +212,181 @@ class RunningCopiesTest {
         });
   }
 
-  @Test
-  @KnownIssue(
-      cause = "the restart makes it look like a return to a copy",
-      failsWith = "main after the merge")
-  void aCommitAfterARollbackWithMemoryIsNotUndoneAfterARestart() {
+  @ParameterizedTest
+  @ValueSource(strings = {"change", "creation", "same id", "deletion", "pruned deletion", "backup"})
+  void aCommitAfterARollbackWithMemoryIsNotUndoneAfterARestart(String kind) {
     Pair.play(
-        1,
-        SimSpec.of(1),
+        2,
+        kind.equals("pruned deletion") ? SimSpec.of(1).withRetention(60_000) : SimSpec.of(1),
         pair -> {
           Site home = pair.source;
           loseASyncWithMemory(pair);
-          home.cluster.client().branch("main").write(tx -> tx.set("r0", Map.of("flow", 100)));
+          home.cluster
+              .client()
+              .branch("main")
+              .write(
+                  tx -> {
+                    switch (kind) {
+                      case "creation" -> tx.create("new", "Reach", Map.of());
+                      case "same id" -> tx.create("lost0", "Reach", Map.of("flow", 100));
+                      case "deletion", "pruned deletion" -> {
+                        tx.unlink("root", "contains", "r0");
+                        tx.delete("r0");
+                      }
+                      default -> tx.set("r0", Map.of("flow", 100));
+                    }
+                  });
+          if (kind.equals("backup")) {
+            new Pump(home.cluster.client().remote(), home.workers)
+                .backup(List.of("*"), 0, m -> {}, (w, c) -> {});
+          }
           restart(home, 1);
+          if (kind.equals("pruned deletion")) {
+            takeOver(home, pair.target);
+            home.age();
+          }
 
           assertRefused(pair.target, home);
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRescueOfAnOverwrittenValueNeedsALaterCommitThatBothHave(boolean witnessed) {
+    Pair.play(
+        2,
+        SimSpec.of(1).withShards(1, 1),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 2);
+          pair.world.sleep(5000);
+          setFlow(home, "r0", 100);
+          if (witnessed) {
+            setFlow(home, "r1", 101);
+          }
+          List<Runnable> copy = snapshots(home);
+          setFlow(home, "r0", 102);
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          putBack(home, copy);
+
+          if (!witnessed) {
+            assertRefused(pair.target, home);
+            Merges merges = new Merges(home);
+            Supplier<MergeRequest.Builder> unrelated =
+                () -> merges.request("origin/study", "main").setAllowUnrelated(true);
+            assertThat(merges.run(unrelated.get()).getConflictsList()).hasSize(1);
+            merges.run(unrelated.get().setPrefer(MergeRequest.Side.SOURCE));
+            assertThat(home.graph("main")).isEqualTo(pair.target.graph("study"));
+          }
+          pair.target.remove("study", "r1");
+          assertRescued(pair.target, home);
+        });
+  }
+
   @Test
-  @KnownIssue(
-      cause = "the catalog vouches for a commit that the older shard lacks",
-      failsWith = "the mirror")
-  void aSyncBetweenTheSnapshotsOfTwoNodesLeavesNoLostCommitInTheMirror() {
+  void aStudyIsRescuedAfterALaterOneHasComeHome() {
+    Pair.play(
+        2,
+        SimSpec.of(1),
+        pair -> {
+          Site home = pair.source;
+          Site lab = pair.target;
+          home.populate("main", "r", 2);
+          pair.world.sleep(5000);
+          List<Runnable> copy = snapshots(home);
+          home.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          lab.branch("origin/main").fork("study").write(tx -> tx.set("r0", Map.of("flow", 100)));
+          putBack(home, copy);
+          takeOver(home, lab);
+          lab.branch("origin/main").fork("later");
+          send(lab, home, "later");
+
+          assertRescued(lab, home);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSyncBetweenTheSnapshotsOfTwoNodesLeavesNoLostCommitInTheMirror(boolean goesOnFirst) {
+    Pair.play(
+        2,
+        SPREAD,
+        pair -> {
+          Site home = pair.source;
+          loseACommitThatWasSent(home, () -> pair.sync(0, "main"));
+          if (goesOnFirst) {
+            home.populate("main", "new", 40);
+            restart(home, 1);
+          }
+          Graph mirror = pair.target.graph("origin/main");
+
+          assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
+          assertThat(pair.target.graph("origin/main")).isEqualTo(mirror);
+          takeOver(home, pair.target);
+
+          pair.assertMirrored("main");
+          home.populate("main", "next", 1);
+          pair.sync(0, "main");
+          pair.assertMirrored("main");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitThatOnlyTheOlderSnapshotLacksIsRescued(boolean takesOver) {
+    Pair.play(
+        2,
+        SPREAD,
+        pair -> {
+          loseACommitThatWasSent(pair.source, () -> pair.sync(0, "main"));
+          pair.target.branch("origin/main").fork("study");
+          if (takesOver) {
+            takeOver(pair.source, pair.target);
+          }
+
+          assertRescued(pair.target, pair.source);
+        });
+  }
+
+  @Test
+  void anExportDoesNotGoOnFromOneBetweenTheSnapshots() {
     Pair.play(
         1,
         SPREAD,
         pair -> {
-          Site home = pair.source;
-          home.populate("main", "r", 40);
-          pair.world.sleep(5000);
-          int catalog = home.cluster.nodes().indexOf(home.cluster.leaderOf(CatalogMachine.GROUP));
-          Runnable first = home.cluster.node(1 - catalog).host().backUp();
-          setFlow(home, idOn(home, 1 - catalog), 100);
-          pair.sync(0, "main");
-          putBack(home, List.of(first, home.cluster.node(catalog).host().backUp()));
+          long since = loseACommitThatWasSent(pair.source, () -> pair.export(0, 0, "main")).stamp();
 
-          takeOver(home, pair.target);
-
-          assertThat(pair.target.graph("origin/main"))
-              .as("the mirror")
-              .isEqualTo(home.graph("main"));
+          assertThatThrownBy(() -> pair.export(since, 0, "main"))
+              .hasMessageContaining("export without --since");
         });
+  }
+
+  @Test
+  void aBackupDoesNotGoOnFromOneBetweenTheSnapshots() {
+    Pair.play(
+        1,
+        SPREAD,
+        pair -> {
+          LongFunction<Manifest> backUp =
+              since -> pair.pump.backup(List.of("*"), since, m -> {}, (w, c) -> {}).manifest();
+          Manifest lost = loseACommitThatWasSent(pair.source, () -> backUp.apply(0));
+
+          assertThat(backUp.apply(lost.getStamp()).getSince()).isZero();
+        });
+  }
+
+  /** One node's snapshot is from before the commit, and the catalog's from after it was sent. */
+  private static <T> T loseACommitThatWasSent(Site home, Supplier<T> send) {
+    home.populate("main", "r", 40);
+    home.world.sleep(5000);
+    int catalog = home.cluster.nodes().indexOf(home.cluster.leaderOf(CatalogMachine.GROUP));
+    Runnable first = home.cluster.node(1 - catalog).host().backUp();
+    setFlow(home, idOn(home, 1 - catalog), 100);
+    T sent = send.get();
+    putBack(home, List.of(first, home.cluster.node(catalog).host().backUp()));
+    return sent;
   }
 
   private static void loseASyncWithMemory(Pair pair) {

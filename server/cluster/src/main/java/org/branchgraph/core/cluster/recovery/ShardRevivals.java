@@ -119,7 +119,7 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
       }
     }
     Map<Shard, Long> kept = kept();
-    kept.forEach((shard, stamp) -> LostCommits.after(update, shard, stamp));
+    LostCommits.after(update, kept);
     RevivedMirrors.mark(update, kept, now);
     Quarantine.impose(update, kept);
     lastEpochs(ReplicaInventory::getHoldsMap)

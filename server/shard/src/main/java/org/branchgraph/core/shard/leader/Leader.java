@@ -381,6 +381,10 @@ public final class Leader {
     awaitSplit();
     switch (upkeep.getKindCase()) {
       case CLOSE -> proposer.close(upkeep.getClose()).await();
+      case SENT -> {
+        proposer.close(upkeep.getSent().getStamp()).await();
+        log(upkeep.toBuilder());
+      }
       case REWRITE -> rewrite(upkeep.getRewrite());
       case LAYER -> {
         // Readers on the followers must hear of a deletion.

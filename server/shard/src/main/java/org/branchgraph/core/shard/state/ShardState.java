@@ -337,6 +337,11 @@ public final class ShardState {
                         writes
                             .addTo(piece(stage.getLayer(), stage.getId(), stage.getStamp()))
                             .build()));
+        case SENT -> {
+          if (next.getSent() >= upkeep.getSent().getExpected()) {
+            next.setSent(Math.max(next.getSent(), upkeep.getSent().getStamp()));
+          }
+        }
         case CLOSE -> {}
         case KIND_NOT_SET -> throw ofLaterRelease();
       }

@@ -128,8 +128,9 @@ public final class Histories {
   }
 
   /**
-   * The stamp up to which the holder is known to have the commits of the other snapshot, which is
-   * of the same branch and no later. Above it, the two may be of different histories.
+   * The stamp above which the holder may lack commits of the other snapshot, which is of the same
+   * branch and no later; the highest of all if they are of one history. It is sure to have the
+   * earlier ones only if the two {@linkplain #startedAlike started alike}.
    */
   public long holdsUntil(Placed holder, Placed other) {
     if (holder.mark().timeline() == 0 || other.mark().timeline() == 0) {
@@ -144,6 +145,11 @@ public final class Histories {
     return shared
         ? Long.MAX_VALUE
         : tree.holdsUntil(holder.mark().timeline(), other.mark().timeline());
+  }
+
+  /** Whether the timelines prove where the histories of the two snapshots parted. */
+  public boolean startedAlike(Placed holder, Placed other) {
+    return treeOf(holder, other).startedAlike(holder.mark().timeline(), other.mark().timeline());
   }
 
   /** Earlier releases did not record where a lost history parted from the present one. */

@@ -140,6 +140,13 @@ final class History {
     return rival == null ? until : Math.min(until, rival.getPartedAt());
   }
 
+  /** Whether both histories had a start from the very same commits, as after a cold copy. */
+  boolean startedAlike(long holder, long giver) {
+    Fork fork = fork(holder, giver);
+    return !fork.other().isEmpty()
+        && fork.one().stream().anyMatch(each -> startAlike(each, fork.other().getLast()));
+  }
+
   private static boolean listsShards(Timeline timeline) {
     return timeline.getStart().getLastCommitsCount() > 0;
   }

@@ -46,6 +46,7 @@ import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.Telling;
 import org.branchgraph.core.sync.lineage.Verdict;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -402,11 +403,22 @@ final class Planner {
       // Without it, the records that it lacks would pass for the fork's deletions.
       parent.bases.add(forkPoint);
       return forkPoint;
+    } else if (isRescuedFrom(parent, forkPoint)) {
+      // Its records show a merge where the two histories parted.
+      parent.bases.add(forkPoint);
+      return forkPoint;
     }
     return parent.held.headSet(firstStop).stream()
         .filter(stamp -> retained.holds(parent.branch, stamp))
         .min(Comparator.comparingLong(stamp -> Math.abs(stamp - forkPoint)))
         .orElse(0L);
+  }
+
+  private boolean isRescuedFrom(Subject parent, long forkPoint) {
+    return parent.branch.getMirror()
+        && retained.holds(parent.branch, forkPoint)
+        && histories.markOf(parent.branch, forkPoint).timeline() != 0
+        && histories.isLost(View.layer(parent.branch, forkPoint, true));
   }
 
   /** The stamp of its own that the branch's run goes on from; 0 if it has to start afresh. */

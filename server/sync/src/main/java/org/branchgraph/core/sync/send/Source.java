@@ -6,9 +6,14 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.CutChunk;
 import org.branchgraph.api.CutChunkList;
 import org.branchgraph.api.CutRequest;
@@ -98,9 +103,43 @@ public final class Source {
       noteRollbacks(caller, request.getHoldings(), deadline);
       overtakeLostStamps(caller, request.getHoldings(), deadline);
     }
-    List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
-    awaitClock(goals);
-    awaitParting(deadline);
+    for (int tries = 0; ; tries++) {
+      List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
+      awaitClock(goals);
+      awaitParting(deadline);
+      var marker = new ShardMarker(gateway, ownStamp(gateway.catalog().view(), goals), deadline);
+      Set<Integer> asked = ownLayers(goals.stream().flatMap(Source::layersOf));
+      if (marker.mark(asked)) {
+        SyncPlan plan = plan(caller, request, goals, deadline);
+        // Only the plan tells which other branches travel as merge bases.
+        if (marker.mark(Sets.difference(ownLayers(layersOf(plan)), asked))) {
+          return plan;
+        }
+      }
+      deadline.backOff(tries, UNAVAILABLE.because("a shard has gone back in time; try again"));
+    }
+  }
+
+  private static Stream<Integer> layersOf(NamedSnapshot goal) {
+    return Stream.concat(Stream.of(goal.getSnapshot()), goal.getAncestorsList().stream())
+        .map(Snapshot::getBranch);
+  }
+
+  private static Stream<Integer> layersOf(SyncPlan plan) {
+    return plan.getWavesList().stream()
+        .flatMap(wave -> wave.getRunsList().stream())
+        .map(run -> run.getRun().getBranch().getId());
+  }
+
+  private Set<Integer> ownLayers(Stream<Integer> layers) {
+    CatalogView catalog = gateway.catalog().view();
+    return layers
+        .filter(layer -> catalog.branch(layer) instanceof Branch branch && !branch.getMirror())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private SyncPlan plan(
+      Caller caller, PlanRequest request, List<NamedSnapshot> goals, Deadline deadline) {
     // A fork made during the barrier should be among the stops.
     CatalogView catalog = gateway.catalog().refresh(deadline);
     MirroredMerges mirrored = new MirroredMerges();
