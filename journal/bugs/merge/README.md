@@ -15,6 +15,7 @@
 | [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
 | [limited-merge-forks-the-river](limited-merge-forks-the-river.md) | A limited merge took half of a reroute |
 | [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
+| [merge-keeps-a-link-too-many](merge-keeps-a-link-too-many.md) | Merges kept a link too many where tables share links, or a reach lies between junctions |
 | [merge-loads-all-neighbours](merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |
 | [merge-of-large-entity-refused](merge-of-large-entity-refused.md) | On a small heap, the merge of one large entity is refused |
 | [merge-starves-on-busy-target](merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |

@@ -10,8 +10,4 @@ whether a link keeps a deleted end alive. An end that comes back for another rea
 
 **Test.** In `LinkOriginsTest`, the two tests of a link that was only adopted failed before the fix.
 
-**Still open.** Each has a test in that class that is expected to fail.
-
-- Two sides give a reach between junctions different source junctions. Its prop is in conflict, but `--prefer` keeps both links, since routes are compared at one source.
-- Two sides lead a river different ways from a link that another table keeps. `--prefer` keeps both new links, since the old one is not gone.
-- Each side gives up a shared link for one of its two tables. It stays without origins, and the next import that covers it asks about it.
+Three more merges [kept a link too many](merge-keeps-a-link-too-many.md).

@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import java.util.Set;
+import org.branchgraph.api.LinkOrigin;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
@@ -157,6 +159,17 @@ final class Conflicts {
                 "-> "
                     + String.join(
                         ", ", Lists.transform(links, each -> Keys.link(each).getTarget()))));
+  }
+
+  /** A reach between junctions has these links in the base, the source and the target. */
+  void route(LinkOrigin reach, List<Set<ByteString>> sides) {
+    add("route", reach.getRow(), reach.getTable(), Lists.transform(sides, Conflicts::ends));
+  }
+
+  private static String ends(Set<ByteString> links) {
+    return links.isEmpty()
+        ? ABSENT
+        : links.stream().map(link -> String.join(" -> ", Keys.ends(link))).collect(Collectors.joining(", "));
   }
 
   private void add(String kind, ByteString linkKey, List<String> sides) {

@@ -175,7 +175,7 @@ final class Fates {
         Sides.links(ids(entities, which)),
         links ->
             links.stream()
-                .filter(link -> link.inBase() == null || (wins && !link.yieldsToRemoval()))
+                .filter(link -> link.isNew() || (wins && !link.yieldsToRemoval()))
                 .forEach(link -> first.computeIfAbsent(link.entity(), id -> link.outgoingKey())));
   }
 }

@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -288,8 +290,9 @@ final class Merge {
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (Memory memory = new Memory(gateway.heap())) {
+      var junctions = new JunctionRoutes(gateway.lane(), changedLinks(views, () -> source), changedLinks(views, targetRead), sides.target(), edits, memory);
       ThreeWay threeWay =
-          new ThreeWay(sides, picks, conflicts, edits, memory, bringsOldImports(source, views));
+          new ThreeWay(sides, picks, conflicts, edits, memory, junctions, bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
       forEachChange(
@@ -325,7 +328,7 @@ final class Merge {
       }
       if (edits.cuts() > 0 && !isStopped()) {
         cutting = sides;
-        settleCuts(sides, views.getFirst(), edits, outcome);
+        settleCuts(sides, views.getFirst(), threeWay.dropsSourcesLink(), edits, outcome);
       }
       boolean filled = inSource.hasFilled() || inTarget.hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
@@ -336,6 +339,14 @@ final class Merge {
       }
     }
     return edits;
+  }
+
+  /** Since each of the bases in turn. */
+  private Iterable<ChangePage> changedLinks(List<View> bases, Supplier<View> side) {
+    return Iterables.concat(
+        Lists.<View, Iterable<ChangePage>>transform(
+            bases,
+            base -> () -> pages(new Delta(gateway, base, side.get(), Part.OUT::equals).withRemains(), deadline).iterator()));
   }
 
   private void listDoubts(View source, View forkPoint, long exchangedUntil, Picks picks) {
@@ -397,13 +408,13 @@ final class Merge {
         trust);
   }
 
-  private void settleCuts(Sides sides, View base, Edits edits, Outcome outcome) {
+  private void settleCuts(Sides sides, View base, boolean droppedLink, Edits edits, Outcome outcome) {
     Iterable<ChangePage> targetChanges =
         () ->
             pages(new Delta(gateway, base, targetRead.get(), Part::isOwned).withRemains(), deadline)
                 .iterator();
     // Settling a conflict, or a limit, may have dropped a link that the source added.
-    boolean settled = conflicts.any() || isLimited();
+    boolean settled = droppedLink || conflicts.any() || isLimited();
     searchCuts(
         sides,
         outcome,

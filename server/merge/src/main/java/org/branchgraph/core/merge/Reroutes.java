@@ -1,5 +1,11 @@
 package org.branchgraph.core.merge;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -38,8 +44,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the imported links that the two sides have led different ways. A link's ends are part of
  * its name, so taken one by one these changes would all merge, and a reach would flow both ways.
- * They are in dispute if they follow a prop in conflict, as in a river table, or if both sides have
- * replaced the same link by others of its type.
+ * Their {@link Claim}s are in dispute if they follow a prop in conflict, as in a river table, if
+ * both sides have replaced the same claim by others of its table and type, or if they are those of
+ * one reach between junctions ({@link JunctionRoutes}). The preferred side decides those claims,
+ * and all others on the same links merge as usual.
  *
  * <p>A link's {@link Origins} say that a table made it. Links from before they were stored have
  * none, so a link also counts as rerouted if its type and key recur with another far end. Keys that
@@ -58,21 +66,64 @@ final class Reroutes {
   private final Picks picks;
   private final Conflicts conflicts;
   private final Edits edits;
+  private final JunctionRoutes junctions;
   private final Set<String> judged = new HashSet<>();
-  private final Set<ByteString> disputed = new HashSet<>();
+  private final Set<LinkOrigin> disputedReaches = new HashSet<>();
+  private final SetMultimap<ByteString, LinkOrigin> disputed = LinkedHashMultimap.create();
   private final Set<ByteString> listed = new HashSet<>();
   private final Set<ByteString> takenUnselected = new HashSet<>();
 
-  Reroutes(Sides sides, Picks picks, Conflicts conflicts, Edits edits) {
+  Reroutes(Sides sides, Picks picks, Conflicts conflicts, Edits edits, JunctionRoutes junctions) {
+    this.junctions = junctions;
     this.picks = picks;
     this.sides = sides;
     this.conflicts = conflicts;
     this.edits = edits;
   }
 
-  /** Whether a link that was among the examined changes is one that the preferred side decides. */
-  boolean isDisputed(ByteString link) {
-    return disputed.contains(link);
+  /** An examined link's merged value, with its disputed claims as the preferred side has them. */
+  @Nullable ByteString settled(
+      ByteString link, @Nullable ByteString merged, @Nullable ByteString preferred) {
+    if (!disputed.containsKey(link)) {
+      return merged;
+    }
+    Predicate<Claim> isDisputed = claim -> disputed.containsEntry(link, claim.origin());
+    List<Claim> claims =
+        Stream.concat(
+                Claim.on(link, merged).stream().filter(isDisputed.negate()),
+                Claim.on(link, preferred).stream().filter(isDisputed))
+            .toList();
+    if (claims.isEmpty()) {
+      return null;
+    }
+    return Origins.with(
+        requireNonNull(merged == null ? preferred : merged),
+        claims.stream().allMatch(Claim::hasTable)
+            ? Lists.transform(claims, Claim::origin)
+            : List.of());
+  }
+
+  /** Call after the last page. If the source wins, this undoes the target's part in the disputes. */
+  void finish() {
+    if (!sides.sourceWins()) {
+      return;
+    }
+    for (List<ByteString> links : Iterables.partition(disputed.keySet(), Side.SPANS_PER_READ)) {
+      List<@Nullable ByteString> before = sides.base().links(links);
+      List<@Nullable ByteString> ours = sides.source().values(links);
+      List<@Nullable ByteString> theirs = sides.target().values(links);
+      List<String> ends = links.stream().flatMap(link -> Keys.ends(link).stream()).distinct().toList();
+      Set<String> gone = new HashSet<>(sides.target().missing(ends));
+      // What the source has deleted goes with all its links.
+      List<String> notInSource = sides.source().missing(ends);
+      gone.addAll(Sets.difference(Set.copyOf(notInSource), sides.base().missing(notInSource)));
+      for (int i = 0; i < links.size(); i++) {
+        boolean cameWithAPage = !Objects.equals(before.get(i), ours.get(i));
+        if (!cameWithAPage && Collections.disjoint(Keys.ends(links.get(i)), gone)) {
+          edits.link(links.get(i), settled(links.get(i), theirs.get(i), ours.get(i)));
+        }
+      }
+    }
   }
 
   /** These are merged though they are not selected, so the verdicts on their ends may change. */
@@ -84,30 +135,68 @@ final class Reroutes {
   }
 
   /**
-   * Lists the disputes that these changes are part of. If the source wins, it also undoes the
-   * target's part in them. Without a preference, a prop in conflict stops the merge by itself.
+   * Lists the disputes that these changes are part of. Without a preference, a prop in conflict
+   * stops the merge by itself.
    */
   void examine(List<Change> changes, List<@Nullable ByteString> inTarget) {
     boolean prefers = sides.prefer() != MergeRequest.Side.NEITHER;
     Set<String> ends = new LinkedHashSet<>();
+    Set<LinkOrigin> reaches = new LinkedHashSet<>();
     for (int i = 0; i < changes.size(); i++) {
       Change link = changes.get(i);
-      boolean bothRemoved = link.after() == null && inTarget.get(i) == null;
-      boolean moved = (link.before() == null) != (link.after() == null);
+      ByteString theirs = inTarget.get(i);
+      List<Claim> made = Claim.lost(link.key(), link.after(), link.before());
+      List<Claim> givenUp = Claim.lost(link.key(), link.before(), link.after());
+      List<Claim> moved =
+          Stream.of(
+                  made,
+                  givenUp,
+                  Claim.lost(link.key(), theirs, link.after()),
+                  Claim.lost(link.key(), link.after(), theirs))
+              .flatMap(List::stream)
+              .toList();
+      moved.stream().filter(Claim::hasRow).map(Claim::origin).forEach(reaches::add);
+      boolean bothRemoved = givenUp.stream().anyMatch(claim -> !claim.holdsWith(theirs));
       // A limited merge may take a link without the removal of the one that it replaces.
-      boolean added = link.before() == null && (prefers || picks.isLimited());
-      if (moved
+      boolean added = !made.isEmpty() && (prefers || picks.isLimited());
+      if (!moved.isEmpty()
           && (bothRemoved || added || prefers)
           && !Keys.entity(link.key()).equals(Keys.ROOT)) {
         ends.addAll(Keys.ends(link.key()).subList(0, prefers ? 2 : 1));
       }
     }
+    reaches.forEach(this::judgeReach);
     ends.remove(Keys.ROOT);
     ends.removeAll(judged);
     // The verdict rests on all their props and links, and any change to those bears on the header.
     ends.forEach(id -> edits.keep(Keys.header(id)));
     sides.target().missing(ends).forEach(ends::remove);
     Lists.partition(List.copyOf(ends), ENTITIES_AT_ONCE).forEach(this::judge);
+  }
+
+  private void judgeReach(LinkOrigin reach) {
+    List<ByteString> links = List.copyOf(junctions.contested(reach));
+    if (links.isEmpty() || disputedReaches.contains(reach)) {
+      return;
+    }
+    Set<ByteString> base = route(reach, links, sides.base().links(links));
+    Set<ByteString> ours = route(reach, links, sides.source().values(links));
+    Set<ByteString> theirs = route(reach, links, sides.target().values(links));
+    Set<ByteString> added = Sets.difference(ours, base);
+    boolean leftOut =
+        !added.isEmpty() && picks.linksLeftOut(Sets.difference(added, takenUnselected)).equals(added);
+    if (!leftOut && !ours.equals(theirs) && disputedReaches.add(reach)) {
+      Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
+      conflicts.route(reach, List.of(base, ours, theirs));
+    }
+  }
+
+  private static Set<ByteString> route(
+      LinkOrigin reach, List<ByteString> links, List<@Nullable ByteString> values) {
+    return IntStream.range(0, links.size())
+        .filter(i -> new Claim(links.get(i), reach).holdsWith(values.get(i)))
+        .mapToObj(links::get)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   private void judge(List<String> ids) {
@@ -155,50 +244,73 @@ final class Reroutes {
         .forEach(links -> links.keySet().removeIf(leftOut::contains));
   }
 
-  /**
-   * The links that follow a prop in conflict, and no other. They follow it if each snapshot has
-   * just those that its value names. An id that is the entity's own, or nobody's, stands for no
-   * link.
-   */
-  private Set<ByteString> following(
+  /** The claims that follow a prop in conflict, and no other. */
+  private Set<Claim> following(
       String id, List<Naming> props, List<Map<ByteString, ByteString>> snapshots) {
-    Set<ByteString> following = new HashSet<>();
-    Set<ByteString> explained = new HashSet<>();
+    Set<Claim> following = new HashSet<>();
+    Set<Claim> explained = new HashSet<>();
     for (Naming prop : props) {
-      Set<String> ends =
-          prop.bySnapshot().stream()
-              .flatMap(Set::stream)
-              .collect(Collectors.toCollection(LinkedHashSet::new));
-      ends.remove(id);
       for (boolean outgoing : List.of(true, false)) {
-        Predicate<ByteString> toNamed =
-            link ->
-                Keys.entity(link).equals(id) == outgoing && ends.contains(plain(farEnd(link, id)));
-        Set<String> unlinked = new LinkedHashSet<>();
-        Set<ByteString> links = new LinkedHashSet<>();
-        boolean allNamed = true;
-        for (int i = 0; i < snapshots.size(); i++) {
-          List<ByteString> here = snapshots.get(i).keySet().stream().filter(toNamed).toList();
-          Set<String> linked =
-              here.stream().map(link -> plain(farEnd(link, id))).collect(Collectors.toSet());
-          allNamed &= prop.bySnapshot().get(i).containsAll(linked);
-          unlinked.addAll(
-              Sets.difference(Sets.intersection(ends, prop.bySnapshot().get(i)), linked));
-          links.addAll(here);
-        }
-        if (allNamed && !links.isEmpty() && noneExists(unlinked)) {
-          links.stream()
-              .filter(link -> !Keys.entity(link).equals(Keys.ROOT))
-              .filter(
-                  link ->
-                      links.size() == 1
-                          || recurs(link, links)
-                          || !tables(link, snapshots).isEmpty())
-              .forEach((prop.inConflict() ? following : explained)::add);
-        }
+        Predicate<Claim> toNamed =
+            claim ->
+                !claim.hasRow()
+                    && Keys.entity(claim.link()).equals(id) == outgoing
+                    && prop.bySnapshot().stream().anyMatch(ids -> ids.contains(farEnd(claim, id)))
+                    && !farEnd(claim, id).equals(id);
+        List<List<Claim>> claims =
+            snapshots.stream().map(links -> Claim.on(links).stream().filter(toNamed).toList()).toList();
+        (prop.inConflict() ? following : explained).addAll(followingByTable(id, prop, claims));
       }
     }
     return Sets.difference(following, explained);
+  }
+
+  /**
+   * Other tables may lead to the same ends, so each is tried by itself. Links without a table may
+   * be its older ones or a user's. Only a table that has changed its name needs all together.
+   */
+  private List<Claim> followingByTable(String id, Naming prop, List<List<Claim>> claims) {
+    List<Claim> all = new ArrayList<>();
+    for (LinkOrigin table :
+        claims.stream().flatMap(List::stream).map(Claim::origin).distinct().toList()) {
+      Predicate<Claim> own = claim -> claim.origin().equals(table);
+      List<Claim> found = namedExactly(id, prop, claims, own.or(claim -> !claim.hasTable()));
+      all.addAll(found.isEmpty() ? namedExactly(id, prop, claims, own) : found);
+    }
+    return all.isEmpty() ? namedExactly(id, prop, claims, _ -> true) : all;
+  }
+
+  /**
+   * The candidates, if each snapshot has just those that the prop's value names there. An id that
+   * is the entity's own, or nobody's, stands for no link. Nor does a row claim a user's link.
+   */
+  private List<Claim> namedExactly(
+      String id, Naming prop, List<List<Claim>> bySnapshot, Predicate<Claim> isCandidate) {
+    Set<String> unlinked = new LinkedHashSet<>();
+    Set<Claim> candidates = new LinkedHashSet<>();
+    for (int i = 0; i < bySnapshot.size(); i++) {
+      Set<String> named = prop.bySnapshot().get(i);
+      Set<String> linked = Sets.newHashSet(id);
+      for (Claim claim : bySnapshot.get(i)) {
+        if (isCandidate.test(claim)) {
+          if (!named.contains(farEnd(claim, id))) {
+            return List.of();
+          }
+          candidates.add(claim);
+        }
+        if (isCandidate.test(claim) || !claim.hasTable()) {
+          linked.add(farEnd(claim, id));
+        }
+      }
+      unlinked.addAll(Sets.difference(named, linked));
+    }
+    if (candidates.isEmpty() || !noneExists(unlinked)) {
+      return List.of();
+    }
+    return candidates.stream()
+        .filter(claim -> !Keys.entity(claim.link()).equals(Keys.ROOT))
+        .filter(claim -> candidates.size() == 1 || recurs(claim, candidates) || claim.hasTable())
+        .toList();
   }
 
   private boolean noneExists(Set<String> ids) {
@@ -208,49 +320,51 @@ final class Reroutes {
 
   private void judge(
       String id,
-      Set<ByteString> following,
+      Set<Claim> following,
       Map<ByteString, ByteString> base,
       Map<ByteString, ByteString> source,
       Map<ByteString, ByteString> target) {
-    Set<ByteString> differing = Sets.symmetricDifference(source.keySet(), target.keySet());
-    Set<ByteString> found = new LinkedHashSet<>(Sets.intersection(differing, following));
-    for (ByteString gone :
-        Sets.difference(base.keySet(), Sets.union(source.keySet(), target.keySet()))) {
-      List<ByteString> others =
-          differing.stream()
-              .filter(link -> !base.containsKey(link) && isAlternative(link, gone, id))
-              .toList();
-      Set<String> tables = tables(gone, List.of(base));
-      List<ByteString> added = new ArrayList<>();
-      for (ByteString link : others) {
-        Set<String> own = tables(link, List.of(source, target));
-        Map<ByteString, ByteString> otherSide = source.containsKey(link) ? target : source;
-        boolean succeeds =
-            own.isEmpty()
-                ? recurs(link, others.stream().filter(otherSide::containsKey).toList())
-                : tables.isEmpty() || !Collections.disjoint(own, tables);
-        if (succeeds) {
-          added.add(link);
-        }
+    List<Claim> onlyOurs = Claim.lost(source, target);
+    List<Claim> onlyTheirs = Claim.lost(target, source);
+    Set<Claim> found = Sets.newLinkedHashSet(Iterables.concat(onlyOurs, onlyTheirs));
+    found.retainAll(following);
+    for (Claim gone : Claim.lost(base, source)) {
+      if (gone.holdsIn(target)) {
+        continue;
       }
-      List<ByteString> ours = added.stream().filter(source::containsKey).toList();
-      List<ByteString> theirs = added.stream().filter(target::containsKey).toList();
-      if (!ours.isEmpty() && !theirs.isEmpty() && found.addAll(added) && listed.add(gone)) {
-        conflicts.route(gone, ours, theirs);
+      Predicate<Claim> isOther = claim -> !claim.holdsIn(base) && isAlternative(claim, gone, id);
+      List<Claim> ourOthers = onlyOurs.stream().filter(isOther).toList();
+      List<Claim> theirOthers = onlyTheirs.stream().filter(isOther).toList();
+      List<Claim> ours = successors(gone, ourOthers, theirOthers);
+      List<Claim> theirs = successors(gone, theirOthers, ourOthers);
+      List<Claim> both = Stream.concat(ours.stream(), theirs.stream()).toList();
+      if (!ours.isEmpty()
+          && !theirs.isEmpty()
+          && !both.stream().allMatch(Claim::hasRow)
+          && found.addAll(both)
+          && listed.add(gone.link())) {
+        conflicts.route(gone.link(), keys(ours), keys(theirs));
       }
     }
-    if (found.isEmpty()) {
-      return;
+    if (!found.isEmpty()) {
+      judged.add(id);
+      found.forEach(claim -> disputed.put(claim.link(), claim.origin()));
     }
-    judged.add(id);
-    List<ByteString> fresh = found.stream().filter(disputed::add).toList();
-    for (ByteString link : sides.sourceWins() ? fresh : List.<ByteString>of()) {
-      // What the source has changed is taken in any case.
-      boolean targetsChange = source.containsKey(link) == base.containsKey(link);
-      if (targetsChange && sides.target().missing(Keys.ends(link)).isEmpty()) {
-        edits.link(link, source.get(link));
-      }
-    }
+  }
+
+  /** Those of one side's new claims that may have taken the place of one that is gone. */
+  private static List<Claim> successors(Claim gone, List<Claim> own, List<Claim> ofOtherSide) {
+    return own.stream()
+        .filter(
+            claim ->
+                claim.hasTable()
+                    ? !gone.hasTable() || claim.origin().equals(gone.origin())
+                    : recurs(claim, ofOtherSide))
+        .toList();
+  }
+
+  private static List<ByteString> keys(Collection<Claim> claims) {
+    return claims.stream().map(Claim::link).distinct().toList();
   }
 
   /** For each prop that has changed, if the sides have changed any differently. */
@@ -318,7 +432,7 @@ final class Reroutes {
         ByteString key = record.getKey();
         links
             .computeIfAbsent(Keys.entity(key), _ -> new TreeMap<>(Spans.ORDER))
-            .put(Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key), record.getValue());
+            .merge(Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key), record.getValue(), Reroutes::withOriginsOfBoth);
       }
       asked =
           Side.rests(asked, pages).stream()
@@ -329,33 +443,29 @@ final class Reroutes {
     }
   }
 
-  /** The names of the tables that list the link in any of the snapshots. */
-  private static Set<String> tables(ByteString link, List<Map<ByteString, ByteString>> snapshots) {
-    return snapshots.stream()
-        .flatMap(links -> Origins.of(links.getOrDefault(link, ByteString.EMPTY)).stream())
-        .map(LinkOrigin::getTable)
-        .collect(Collectors.toSet());
+  private static ByteString withOriginsOfBoth(ByteString one, ByteString other) {
+    return Origins.with(one, Stream.of(one, other).map(Origins::of).flatMap(List::stream).toList());
   }
 
   /** Whether another of the links has its type and key. */
-  private static boolean recurs(ByteString link, Collection<ByteString> links) {
-    var name = Keys.link(link);
-    return links.stream()
-        .filter(other -> !other.equals(link))
+  private static boolean recurs(Claim claim, Collection<Claim> others) {
+    var name = Keys.link(claim.link());
+    return keys(others).stream()
+        .filter(other -> !other.equals(claim.link()))
         .map(Keys::link)
         .anyMatch(
             other ->
                 other.getType().equals(name.getType()) && other.getKey().equals(name.getKey()));
   }
 
-  private static boolean isAlternative(ByteString link, ByteString other, String source) {
-    return Keys.entity(link).equals(source)
-        && Keys.entity(other).equals(source)
-        && Keys.link(link).getType().equals(Keys.link(other).getType());
+  private static boolean isAlternative(Claim claim, Claim other, String source) {
+    return Keys.entity(claim.link()).equals(source)
+        && Keys.entity(other.link()).equals(source)
+        && Keys.link(claim.link()).getType().equals(Keys.link(other.link()).getType());
   }
 
-  private static String farEnd(ByteString link, String id) {
-    List<String> ends = Keys.ends(link);
-    return ends.getFirst().equals(id) ? ends.getLast() : ends.getFirst();
+  private static String farEnd(Claim claim, String id) {
+    List<String> ends = Keys.ends(claim.link());
+    return plain(ends.getFirst().equals(id) ? ends.getLast() : ends.getFirst());
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.api.LinkOrigin;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
@@ -51,6 +52,10 @@ record Sides(
       return Objects.equals(Side.value(record), inBase);
     }
 
+    boolean isNew() {
+      return inBase == null || outliving(inBase, Side.value(record)) != null;
+    }
+
     boolean yieldsToRemoval() {
       return Sides.yieldsToRemoval(inBase, Side.value(record));
     }
@@ -62,6 +67,19 @@ record Sides(
         && now != null
         && !base.equals(Bases.UNCLEAR_BYTES)
         && Origins.yieldsToRemoval(base, now);
+  }
+
+  /**
+   * What is left of a link that the other side has removed. That gave up only the base's claims, so
+   * it stays for the tables that have listed it since. Null if there are none.
+   */
+  static @Nullable ByteString outliving(@Nullable ByteString base, @Nullable ByteString now) {
+    if (base == null || now == null || base.equals(Bases.UNCLEAR_BYTES)) {
+      return null;
+    }
+    List<LinkOrigin> before = Origins.of(base);
+    List<LinkOrigin> since = Origins.of(now).stream().filter(each -> !before.contains(each)).toList();
+    return before.isEmpty() || since.isEmpty() ? null : Origins.with(now, since);
   }
 
   boolean sourceWins() {

@@ -61,8 +61,10 @@ final class ThreeWay {
   /** The source has imports of release 0.1.0 that are not marked, so all that it brings is kept. */
   private final boolean keepsAll;
 
+  private boolean dropsSourcesLink;
+
   ThreeWay(
-      Sides sides, Picks picks, Conflicts conflicts, Edits edits, Memory memory, boolean keepsAll) {
+      Sides sides, Picks picks, Conflicts conflicts, Edits edits, Memory memory, JunctionRoutes junctions, boolean keepsAll) {
     this.memory = memory;
     this.keepsAll = keepsAll;
     this.sides = sides;
@@ -70,12 +72,17 @@ final class ThreeWay {
     this.edits = edits;
     fields = new Fields(sides.sourceWins(), conflicts, edits);
     fates = new Fates(sides);
-    reroutes = new Reroutes(sides, picks, conflicts, edits);
+    reroutes = new Reroutes(sides, picks, conflicts, edits, junctions);
   }
 
   void decide(Difference.Slice changes) {
     mergeEntities(changes.entities());
     mergeLinks(changes.links());
+  }
+
+  /** Whether a link goes that the source has changed and still has. */
+  boolean dropsSourcesLink() {
+    return dropsSourcesLink;
   }
 
   /** For the links that a limited merge takes besides those that are selected. */
@@ -209,11 +216,16 @@ final class ThreeWay {
       if (!ends.contains(Fate.REVIVED) && Sides.yieldsToRemoval(before, left)) {
         before = left;
       }
-      var values = withMergedOrigins(before, link.after(), theirs);
+      ByteString outliving = ends.contains(Fate.REVIVED) ? null : Sides.outliving(before, left);
+      List<@Nullable ByteString> values =
+          outliving == null
+              ? withMergedOrigins(before, link.after(), theirs)
+              : Arrays.asList(theirs, outliving, theirs);
       boolean taken = fields.takes(link.key(), values, () -> conflicts.link(link, theirs));
-      taken &= sides.sourceWins() || !reroutes.isDisputed(link.key());
       ByteString value = values.get(taken && !ends.contains(Fate.KEPT) ? 1 : 2);
+      value = reroutes.settled(link.key(), value, sides.sourceWins() ? link.after() : theirs);
       value = ends.stream().anyMatch(Fate::isGone) ? null : value;
+      dropsSourcesLink |= value == null && link.after() != null;
       if (Objects.equals(value, theirs)) {
         edits.keep(link.key());
       } else {
@@ -223,7 +235,7 @@ final class ThreeWay {
     revive(revived);
   }
 
-  /** Where both sides have a link, its origins merge by themselves, and only props can conflict. */
+  /** Where both sides have a link, its origins merge by themselves, and only props can conflict. If each side has given it up for the tables that the other has kept, it goes. */
   private static List<@Nullable ByteString> withMergedOrigins(
       @Nullable ByteString base, @Nullable ByteString ours, @Nullable ByteString theirs) {
     if (ours == null || theirs == null) {
@@ -231,6 +243,10 @@ final class ThreeWay {
     }
     ByteString known = Bases.UNCLEAR_BYTES.equals(base) ? null : base;
     Set<LinkOrigin> origins = Origins.merged(known, ours, theirs);
+    if (origins.isEmpty() && !Origins.of(ours).isEmpty() && !Origins.of(theirs).isEmpty()) {
+      boolean sameProps = Objects.equals(Origins.without(ours), Origins.without(theirs));
+      return sameProps ? Arrays.asList(theirs, null, theirs) : Arrays.asList(base, ours, theirs);
+    }
     return Arrays.asList(
         known == null ? base : Origins.with(known, origins),
         Origins.with(ours, origins),
@@ -280,7 +296,7 @@ final class ThreeWay {
       Change link = changes.get(i);
       if (link.after() != null && inTarget.get(i) == null) {
         ofAdded.addAll(Keys.ends(link.key()));
-      } else if (link.after() == null && sides.prefer() == MergeRequest.Side.TARGET) {
+      } else if (link.after() == null && (sides.prefer() == MergeRequest.Side.TARGET || Sides.outliving(link.before(), inTarget.get(i)) != null)) {
         ofRemoved.addAll(Keys.ends(link.key()));
       }
     }
@@ -326,6 +342,7 @@ final class ThreeWay {
    * comes back that it may have taken, those do too.
    */
   void finish(Outcome outcome) {
+    reroutes.finish();
     while (!perhapsCollected.isEmpty()) {
       Side merged = sides.target().under(outcome.written());
       List<Span> outgoing =

@@ -11,7 +11,6 @@ import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.PageRequest;
-import org.branchgraph.sim.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,9 +97,30 @@ class LinkOriginsTest {
           site.branch("study").write(tx -> tx.unlink("a", "flows", "b", "0"));
           write(site, "main", 1, "river", "canals");
 
-          assertThat(new Merges(site).merge("study", "main").getConflictsList())
-              .extracting(MergeConflict::getTarget)
-              .containsExactly("{km: 1.0} in the table canals and in the table river");
+          assertThat(new Merges(site).merge("study", "main").getConflictsList()).isEmpty();
+          assertThat(tables(site, "main")).containsExactly("canals");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"study", "main"})
+  void suchALinkIsInConflictWithTheDeletionOfItsEnd(String deleting) {
+    Site.play(
+        4,
+        site -> {
+          fork(site, "river");
+          write(site, deleting.equals("main") ? "study" : "main", 1, "river", "canals");
+          new Merges(site).cut(deleting, "root", "b");
+          site.branch(deleting).write(tx -> tx.unlink("a", "flows", "b", "0"));
+          site.branch(deleting).write(tx -> tx.delete("b"));
+          Side prefer = site.world.seed() % 4 < 2 ? Side.SOURCE : Side.TARGET;
+          var expected = site.graph(prefer == Side.SOURCE ? "study" : "main");
+
+          assertThat(new Merges(site).merge("study", "main", prefer).getConflictsList())
+              .extracting(MergeConflict::getKind)
+              .contains("entity");
+          assertThat(site.graph("main")).isEqualTo(expected);
+          site.assertSound();
         });
   }
 
@@ -179,9 +199,6 @@ class LinkOriginsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a link that both sides still have stays, whatever became of its origins",
-      failsWith = "links that no table lists")
   void aSharedLinkGoesIfEachSideGaveItUpForOneOfItsTables() {
     Site.play(
         1,
@@ -196,9 +213,6 @@ class LinkOriginsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a link that stays for another table does not count as replaced",
-      failsWith = "the routes after the merge")
   void theSourceDecidesWhereBothSidesLedARiverAwayFromASharedLink() {
     Site.play(
         1,
@@ -225,9 +239,6 @@ class LinkOriginsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "links from different sources are never taken for routes of one reach",
-      failsWith = "the link of the losing side")
   void theSourceDecidesWhereBothSidesGaveAReachAnotherUpperJunction() {
     Site.play(
         1,
@@ -241,6 +252,39 @@ class LinkOriginsTest {
 
           assertThat(targets(site, "c")).containsExactly("b");
           assertThat(targets(site, "d")).as("the link of the losing side").isEmpty();
+        });
+  }
+
+  @Test
+  void whatOnlyASharedLinkReachesIsNotCutOffUnasked() {
+    Site.play(
+        2,
+        site -> {
+          new Merges(site).draw("main", "root>a", "root>b");
+          write(site, "main", 1, "river", "canals");
+          new Merges(site).cut("main", "root", "b");
+          site.branch("main").fork("study");
+          write(site, "study", 1, "river");
+          write(site, "main", 1, "canals");
+
+          assertThat(new Merges(site).merge("study", "main", Side.SOURCE).getConflictsList())
+              .extracting(MergeConflict::getKind)
+              .containsExactly("unreachable");
+          assertThat(targets(site, "a")).containsExactly("b");
+        });
+  }
+
+  @Test
+  void aSharedLinkThatBothGaveUpIsInConflictIfOneChangedItsProps() {
+    Site.play(
+        2,
+        site -> {
+          fork(site, "river", "canals");
+          write(site, "study", 2, "river");
+          write(site, "main", 1, "canals");
+
+          assertThat(new Merges(site).merge("study", "main", Side.SOURCE).getConflictCount()).isOne();
+          assertThat(tables(site, "main")).containsExactly("river");
         });
   }
 
