@@ -35,7 +35,8 @@ listed for the user instead, all the rules can go.
   We tried to narrow it further: a reach that has a marked link has been imported since the upgrade. That is unsound, since a user may have edited one of its two channels.
 - **Digests and diffs leave origins out.** Otherwise the same table would give other digests before and after the upgrade. Owner hashes cover them, so a sync carries a change of origins alone.
 - **A merge joins origins as sets,** and compares props without them, so the same link by hand and by import is no conflict. If a user rewrote the link on one side, it has none afterwards.
-  A removal against one more table is a conflict, but [not against a link's first origins](../bugs/merge/adopted-link-resists-removal.md).
+  A removed link stays for a table that the other side has added, but [not for its first origins](../bugs/merge/adopted-link-resists-removal.md).
+- **A merge settles a route by claims, not by links.** A claim is one origin on one link, and the link lasts while any claim does ([the bugs](../bugs/merge/merge-keeps-a-link-too-many.md)).
 - **An export carries origins, and adds none.** Were its links given the name `links`, that name would hold every one of them against its river's corrections.
 - **A merge takes a new link for another route if the removed link's table made it.** For links without origins it asks whether both sides used the same key, as old imports did. That also stops
   programs that give all links one key, where both sides replace the same link. Keeping their merges clean would have needed the old pattern of keys, or let two old forks merge into a forked river.
@@ -61,4 +62,4 @@ All but the last row are single runs.
 
 The last gain came from two changes, which were measured only together: 32 threads read the links, and a Bloom filter of the reaches that are sought keeps the other links out of the sort. The rest needs the index.
 
-A link of a release before 0.3.0 is known by a key that hashes its props. If a program has changed those, it cannot be told from a generated key, and it stays as a program's.
+A link of a release before 0.3.0 is known by a key that hashes its props. If a program has changed those, it cannot be told from a key that an old client generated, so [both are in doubt](../bugs/import/edited-link-with-a-hashed-key.md).

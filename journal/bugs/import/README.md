@@ -10,6 +10,7 @@
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name kept the old link beside the new one |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
+| [edited-link-with-a-hashed-key](edited-link-with-a-hashed-key.md) | An old import's link outlived its row once a program had changed its props |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
 | [first-row-misjudged](first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |

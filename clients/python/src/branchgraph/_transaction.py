@@ -342,7 +342,8 @@ class Transaction:
         key: str | None = None,
     ) -> str:
         """Adds a link and returns its key. Linking the same key again replaces the link's props."""
-        link = _link(source, type, target, secrets.token_hex(8) if key is None else key)
+        # The letter tells it from the hashes that imports once used for keys.
+        link = _link(source, type, target, "k" + secrets.token_hex(8)[1:] if key is None else key)
         encode_props(props, link.props)
         self._edit(Edit(link=link))
         return link.key

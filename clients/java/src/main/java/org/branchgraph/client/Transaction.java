@@ -207,7 +207,8 @@ public final class Transaction implements AutoCloseable {
 
   public String link(
       String source, String type, String target, Map<String, ? extends @Nullable Object> props) {
-    String key = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    // The letter tells it from the hashes that imports once used for keys.
+    String key = "k" + Long.toHexString(ThreadLocalRandom.current().nextLong() >>> 4);
     link(source, type, target, key, props);
     return key;
   }

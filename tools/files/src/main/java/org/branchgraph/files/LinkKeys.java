@@ -29,6 +29,10 @@ final class LinkKeys {
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
   private static final Pattern COUNTED = Pattern.compile("0(-\\d+)?");
   private static final Pattern HASHED = Pattern.compile("(?<hash>[0-9a-f]{1,16})(-\\d+)?");
+
+  /** Leading zeros were left out. One hash in 2^40 has fewer digits. */
+  private static final Pattern LIKE_A_HASH = Pattern.compile("[1-9a-f][0-9a-f]{6,15}(-\\d+)?");
+
   private static final String CONTAINS = "contains";
 
   private LinkKeys() {}
@@ -40,6 +44,14 @@ final class LinkKeys {
 
   static boolean isCounted(String key) {
     return COUNTED.matcher(key).matches();
+  }
+
+  /**
+   * Whether some release may have given the key to a row. A hash no longer fits once a program has
+   * changed the props, and then looks like the random keys of clients before 0.4.0.
+   */
+  static boolean mayBeMade(String key) {
+    return isCounted(key) || LIKE_A_HASH.matcher(key).matches();
   }
 
   /** Whether the key is a hash of the link's props, or of those that are a table's columns. */

@@ -428,10 +428,14 @@ final class LinkPlanner {
 
   private void noteRival(Fact fate, Link link) {
     boolean made = staging.hasMadeKey(link);
-    if (made) {
+    boolean mayBeMade = made || (Staging.lacksOrigin(link) && LinkKeys.mayBeMade(link.key()));
+    if (mayBeMade) {
       plan.unlisted.offer(fate, "that " + ends(link));
     }
     if (doubtful.size() < KEYS_MAX) {
+      if (mayBeMade) {
+        doubtful.putIfAbsent("", link);
+      }
       doubtful.putIfAbsent(made ? "" : link.key(), link);
     }
   }

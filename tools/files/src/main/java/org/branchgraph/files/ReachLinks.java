@@ -133,7 +133,7 @@ final class ReachLinks {
    */
   private boolean hasPossibleKey(Link link) {
     boolean keyIsKnown = !own.isEmpty() && !sheet.propNaming(Role.KEY).isEmpty();
-    return staging.hasMadeKey(link)
+    return LinkKeys.mayBeMade(link.key())
         || (table.hasKeyColumn && !keyIsKnown)
         || own.stream().anyMatch(other -> other.key().equals(link.key()))
         || IdSpelling.named(reach.props().get("key")).contains(link.key());

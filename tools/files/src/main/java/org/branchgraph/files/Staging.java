@@ -124,7 +124,7 @@ final class Staging {
   boolean mayHaveMade(Link link, LinkTable table) {
     return lacksOrigin(link)
         && table.speaksOf(link.type())
-        && (table.hasKeyColumn || hasMadeKey(link));
+        && (table.hasKeyColumn || LinkKeys.mayBeMade(link.key()));
   }
 
   /** A default name changes with the columns, so another table may be this one as it was. */

@@ -14,6 +14,7 @@ import org.branchgraph.files.ImportOptions.Existing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A link that stores no table, or one that this may have been, goes only if the user names it. */
@@ -122,12 +123,36 @@ class DoubtfulLinksTest extends RiverTables {
   void aLinkWhoseKeyOrTypeTheTableCouldNotGiveIsInNoDoubt() throws IOException {
     river("id,to\na,b\n");
     link("a", "link", "c", "by hand");
-    link("a", "link", "d", "9c1185a5c5e9fc54");
+    link("a", "link", "d", "kc1185a5c5e9fc54");
     link("a", "gauge", "c", "0");
     river("id,to\na,\n");
 
     assertThat(links())
-        .containsExactly("a gauge c 0", "a link c by hand", "a link d 9c1185a5c5e9fc54");
+        .containsExactly("a gauge c 0", "a link c by hand", "a link d kc1185a5c5e9fc54");
+  }
+
+  @Test
+  void anOldImportsLinkIsInDoubtThoughItsKeyNoLongerHashesItsProps() throws IOException {
+    river("id,to\na,\nb,\nc,\n");
+    graph.link(new Link("a", "link", "b", "a022e44a803bc39f", Map.of("share", 7.0)));
+
+    assertInDoubt("id,to\na,c\n", "a link b a022e44a803bc39f");
+    riverRemovingDoubts("id,to\na,c\n");
+    assertThat(links()).containsExactly("a link c 0");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ASK", "REPLACE", "REPLACE_ALL"})
+  void aTableOfLinksDoesNotPassOverSuchALinkEither(Existing existing) throws IOException {
+    river("id,to\na,\nb,\nc,\n");
+    graph.link(new Link("a", "link", "b", "a022e44a803bc39f", Map.of("share", 7.0)));
+    link("b", "link", "c", "0");
+    var table = new ImportOptions();
+    table.existing = existing;
+    table.links = files("source,target,share\na,c,1.0\nb,c,\n");
+
+    assertThatThrownBy(() -> graph.load(table, Long.MAX_VALUE))
+        .hasMessageContaining("from 'a' to 'b'");
   }
 
   @Test

@@ -1,16 +1,16 @@
 package org.branchgraph.core.merge;
 
-import java.util.Set;
-import org.branchgraph.api.LinkOrigin;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Link;
+import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Value;
@@ -169,7 +169,9 @@ final class Conflicts {
   private static String ends(Set<ByteString> links) {
     return links.isEmpty()
         ? ABSENT
-        : links.stream().map(link -> String.join(" -> ", Keys.ends(link))).collect(Collectors.joining(", "));
+        : links.stream()
+            .map(link -> String.join(" -> ", Keys.ends(link)))
+            .collect(Collectors.joining(", "));
   }
 
   private void add(String kind, ByteString linkKey, List<String> sides) {

@@ -77,7 +77,8 @@ final class JunctionRoutes {
         });
     var theirs = new Long2LongOpenHashMap();
     if (!ours.isEmpty()) {
-      forEachPage(targetLinks, move -> ours.containsKey(move.reach()), moves -> addUp(moves, theirs));
+      forEachPage(
+          targetLinks, move -> ours.containsKey(move.reach()), moves -> addUp(moves, theirs));
     }
     theirs.long2LongEntrySet().removeIf(sum -> ours.get(sum.getLongKey()) == sum.getLongValue());
     SetMultimap<LinkOrigin, ByteString> links = LinkedHashMultimap.create();
@@ -128,8 +129,10 @@ final class JunctionRoutes {
   private static List<Move> moves(Change link) {
     List<Move> moves = new ArrayList<>();
     if (link.remainsAfter().isEmpty()) {
-      Claim.lost(link.key(), link.after(), link.before()).forEach(each -> moves.add(new Move(each, 1)));
-      Claim.lost(link.key(), link.before(), link.after()).forEach(each -> moves.add(new Move(each, -1)));
+      Claim.lost(link.key(), link.after(), link.before())
+          .forEach(each -> moves.add(new Move(each, 1)));
+      Claim.lost(link.key(), link.before(), link.after())
+          .forEach(each -> moves.add(new Move(each, -1)));
       moves.removeIf(move -> !move.claim().hasRow());
     }
     return moves;

@@ -1,8 +1,8 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -290,9 +290,10 @@ final class Merge {
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (Memory memory = new Memory(gateway.heap())) {
-      var junctions = new JunctionRoutes(gateway.lane(), changedLinks(views, () -> source), changedLinks(views, targetRead), sides.target(), edits, memory);
+      JunctionRoutes junctions = junctionRoutes(source, views, sides, edits, memory);
       ThreeWay threeWay =
-          new ThreeWay(sides, picks, conflicts, edits, memory, junctions, bringsOldImports(source, views));
+          new ThreeWay(
+              sides, picks, conflicts, edits, memory, junctions, bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
       forEachChange(
@@ -341,12 +342,28 @@ final class Merge {
     return edits;
   }
 
+  private JunctionRoutes junctionRoutes(
+      View source, List<View> bases, Sides sides, Edits edits, Memory memory) {
+    return new JunctionRoutes(
+        gateway.lane(),
+        changedLinks(bases, () -> source),
+        changedLinks(bases, targetRead),
+        sides.target(),
+        edits,
+        memory);
+  }
+
   /** Since each of the bases in turn. */
   private Iterable<ChangePage> changedLinks(List<View> bases, Supplier<View> side) {
     return Iterables.concat(
         Lists.<View, Iterable<ChangePage>>transform(
             bases,
-            base -> () -> pages(new Delta(gateway, base, side.get(), Part.OUT::equals).withRemains(), deadline).iterator()));
+            base ->
+                () ->
+                    pages(
+                            new Delta(gateway, base, side.get(), Part.OUT::equals).withRemains(),
+                            deadline)
+                        .iterator()));
   }
 
   private void listDoubts(View source, View forkPoint, long exchangedUntil, Picks picks) {
@@ -408,7 +425,8 @@ final class Merge {
         trust);
   }
 
-  private void settleCuts(Sides sides, View base, boolean droppedLink, Edits edits, Outcome outcome) {
+  private void settleCuts(
+      Sides sides, View base, boolean droppedLink, Edits edits, Outcome outcome) {
     Iterable<ChangePage> targetChanges =
         () ->
             pages(new Delta(gateway, base, targetRead.get(), Part::isOwned).withRemains(), deadline)

@@ -1,12 +1,11 @@
 package org.branchgraph.core.merge;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Objects;
-import java.util.stream.IntStream;
+
 import com.google.common.collect.Iterables;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
@@ -18,10 +17,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkOrigin;
@@ -103,7 +104,9 @@ final class Reroutes {
             : List.of());
   }
 
-  /** Call after the last page. If the source wins, this undoes the target's part in the disputes. */
+  /**
+   * Call after the last page. If the source wins, this undoes the target's part in the disputes.
+   */
   void finish() {
     if (!sides.sourceWins()) {
       return;
@@ -112,7 +115,8 @@ final class Reroutes {
       List<@Nullable ByteString> before = sides.base().links(links);
       List<@Nullable ByteString> ours = sides.source().values(links);
       List<@Nullable ByteString> theirs = sides.target().values(links);
-      List<String> ends = links.stream().flatMap(link -> Keys.ends(link).stream()).distinct().toList();
+      List<String> ends =
+          links.stream().flatMap(link -> Keys.ends(link).stream()).distinct().toList();
       Set<String> gone = new HashSet<>(sides.target().missing(ends));
       // What the source has deleted goes with all its links.
       List<String> notInSource = sides.source().missing(ends);
@@ -184,7 +188,8 @@ final class Reroutes {
     Set<ByteString> theirs = route(reach, links, sides.target().values(links));
     Set<ByteString> added = Sets.difference(ours, base);
     boolean leftOut =
-        !added.isEmpty() && picks.linksLeftOut(Sets.difference(added, takenUnselected)).equals(added);
+        !added.isEmpty()
+            && picks.linksLeftOut(Sets.difference(added, takenUnselected)).equals(added);
     if (!leftOut && !ours.equals(theirs) && disputedReaches.add(reach)) {
       Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
       conflicts.route(reach, List.of(base, ours, theirs));
@@ -258,7 +263,9 @@ final class Reroutes {
                     && prop.bySnapshot().stream().anyMatch(ids -> ids.contains(farEnd(claim, id)))
                     && !farEnd(claim, id).equals(id);
         List<List<Claim>> claims =
-            snapshots.stream().map(links -> Claim.on(links).stream().filter(toNamed).toList()).toList();
+            snapshots.stream()
+                .map(links -> Claim.on(links).stream().filter(toNamed).toList())
+                .toList();
         (prop.inConflict() ? following : explained).addAll(followingByTable(id, prop, claims));
       }
     }
@@ -432,7 +439,10 @@ final class Reroutes {
         ByteString key = record.getKey();
         links
             .computeIfAbsent(Keys.entity(key), _ -> new TreeMap<>(Spans.ORDER))
-            .merge(Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key), record.getValue(), Reroutes::withOriginsOfBoth);
+            .merge(
+                Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key),
+                record.getValue(),
+                Reroutes::withOriginsOfBoth);
       }
       asked =
           Side.rests(asked, pages).stream()

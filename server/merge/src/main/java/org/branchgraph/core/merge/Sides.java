@@ -1,12 +1,12 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.api.LinkOrigin;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Origins;
@@ -78,7 +78,8 @@ record Sides(
       return null;
     }
     List<LinkOrigin> before = Origins.of(base);
-    List<LinkOrigin> since = Origins.of(now).stream().filter(each -> !before.contains(each)).toList();
+    List<LinkOrigin> since =
+        Origins.of(now).stream().filter(each -> !before.contains(each)).toList();
     return before.isEmpty() || since.isEmpty() ? null : Origins.with(now, since);
   }
 

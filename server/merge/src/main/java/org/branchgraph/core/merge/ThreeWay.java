@@ -64,7 +64,13 @@ final class ThreeWay {
   private boolean dropsSourcesLink;
 
   ThreeWay(
-      Sides sides, Picks picks, Conflicts conflicts, Edits edits, Memory memory, JunctionRoutes junctions, boolean keepsAll) {
+      Sides sides,
+      Picks picks,
+      Conflicts conflicts,
+      Edits edits,
+      Memory memory,
+      JunctionRoutes junctions,
+      boolean keepsAll) {
     this.memory = memory;
     this.keepsAll = keepsAll;
     this.sides = sides;
@@ -235,7 +241,10 @@ final class ThreeWay {
     revive(revived);
   }
 
-  /** Where both sides have a link, its origins merge by themselves, and only props can conflict. If each side has given it up for the tables that the other has kept, it goes. */
+  /**
+   * Where both sides have a link, its origins merge by themselves, and only props can conflict. If
+   * each side has given it up for the tables that the other has kept, it goes.
+   */
   private static List<@Nullable ByteString> withMergedOrigins(
       @Nullable ByteString base, @Nullable ByteString ours, @Nullable ByteString theirs) {
     if (ours == null || theirs == null) {
@@ -296,7 +305,9 @@ final class ThreeWay {
       Change link = changes.get(i);
       if (link.after() != null && inTarget.get(i) == null) {
         ofAdded.addAll(Keys.ends(link.key()));
-      } else if (link.after() == null && (sides.prefer() == MergeRequest.Side.TARGET || Sides.outliving(link.before(), inTarget.get(i)) != null)) {
+      } else if (link.after() == null
+          && (sides.prefer() == MergeRequest.Side.TARGET
+              || Sides.outliving(link.before(), inTarget.get(i)) != null)) {
         ofRemoved.addAll(Keys.ends(link.key()));
       }
     }

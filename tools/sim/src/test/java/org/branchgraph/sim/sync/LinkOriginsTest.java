@@ -283,7 +283,8 @@ class LinkOriginsTest {
           write(site, "study", 2, "river");
           write(site, "main", 1, "canals");
 
-          assertThat(new Merges(site).merge("study", "main", Side.SOURCE).getConflictCount()).isOne();
+          assertThat(new Merges(site).merge("study", "main", Side.SOURCE).getConflictCount())
+              .isOne();
           assertThat(tables(site, "main")).containsExactly("river");
         });
   }

@@ -29,7 +29,10 @@ class MergeClaimsTest {
 
   private static final List<Row> ROWS =
       List.of(
-          new Row("canals", "a"), new Row("pipes", "p"), new Row("pipes", "q"), new Row("river", "a"));
+          new Row("canals", "a"),
+          new Row("pipes", "p"),
+          new Row("pipes", "q"),
+          new Row("river", "a"));
 
   @Test
   void eachRowKeepsTheRouteOfOneSide() {
@@ -49,7 +52,8 @@ class MergeClaimsTest {
             boolean weMoved = !ours.get(row).equals(base.get(row));
             boolean theyMoved = !theirs.get(row).equals(base.get(row));
             conflict |= weMoved && theyMoved && !ours.get(row).equals(theirs.get(row));
-            merged.put(row, (weMoved && (!theyMoved || prefer == Side.SOURCE) ? ours : theirs).get(row));
+            merged.put(
+                row, (weMoved && (!theyMoved || prefer == Side.SOURCE) ? ours : theirs).get(row));
           }
 
           var tried = merges.run(merges.request("study", "main").setDryRun(true));

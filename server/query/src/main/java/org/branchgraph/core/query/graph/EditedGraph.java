@@ -242,7 +242,7 @@ public final class EditedGraph implements Graph {
 
   public Relationship createLink(Node source, String type, Node target, @Nullable String key) {
     Relationship link =
-        new Relationship(source, type, target, key == null ? randomName() : key, ByteString.EMPTY);
+        new Relationship(source, type, target, key == null ? randomKey() : key, ByteString.EMPTY);
     QueryError.checking(
         () -> {
           Limits.checkName("relationship type", type);
@@ -416,6 +416,11 @@ public final class EditedGraph implements Graph {
 
   private static QueryError taken(Node node) {
     return new QueryError("the entity " + QueryError.quote(node.id()) + " exists already");
+  }
+
+  /** The letter tells it from the hashes that imports once used for keys. */
+  private String randomKey() {
+    return "k" + randomName().substring(1);
   }
 
   private String randomName() {
