@@ -1,4 +1,6 @@
 package org.branchgraph.core.node;
+import org.branchgraph.core.shard.index.IndexMemory;
+import org.branchgraph.core.shard.index.IndexService;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -49,6 +51,7 @@ public final class Node {
   private final ClusterClock clock;
   private final Membership membership;
   private final HeapBudget heap;
+  private final IndexMemory indexMemory;
   private final TokenCopy tokenCopy;
   private final String nodeTokenHash;
 
@@ -58,6 +61,7 @@ public final class Node {
   public Node(Host host, NodeSettings settings) {
     this.host = host;
     heap = host.heap();
+    indexMemory = new IndexMemory(heap);
     control = host.lanes().getFirst();
     exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
@@ -89,11 +93,12 @@ public final class Node {
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access);
-    Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap, Cypher::new);
+    Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap, open -> new Cypher(open, router, heap.heapBytes()));
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
+    IndexService.serve(rpc, services.replicas(), access, indexMemory);
     Revocations revocations = new Revocations(access);
     catalog.watch(List.of(Table.TOKENS), revocations::forget);
     services.replicas().checkTokensWith(revocations::requireGood);

@@ -1,4 +1,8 @@
 package org.branchgraph.core.transaction;
+import java.util.Optional;
+import org.branchgraph.core.shard.index.PropSearch;
+import org.branchgraph.core.graph.Pages;
+import java.util.function.Function;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -307,6 +311,29 @@ public final class Transaction extends Bag.Member {
             .read(
                 View.of(layers.catalog().view(), branch(), snapshot()), spans, 0, false, deadline())
         : snapshot.read(spans, 0, false, deadline());
+  }
+
+  /**
+   * Lets a search of an index ask the snapshot's layers. Unless that gives up, the snapshot then
+   * stays where it is, since what was found may be incomplete at any other stamp.
+   */
+  public <T> Optional<T> search(PropSearch search, Function<View, Optional<T>> ask) {
+    fixSnapshot();
+    if (snapshot instanceof FixedSnapshot fixed) {
+      Optional<T> found = ask.apply(fixed.view());
+      fixed.views().requireStillKept(fixed.branch(), fixed.view());
+      return found;
+    } else if (snapshot instanceof StrongSnapshot strong) {
+      strong.noteSearch(search, deadline());
+    }
+    Optional<T> found = ask.apply(View.of(layers.catalog().view(), branch(), snapshot()));
+    found.ifPresent(unused -> pinSnapshot());
+    return found;
+  }
+
+  /** The live records of the edits that its reads see. */
+  public Page ownRecords() {
+    return steps.isEmpty() ? Pages.EMPTY : preview().writesOf(steps).over(Spans.all(), Pages.EMPTY, stepsSeen);
   }
 
   /** A commit that was sent has ended its leases already. */

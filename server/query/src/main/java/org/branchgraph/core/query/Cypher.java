@@ -1,5 +1,6 @@
 package org.branchgraph.core.query;
 
+import org.branchgraph.core.shard.route.Router;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,14 @@ public final class Cypher implements QueryEngine {
   private static final int UNFINISHED_MAX = 100;
 
   private final Host host;
+  private final Router router;
+  private final long heapBytes;
   private final Map<Long, OpenQuery> unfinished = new HashMap<>();
   private long lastCursor;
 
-  public Cypher(Host host) {
+  public Cypher(Host host, Router router, long heapBytes) {
+    this.router = router;
+    this.heapBytes = heapBytes;
     this.host = host;
   }
 
@@ -47,7 +52,7 @@ public final class Cypher implements QueryEngine {
               + UNFINISHED_MAX
               + " unfinished results; read or close them, or add a LIMIT");
     }
-    unfinished.put(cursor, new OpenQuery(host, editsSeen));
+    unfinished.put(cursor, new OpenQuery(host, router, heapBytes, editsSeen));
     return open(cursor)
         .start(
             request.getQuery(),

@@ -1,5 +1,11 @@
 package org.branchgraph.core.query;
+import org.branchgraph.core.query.index.IndexReader;
+import org.branchgraph.core.query.syntax.IndexCommand;
+import org.branchgraph.core.query.index.IndexCommands;
+import org.branchgraph.core.query.index.Indexes;
 
+import org.branchgraph.core.query.index.Candidates;
+import org.branchgraph.core.shard.route.Router;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -35,7 +41,11 @@ final class OpenQuery {
   /** Of memory. The encoded page is several times smaller. */
   private static final int PAGE_BYTES = 2 << 20;
 
-  private record Compiled(Execution execution, boolean writes) {}
+  private sealed interface Compiled {}
+
+  private record Planned(Execution execution, boolean writes) implements Compiled {}
+
+  private record OnIndexes(IndexCommand command) implements Compiled {}
 
   private record Page(QueryPage.Builder page, Memory memory) {}
 
@@ -46,6 +56,7 @@ final class OpenQuery {
   private final Meter meter;
   private final Environment environment;
   private final Data data;
+  private final IndexReader indexReader;
 
   /** The result of a query that has written, which is made whole before its edits count. */
   private final Deque<Page> ready = new ArrayDeque<>();
@@ -54,7 +65,7 @@ final class OpenQuery {
   private Iterator<Object[]> batch = Collections.emptyIterator();
   private boolean exhausted;
 
-  OpenQuery(QueryEngine.Host host, int editsSeen) {
+  OpenQuery(QueryEngine.Host host, Router router, long heapBytes, int editsSeen) {
     this.host = host;
     this.editsSeen = editsSeen;
     transaction = host.transaction();
@@ -64,9 +75,11 @@ final class OpenQuery {
             () -> transaction.deadline().giveWay("running the query"),
             bytes -> QueryError.checking(() -> account.keep(bytes)));
     RandomGenerator random = transaction.deadline().lane().random();
+    indexReader = new IndexReader(transaction, router, heapBytes, meter);
+    StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
     environment =
         new Environment(
-            new EditedGraph(new StoredGraph(host.reader(), meter), meter, random),
+            new EditedGraph(stored, meter, random),
             meter,
             random,
             new Regexes());
@@ -79,7 +92,26 @@ final class OpenQuery {
    * @param alone whether the transaction does nothing else
    */
   QueryPage.Builder start(org.branchgraph.api.Query request, boolean alone) {
-    Compiled compiled = compile(request);
+    return switch (compile(request)) {
+      case Planned planned -> run(planned, alone);
+      case OnIndexes(IndexCommand command) -> run(command, request.getReadOnly());
+    };
+  }
+
+  private QueryPage.Builder run(IndexCommand command, boolean readOnly) {
+    if (!(command instanceof IndexCommand.Show)) {
+      if (readOnly) {
+        throw new QueryError("this query may only read");
+      }
+      host.requireWriter().run();
+    }
+    transaction.fixSnapshot();
+    var commands = new IndexCommands(transaction.layers().catalog(), indexReader, transaction.deadline());
+    batch = commands.run(command).iterator();
+    return next().addAllColumns(IndexCommands.columnsOf(command));
+  }
+
+  private QueryPage.Builder run(Planned compiled, boolean alone) {
     if (compiled.writes()) {
       host.requireWriter().run();
     } else if (alone) {
@@ -98,18 +130,13 @@ final class OpenQuery {
     long bytes = QueryParser.bytesFor(request.getText());
     QueryError.checking(() -> transaction.work().take(bytes));
     Map<String, Object> parameters = data.parameters(request);
+    Indexes indexes = Indexes.in(transaction.layers().catalog().view());
     Supplier<Compiled> work =
-        () -> {
-          Statement statement = QueryParser.parse(request.getText());
-          new QueryChecker(parameters.keySet()).check(statement.query());
-          boolean writes = statement.query().writes() && statement.mode() != Statement.Mode.EXPLAIN;
-          if (writes && request.getReadOnly()) {
-            Clause clause =
-                Iterables.find(Iterables.concat(statement.query().parts()), Clause::writes);
-            throw clause.at().error("this query may only read");
-          }
-          return new Compiled(new Execution(statement, parameters, environment), writes);
-        };
+        () ->
+            switch (QueryParser.parse(request.getText())) {
+              case Statement statement -> plan(statement, parameters, indexes, request.getReadOnly());
+              case IndexCommand command -> new OnIndexes(command);
+            };
     Deadline deadline = transaction.deadline();
     Object outcome =
         deadline.lane().offload(() -> attempt(work)).await(deadline, "the query to be planned");
@@ -120,6 +147,16 @@ final class OpenQuery {
     // The tree and the operators are a small part of what parsing took.
     meter.memory().add(bytes / 8);
     return (Compiled) outcome;
+  }
+
+  private Planned plan(Statement statement, Map<String, Object> parameters, Indexes indexes, boolean readOnly) {
+    new QueryChecker(parameters.keySet()).check(statement.query());
+    boolean writes = statement.query().writes() && statement.mode() != Statement.Mode.EXPLAIN;
+    if (writes && readOnly) {
+      Clause clause = Iterables.find(Iterables.concat(statement.query().parts()), Clause::writes);
+      throw clause.at().error("this query may only read");
+    }
+    return new Planned(new Execution(statement, parameters, indexes, environment), writes);
   }
 
   /** A worker would report the error as a bug. */

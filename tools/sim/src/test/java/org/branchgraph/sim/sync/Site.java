@@ -126,17 +126,7 @@ final class Site {
   /** Afterwards pruning knows nothing of what was sent. */
   void forgetPartnersWithoutTrace() {
     forgetPartners();
-    Gateway gateway = cluster.node(0).gateway();
-    Function<Catalog.Update, Set<String>> erase =
-        update -> {
-          Set<String> rows = update.rows(Pins.FORGOTTEN, "").keySet();
-          rows.forEach(row -> update.remove(Pins.FORGOTTEN, row));
-          return rows;
-        };
-    world
-        .lane()
-        .on(gateway.lane(), () -> gateway.catalog().update(gateway.lane().deadline(5000), erase))
-        .await();
+    changeCatalog(update -> update.rows(Pins.FORGOTTEN, "").keySet().forEach(row -> update.remove(Pins.FORGOTTEN, row)));
   }
 
   void forgetPartners() {

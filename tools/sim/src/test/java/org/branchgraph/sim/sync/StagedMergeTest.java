@@ -67,6 +67,19 @@ class StagedMergeTest {
   }
 
   @Test
+  void anIndexMissesNothingThatIsNotDrainedYet() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          main.read(tx -> tx.query("CREATE INDEX FOR (g:Grid) ON (g.wet)"));
+          String wet = "MATCH (g:Grid {wet: 7}) RETURN id(g)";
+          assertThat(main.weak().query(wet)).isEmpty();
+          merge(site);
+          assertThat(main.strong().query(wet)).hasSize(GRIDS);
+        });
+  }
+
+  @Test
   void searchForARareTypeConflictsWithAnEntityThatIsNotDrainedYet() {
     play(
         site -> {

@@ -1,4 +1,6 @@
 package org.branchgraph.core.transaction.snapshot;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.shard.index.PropSearch;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
@@ -60,6 +62,7 @@ public final class StrongSnapshot implements Snapshot {
   private final long after;
   private final boolean collector;
   private final ReadSet read = new ReadSet();
+  private @Nullable Searches searches;
   private int rechecks;
   private long stamp;
   private long oldest = Long.MAX_VALUE;
@@ -122,6 +125,17 @@ public final class StrongSnapshot implements Snapshot {
     List<Page> pages = inherited.under(reply.pages());
     remember(spans, pages);
     return pages;
+  }
+
+  /** Counts a search of an index as read, and stops the stamp where it holds for all shards. */
+  public void noteSearch(PropSearch search, Deadline deadline) {
+    if (!fresh) {
+      moveTo(views.latest(layers.branch(), deadline).stamp(), deadline);
+      fresh = true;
+    }
+    frozen = true;
+    searches = searches == null ? new Searches() : searches;
+    searches.add(search);
   }
 
   /** A barrier calls all shards, so it waits until doing without has cost about as many calls. */
@@ -246,6 +260,9 @@ public final class StrongSnapshot implements Snapshot {
   public Reads reads() {
     Reads.Builder reads = Reads.newBuilder().setSince(stamp).setCollector(collector);
     List<Span> spans = read.toList();
+    if (searches != null) {
+      return searches.addTo(reads, spans);
+    }
     Supplier<Reads> encode = () -> reads.addAllSpans(Span.toMessages(spans)).build();
     return spans.size() > SPANS_ENCODED_ON_LANE
         ? router.lane().offload(encode).await()

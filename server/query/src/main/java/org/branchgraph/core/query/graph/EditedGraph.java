@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.graph;
+import org.branchgraph.core.query.index.Criterion;
 
+import org.branchgraph.core.query.value.Memory;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -81,6 +83,32 @@ public final class EditedGraph implements Graph {
     Iterator<Node> others =
         Iterators.filter(stored.candidates(type, prop, value), node -> !own.contains(node));
     return shown(Iterators.concat(others, own.iterator()));
+  }
+
+  @Override
+  public Iterator<Node> indexed(@Nullable String type, List<Criterion> criteria, Memory memory) {
+    if (criteria.isEmpty()) {
+      return scan(type);
+    }
+    Set<Node> own = new LinkedHashSet<>(retyped);
+    criteria.forEach(criterion -> own.addAll(writtenFor(criterion)));
+    meter.tick(own.size());
+    Iterator<Node> others = Iterators.filter(stored.indexed(type, criteria, memory), node -> !own.contains(node));
+    return shown(Iterators.concat(others, own.iterator()));
+  }
+
+  /** At least the nodes that the query has made satisfy it. */
+  private Collection<Node> writtenFor(Criterion criterion) {
+    if (criterion.relation() == Criterion.Relation.EQUAL) {
+      return writtenTo(criterion.prop()).get(criterion.value());
+    }
+    meter.tick(nodes.size());
+    return Maps.filterValues(nodes, change -> change.props.containsKey(criterion.prop())).keySet();
+  }
+
+  @Override
+  public void fetchIndexed(String prop, List<Object> values) {
+    stored.fetchIndexed(prop, values);
   }
 
   private PropTable writtenTo(String prop) {

@@ -1,5 +1,10 @@
 package org.branchgraph.core.query.graph;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterators;
+import org.branchgraph.core.query.index.Criterion;
+import java.util.List;
 
+import org.branchgraph.core.query.value.Memory;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
@@ -17,6 +22,8 @@ public interface Graph {
 
   /** The prop that stands for a link's key. */
   String KEY = "~key";
+
+  int NODES_PER_FETCH = 1024;
 
   /**
    * The links at one side of a node.
@@ -54,10 +61,31 @@ public interface Graph {
    */
   Iterator<Node> candidates(@Nullable String type, String prop, Object value);
 
+  /**
+   * The same for those that satisfy all the criteria, whose props have indexes.
+   *
+   * @param memory pays for what is needed until the listing ends
+   */
+  Iterator<Node> indexed(@Nullable String type, List<Criterion> criteria, Memory memory);
+
+  /** For {@link #indexed}, where the prop is to equal one of the values. */
+  void fetchIndexed(String prop, List<Object> values);
+
   void fetchBodies(Collection<Node> nodes);
 
   /** Absent if there is no such node. */
   @Nullable Body body(Node node);
+
+  /** Those of the nodes that exist, read in batches. */
+  default Iterator<Node> existing(List<Node> nodes) {
+    return Iterators.concat(
+        Iterators.transform(
+            Lists.partition(nodes, NODES_PER_FETCH).iterator(),
+            batch -> {
+              fetchBodies(batch);
+              return Iterators.filter(batch.iterator(), node -> body(node) != null);
+            }));
+  }
 
   void fetchLinks(Collection<Side> sides);
 

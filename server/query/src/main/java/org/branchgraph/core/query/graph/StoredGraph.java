@@ -1,5 +1,8 @@
 package org.branchgraph.core.query.graph;
+import org.branchgraph.core.query.index.Criterion;
 
+import org.branchgraph.core.query.index.Candidates;
+import org.branchgraph.core.query.value.Memory;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -39,6 +42,7 @@ public final class StoredGraph implements Graph {
   private record Search(@Nullable String type, String prop) {}
 
   private final BatchReader reader;
+  private final Candidates index;
   private final Meter meter;
   private final PageCache<Node> bodies;
   private final PageCache<Side> firstLinks;
@@ -50,7 +54,8 @@ public final class StoredGraph implements Graph {
 
   private @Nullable Body lastBody;
 
-  public StoredGraph(BatchReader reader, Meter meter) {
+  public StoredGraph(BatchReader reader, Candidates index, Meter meter) {
+    this.index = index;
     this.reader = reader;
     this.meter = meter;
     bodies = new PageCache<>(meter.memory().part());
@@ -103,6 +108,24 @@ public final class StoredGraph implements Graph {
       tables.put(search, table);
     }
     return table.get(value).iterator();
+  }
+
+  @Override
+  public Iterator<Node> indexed(@Nullable String type, List<Criterion> criteria, Memory memory) {
+    List<String> ids = index.find(criteria, memory);
+    if (ids != null) {
+      return existing(Lists.transform(ids, Node::new));
+    }
+    return criteria.stream()
+        .filter(each -> each.relation() == Criterion.Relation.EQUAL)
+        .findFirst()
+        .map(each -> candidates(type, each.prop(), each.value()))
+        .orElseGet(() -> scan(type));
+  }
+
+  @Override
+  public void fetchIndexed(String prop, List<Object> values) {
+    fetchBodies(Lists.transform(index.fetch(prop, values), Node::new));
   }
 
   @Override

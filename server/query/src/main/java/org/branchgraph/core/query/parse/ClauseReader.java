@@ -1,5 +1,9 @@
 package org.branchgraph.core.query.parse;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.syntax.Parsed;
+import org.branchgraph.core.query.syntax.IndexCommand;
 
+import org.branchgraph.core.query.syntax.Statement;
 import static org.branchgraph.core.query.parse.Tokens.at;
 import static org.branchgraph.core.query.parse.Tokens.name;
 import static org.branchgraph.core.query.parse.Tokens.refuse;
@@ -70,12 +74,18 @@ final class ClauseReader {
     return patterns;
   }
 
-  Query statements(StatementsContext statements) {
+  Parsed statements(Statement.Mode mode, StatementsContext statements) {
     if (statements.statement().size() > 1) {
       throw at(statements.statement(1)).error("give one query at a time");
     }
+    IndexCommand command = IndexCommandReader.read(statements.statement(0));
+    if (command != null && mode != Statement.Mode.RUN) {
+      throw new QueryError("a command on indexes has no plan");
+    } else if (command != null) {
+      return command;
+    }
     refuse(statements.statement(0).command());
-    return query(statements.statement(0).queryWithLocalDefinitions());
+    return new Statement(mode, query(statements.statement(0).queryWithLocalDefinitions()));
   }
 
   Query query(QueryWithLocalDefinitionsContext query) {

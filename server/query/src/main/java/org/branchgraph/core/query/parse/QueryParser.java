@@ -1,4 +1,5 @@
 package org.branchgraph.core.query.parse;
+import org.branchgraph.core.query.syntax.Parsed;
 
 import com.google.common.base.Ascii;
 import java.util.Arrays;
@@ -82,7 +83,7 @@ public final class QueryParser {
     return (long) BYTES_PER_CHAR * text.length();
   }
 
-  public static Statement parse(String text) {
+  public static Parsed parse(String text) {
     Cypher25Lexer lexer = new Cypher25Lexer(CharStreams.fromString(text));
     lexer.removeErrorListeners();
     lexer.addErrorListener(new Refusal());
@@ -97,7 +98,7 @@ public final class QueryParser {
     parser.removeErrorListeners();
     parser.addErrorListener(new Refusal());
     try {
-      return new Statement(mode, new ClauseReader().statements(parser.statements()));
+      return new ClauseReader().statements(mode, parser.statements());
     } finally {
       if (predictions.states() > PREDICTION_STATES_MAX) {
         Shared.PREDICTIONS.compareAndSet(predictions, Predictions.none());

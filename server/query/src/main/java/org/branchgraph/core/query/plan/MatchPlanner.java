@@ -1,4 +1,7 @@
 package org.branchgraph.core.query.plan;
+import java.util.Optional;
+import org.branchgraph.core.query.index.Criterion;
+import java.util.function.Function;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -207,9 +210,13 @@ final class MatchPlanner {
   private record Start(String node, Step step, int rank, @Nullable Expr replaces) {
     static final int ONE_ID = 0;
     static final int IDS = 1;
-    static final int PROP = 2;
-    static final int TYPE = 3;
-    static final int ALL = 4;
+
+    /** And the two ranks after it, by {@link Bounds#width}. */
+    static final int INDEX = 2;
+
+    static final int PROP = 4;
+    static final int TYPE = 5;
+    static final int ALL = 6;
   }
 
   private @Nullable Start bestStart(Collection<String> among) {
@@ -236,6 +243,7 @@ final class MatchPlanner {
         starts.add(new Start(node, new Step.Scan(node, name), Start.TYPE, condition));
       }
     }
+    byIndex(node, type, own).ifPresent(starts::add);
     for (Expr condition : own) {
       for (Lookup lookup : Conditions.lookups(condition)) {
         Expr value = lookup.value();
@@ -272,6 +280,33 @@ final class MatchPlanner {
       }
     }
     return starts;
+  }
+
+  private Optional<Start> byIndex(String node, @Nullable String type, List<Expr> own) {
+    Function<Step.Bound, Optional<String>> index = bound -> pipeline.indexes().on(type, bound.prop());
+    List<Step.Bound> known =
+        own.stream()
+            .flatMap(condition -> Bounds.on(node, condition))
+            .filter(bound -> isKnown(Names.in(bound.value()).elementSet()))
+            .filter(bound -> !Functions.varies(bound.value()))
+            .toList();
+    List<Step.Bound> indexed =
+        known.stream()
+            .filter(bound -> index.apply(bound).isPresent())
+            .sorted(Comparator.comparingInt(bound -> Bounds.width(bound, known)))
+            .toList();
+    if (indexed.isEmpty()) {
+      return Optional.empty();
+    }
+    int width = Bounds.width(indexed.getFirst(), known);
+    // A join scans twice in all, which beats reading a range for each of its rows.
+    boolean joins =
+        known.stream()
+            .anyMatch(bound -> bound.relation() == Criterion.Relation.EQUAL && !Names.in(bound.value()).isEmpty());
+    List<String> names = indexed.stream().map(index).flatMap(Optional::stream).distinct().toList();
+    return width > 0 && joins
+        ? Optional.empty()
+        : Optional.of(new Start(node, new Step.IndexSeek(node, type, names, indexed), Start.INDEX + width, null));
   }
 
   private boolean canFollow(Stretch stretch) {

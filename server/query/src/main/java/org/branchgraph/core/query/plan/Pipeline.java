@@ -1,4 +1,5 @@
 package org.branchgraph.core.query.plan;
+import org.branchgraph.core.query.index.Indexes;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -15,14 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class Pipeline {
   private final List<Step> steps = new ArrayList<>();
   private final Set<String> bound;
+  private final Indexes indexes;
 
-  Pipeline(Collection<String> bound) {
+  Pipeline(Collection<String> bound, Indexes indexes) {
+    this.indexes = indexes;
     this.bound = new LinkedHashSet<>(bound);
   }
 
   /** For a plan that runs for each of this one's rows. */
   Pipeline nested() {
-    return new Pipeline(bound);
+    return new Pipeline(bound, indexes);
+  }
+
+  Indexes indexes() {
+    return indexes;
   }
 
   /** The variables that its rows have so far. */

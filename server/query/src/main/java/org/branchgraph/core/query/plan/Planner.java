@@ -1,4 +1,5 @@
 package org.branchgraph.core.query.plan;
+import org.branchgraph.core.query.index.Indexes;
 
 import static org.branchgraph.core.query.value.Null.NULL;
 
@@ -46,17 +47,17 @@ public final class Planner {
     mentions = Names.in(clauses);
   }
 
-  public static Plan plan(Query query) {
+  public static Plan plan(Query query, Indexes indexes) {
     return union(
-        query, part -> new Planner(part, new Pipeline(Set.of()), Set.of(), query.distinct()));
+        query, part -> new Planner(part, new Pipeline(Set.of(), indexes), Set.of(), query.distinct()));
   }
 
   /** For a subquery in an expression, which sees these variables. */
-  public static Plan plan(Expr.Subquery subquery, Set<String> visible) {
+  public static Plan plan(Expr.Subquery subquery, Set<String> visible, Indexes indexes) {
     Query query = subquery.query();
     boolean asSet =
         query.distinct() || subquery.use() == Expr.Use.EXISTS || subquery.use() == Expr.Use.PATTERN;
-    return union(query, part -> new Planner(part, new Pipeline(visible), visible, asSet));
+    return union(query, part -> new Planner(part, new Pipeline(visible, indexes), visible, asSet));
   }
 
   private static Plan union(Query query, Function<List<Clause>, Planner> planners) {
@@ -167,7 +168,7 @@ public final class Planner {
             part ->
                 new Planner(
                     part,
-                    new Pipeline(call.importsByWith(part) ? pipeline.bound() : imports),
+                    new Pipeline(call.importsByWith(part) ? pipeline.bound() : imports, pipeline.indexes()),
                     imports,
                     query.distinct()));
     if (query.returns()) {

@@ -1,4 +1,5 @@
 package org.branchgraph.core.query.plan;
+import org.branchgraph.core.query.index.Criterion;
 
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,12 @@ public sealed interface Step {
 
   /** The nodes of a type whose prop may have the value. A filter must follow. */
   record Search(String node, @Nullable String type, String prop, Expr value) implements Step {}
+
+  /** The nodes of a type that indexes say may be within all the bounds. A filter must follow. */
+  record IndexSeek(String node, @Nullable String type, List<String> indexes, List<Bound> bounds) implements Step {}
+
+  /** That a node's prop stands in some relation to a value. */
+  record Bound(String prop, Criterion.Relation relation, Expr value) {}
 
   /** The nodes that have one of a list of ids. */
   record Seek(String node, Expr ids) implements Step {}

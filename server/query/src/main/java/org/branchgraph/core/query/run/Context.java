@@ -1,4 +1,5 @@
 package org.branchgraph.core.query.run;
+import org.branchgraph.core.query.index.Indexes;
 
 import java.util.List;
 import java.util.Map;
@@ -14,9 +15,11 @@ import org.branchgraph.core.runtime.Invariants;
 final class Context {
   private final Environment environment;
   private final Map<String, Object> parameters;
+  private final Indexes indexes;
   private int steps;
 
-  Context(Environment environment, Map<String, Object> parameters) {
+  Context(Environment environment, Map<String, Object> parameters, Indexes indexes) {
+    this.indexes = indexes;
     this.environment = environment;
     this.parameters = parameters;
   }
@@ -27,6 +30,10 @@ final class Context {
 
   Object parameter(String name) {
     return Invariants.present(parameters.get(name), "a parameter");
+  }
+
+  Indexes indexes() {
+    return indexes;
   }
 
   Meter meter() {

@@ -1,4 +1,5 @@
 package org.branchgraph.core.query.run;
+import org.branchgraph.core.query.index.Indexes;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,10 +19,10 @@ public final class Execution {
   private final Program program;
   private final Meter meter;
 
-  public Execution(Statement statement, Map<String, Object> parameters, Environment environment) {
+  public Execution(Statement statement, Map<String, Object> parameters, Indexes indexes, Environment environment) {
     mode = statement.mode();
-    plan = Planner.plan(statement.query());
-    program = new Program(plan, Layout.EMPTY, new Context(environment, parameters));
+    plan = Planner.plan(statement.query(), indexes);
+    program = new Program(plan, Layout.EMPTY, new Context(environment, parameters, indexes));
     meter = environment.meter();
   }
 

@@ -1,4 +1,6 @@
 package org.branchgraph.core.query.run;
+import java.util.Optional;
+import org.branchgraph.core.query.index.Criterion;
 
 import static org.branchgraph.core.query.value.Null.NULL;
 
@@ -37,6 +39,44 @@ record Matching(Context context, Layout input) {
         });
   }
 
+  Operator indexSeek(Step.IndexSeek seek) {
+    List<Formula> values = context.compile(Lists.transform(seek.bounds(), Step.Bound::value), input);
+    Prefetch ofValues = Prefetch.all(values);
+    return nodes(
+        seek.node(),
+        rows -> {
+          ofValues.forRows(rows);
+          prefetchEqual(seek.bounds().getFirst(), values.getFirst(), rows);
+        },
+        (row, memory) -> {
+          List<Criterion> criteria = new ArrayList<>();
+          for (int i = 0; i < values.size(); i++) {
+            Step.Bound bound = seek.bounds().get(i);
+            unlessWrong(values.get(i), row, memory)
+                .ifPresent(value -> criteria.add(new Criterion(bound.prop(), bound.relation(), value)));
+          }
+          return context.graph().indexed(seek.type(), criteria, memory);
+        });
+  }
+
+  /** The filter reports the error, if a scan would have come to it. */
+  private static Optional<Object> unlessWrong(Formula value, Object[] row, Memory memory) {
+    try {
+      return Optional.of(value.keptIn(memory, row));
+    } catch (QueryError error) {
+      return Optional.empty();
+    }
+  }
+
+  private void prefetchEqual(Step.Bound bound, Formula value, List<Object[]> rows) {
+    if (rows.size() > 1 && bound.relation() == Criterion.Relation.EQUAL) {
+      Memory memory = context.meter().memory().part();
+      List<Object> values = rows.stream().flatMap(row -> unlessWrong(value, row, memory).stream()).toList();
+      context.graph().fetchIndexed(bound.prop(), values);
+      memory.clear();
+    }
+  }
+
   Operator seek(Step.Seek seek) {
     Formula ids = context.compile(seek.ids(), input);
     Graph graph = context.graph();
@@ -46,13 +86,7 @@ record Matching(Context context, Layout input) {
         (row, memory) -> {
           List<Node> named = named(ids, row);
           memory.add(context.meter().weigh(named));
-          return Iterators.concat(
-              Iterators.transform(
-                  Lists.partition(named, Rows.BATCH_ROWS_MAX).iterator(),
-                  batch -> {
-                    graph.fetchBodies(batch);
-                    return Iterators.filter(batch.iterator(), node -> graph.body(node) != null);
-                  }));
+          return graph.existing(named);
         });
   }
 

@@ -88,6 +88,7 @@ final class Program {
   private Operator operator(Step step, Layout input, Line line) {
     return switch (step) {
       case Step.Scan it -> new Matching(context, input).scan(it);
+      case Step.IndexSeek it -> new Matching(context, input).indexSeek(it);
       case Step.Search it -> new Matching(context, input).search(it);
       case Step.Seek it -> new Matching(context, input).seek(it);
       case Step.Expand it -> new Matching(context, input).expand(it);

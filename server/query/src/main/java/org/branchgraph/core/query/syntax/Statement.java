@@ -1,7 +1,7 @@
 package org.branchgraph.core.query.syntax;
 
-/** A whole text. */
-public record Statement(Mode mode, Query query) {
+/** A query, and what to do with it. */
+public record Statement(Mode mode, Query query) implements Parsed {
   public enum Mode {
     RUN,
     /** Answers with the plan, and runs nothing. */

@@ -50,6 +50,7 @@ public final class ReadWatch implements Watches.Watcher {
   private final Promise<Done> searched = new Promise<>();
   private List<SortedSpans> watched = List.of();
   private List<Long> stagesSearched = List.of();
+  private Predicate<PageCursor> dependedOn = any -> true;
   private boolean changed;
 
   ReadWatch(Replica replica, Question question, Predicate<PageCursor> matters) {
@@ -112,6 +113,9 @@ public final class ReadWatch implements Watches.Watcher {
 
   private void search() {
     Reads reads = question.reads();
+    if (!reads.getSearched().isEmpty()) {
+      dependedOn = replica.lane.offload(() -> Searched.of(reads)).await();
+    }
     watched = replica.lane.offload(() -> SortedSpans.byType(Span.of(reads.getSpansList()))).await();
     stagesSearched = replica.watches.committedStages(layer);
     WrittenHashes journal = new WrittenHashes(replica, layer, since);
@@ -162,6 +166,7 @@ public final class ReadWatch implements Watches.Watcher {
       changed =
           (positions == null || Arrays.binarySearch(positions, position) >= 0)
               && Watches.counts(record, question.reads())
+              && dependedOn.test(record)
               && matters.test(record);
     }
   }
