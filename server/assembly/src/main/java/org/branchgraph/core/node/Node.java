@@ -1,6 +1,4 @@
 package org.branchgraph.core.node;
-import org.branchgraph.core.shard.index.IndexMemory;
-import org.branchgraph.core.shard.index.IndexService;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -36,6 +34,8 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.index.IndexMemory;
+import org.branchgraph.core.shard.index.IndexService;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.InheritedCache;
@@ -93,7 +93,15 @@ public final class Node {
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access);
-    Gateway gateway = new Gateway(rpc, access, clock, router, cache, heap, open -> new Cypher(open, router, heap.heapBytes()));
+    Gateway gateway =
+        new Gateway(
+            rpc,
+            access,
+            clock,
+            router,
+            cache,
+            heap,
+            open -> new Cypher(open, router, heap.heapBytes()));
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);

@@ -1,14 +1,12 @@
 package org.branchgraph.core.transaction;
-import java.util.Optional;
-import org.branchgraph.core.shard.index.PropSearch;
-import org.branchgraph.core.graph.Pages;
-import java.util.function.Function;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Edit;
@@ -17,6 +15,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -26,6 +25,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.index.PropSearch;
 import org.branchgraph.core.transaction.commit.CommitTerms;
 import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.Weights;
@@ -333,7 +333,9 @@ public final class Transaction extends Bag.Member {
 
   /** The live records of the edits that its reads see. */
   public Page ownRecords() {
-    return steps.isEmpty() ? Pages.EMPTY : preview().writesOf(steps).over(Spans.all(), Pages.EMPTY, stepsSeen);
+    return steps.isEmpty()
+        ? Pages.EMPTY
+        : preview().writesOf(steps).over(Spans.all(), Pages.EMPTY, stepsSeen);
   }
 
   /** A commit that was sent has ended its leases already. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
@@ -66,6 +67,14 @@ final class Conflicts {
   /** One side has an entity, and remains without a name may or may not be of the same one. */
   void unproven(String id, MergeRequest.Side live) {
     boolean inSource = live == MergeRequest.Side.SOURCE;
+    // If the other side is preferred, the merge has gone on as if that had deleted the entity.
+    int assumed =
+        Iterables.indexOf(
+            result.getConflictsList(),
+            each -> each.getKind().equals("entity") && each.getId().equals(id));
+    if (assumed >= 0) {
+      result.removeConflicts(assumed).setConflictCount(result.getConflictCount() - 1);
+    }
     add(
         "entity",
         id,

@@ -1,6 +1,5 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.core.shard.route.Router;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.session.QueryEngine;
 
 /** Serves the queries of one transaction, and keeps those whose results are unfinished. */

@@ -1,11 +1,5 @@
 package org.branchgraph.core.query;
-import org.branchgraph.core.query.index.IndexReader;
-import org.branchgraph.core.query.syntax.IndexCommand;
-import org.branchgraph.core.query.index.IndexCommands;
-import org.branchgraph.core.query.index.Indexes;
 
-import org.branchgraph.core.query.index.Candidates;
-import org.branchgraph.core.shard.route.Router;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -24,15 +18,21 @@ import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.function.Regexes;
 import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.StoredGraph;
+import org.branchgraph.core.query.index.Candidates;
+import org.branchgraph.core.query.index.IndexCommands;
+import org.branchgraph.core.query.index.IndexReader;
+import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.parse.QueryParser;
 import org.branchgraph.core.query.run.Execution;
 import org.branchgraph.core.query.run.Rows;
 import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.IndexCommand;
 import org.branchgraph.core.query.syntax.Statement;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.session.QueryEngine;
 
@@ -78,11 +78,7 @@ final class OpenQuery {
     indexReader = new IndexReader(transaction, router, heapBytes, meter);
     StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
     environment =
-        new Environment(
-            new EditedGraph(stored, meter, random),
-            meter,
-            random,
-            new Regexes());
+        new Environment(new EditedGraph(stored, meter, random), meter, random, new Regexes());
     data = new Data(environment.graph(), meter);
   }
 
@@ -106,7 +102,8 @@ final class OpenQuery {
       host.requireWriter().run();
     }
     transaction.fixSnapshot();
-    var commands = new IndexCommands(transaction.layers().catalog(), indexReader, transaction.deadline());
+    var commands =
+        new IndexCommands(transaction.layers().catalog(), indexReader, transaction.deadline());
     batch = commands.run(command).iterator();
     return next().addAllColumns(IndexCommands.columnsOf(command));
   }
@@ -134,7 +131,8 @@ final class OpenQuery {
     Supplier<Compiled> work =
         () ->
             switch (QueryParser.parse(request.getText())) {
-              case Statement statement -> plan(statement, parameters, indexes, request.getReadOnly());
+              case Statement statement ->
+                  plan(statement, parameters, indexes, request.getReadOnly());
               case IndexCommand command -> new OnIndexes(command);
             };
     Deadline deadline = transaction.deadline();
@@ -149,7 +147,8 @@ final class OpenQuery {
     return (Compiled) outcome;
   }
 
-  private Planned plan(Statement statement, Map<String, Object> parameters, Indexes indexes, boolean readOnly) {
+  private Planned plan(
+      Statement statement, Map<String, Object> parameters, Indexes indexes, boolean readOnly) {
     new QueryChecker(parameters.keySet()).check(statement.query());
     boolean writes = statement.query().writes() && statement.mode() != Statement.Mode.EXPLAIN;
     if (writes && readOnly) {

@@ -1,31 +1,32 @@
 package org.branchgraph.sim.query;
-import java.util.function.Supplier;
-import org.branchgraph.sim.client.SimTransaction;
-import java.util.EnumSet;
-import org.branchgraph.sim.Seeds;
-import org.branchgraph.api.CreateTokenRequest;
-import org.branchgraph.api.TokenRole;
-import org.branchgraph.sim.client.ClientError;
-import java.util.Set;
-import org.branchgraph.sim.SimCluster;
-import org.branchgraph.sim.client.SimBranch;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import org.branchgraph.sim.world.World;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import org.branchgraph.sim.client.SimClient;
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.core.runtime.HeapBudget;
-import com.google.common.collect.Lists;
-import org.branchgraph.api.ErrorCode;
-import org.branchgraph.api.TokensGrpc;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.branchgraph.api.CreateTokenRequest;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.TokenRole;
+import org.branchgraph.api.TokensGrpc;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An index spares the scan, and never changes an answer. */
 class IndexesTest {
@@ -40,7 +41,9 @@ class IndexesTest {
     /** How far the stores' cursors move for the query. */
     long stepsFor(SimBranch branch, String query, long count) {
       long before = steps();
-      assertThat(branch.<Object>read(tx -> tx.query(query))).as(query).isEqualTo(List.of(List.of(count)));
+      assertThat(branch.<Object>read(tx -> tx.query(query)))
+          .as(query)
+          .isEqualTo(List.of(List.of(count)));
       return steps() - before;
     }
 
@@ -55,8 +58,17 @@ class IndexesTest {
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(3, 1));
           cluster.awaitHealthy();
-          Scene scene = new Scene(world, cluster, cluster.client(cluster.node(0)).withTimeout(60_000).branch("main"));
-          scene.main.write(tx -> tx.query("UNWIND range(1, " + REACHES + ") AS i CREATE (:Reach {`~id`: 'r' + i, code: i, name: 'n' + i})"));
+          Scene scene =
+              new Scene(
+                  world,
+                  cluster,
+                  cluster.client(cluster.node(0)).withTimeout(60_000).branch("main"));
+          scene.main.write(
+              tx ->
+                  tx.query(
+                      "UNWIND range(1, "
+                          + REACHES
+                          + ") AS i CREATE (:Reach {`~id`: 'r' + i, code: i, name: 'n' + i})"));
           scene.query(CREATE);
           script.accept(scene);
         });
@@ -67,7 +79,8 @@ class IndexesTest {
     Seeds.run(
         8,
         world -> {
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(4).withShards(1 + world.random().nextInt(3), 1));
+          SimCluster cluster =
+              SimCluster.start(world, SimSpec.of(4).withShards(1 + world.random().nextInt(3), 1));
           List<SimBranch> branches = Lists.newArrayList(cluster.client().branch("main"));
           Searches searches = new Searches(world);
           searches.setUp(branches.getFirst());
@@ -83,14 +96,17 @@ class IndexesTest {
               step(searches, branches, past);
               done++;
             } catch (ClientError error) {
-              assertThat(error.code()).as("%s", error).isIn(ErrorCode.UNAVAILABLE, ErrorCode.CONFLICT, ErrorCode.OUTCOME_UNKNOWN);
+              assertThat(error.code())
+                  .as("%s", error)
+                  .isIn(ErrorCode.UNAVAILABLE, ErrorCode.CONFLICT, ErrorCode.OUTCOME_UNKNOWN);
             }
             world.sleep(100);
           }
         });
   }
 
-  private static void step(Searches searches, List<SimBranch> branches, List<Supplier<SimTransaction>> past) {
+  private static void step(
+      Searches searches, List<SimBranch> branches, List<Supplier<SimTransaction>> past) {
     World world = searches.world();
     SimBranch branch = world.pick(branches);
     if (world.chance(0.04)) {
@@ -100,7 +116,8 @@ class IndexesTest {
       searches.compare(then);
       then.rollback();
     } else {
-      SimTransaction tx = world.chance(0.5) ? branch.strong() : branch.weakAfter(branch.latestStamp());
+      SimTransaction tx =
+          world.chance(0.5) ? branch.strong() : branch.weakAfter(branch.latestStamp());
       searches.compare(tx);
       IntStream.range(0, 5).forEach(_ -> searches.edit(tx));
       searches.compareAfterWrites(tx);
@@ -110,36 +127,45 @@ class IndexesTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-    "MATCH (r:Reach {code: 7}) | 1",
-    "MATCH (r {code: 7.0}) | 1",
-    "MATCH (r:Reach) WHERE r.code IN [1, 2, -1] | 2",
-    "MATCH (r:Reach) WHERE 10 <= r.code < 15 | 5",
-    "MATCH (r:Reach) WHERE r.code > 2995 AND r.name <> '' | 5",
-    "MATCH (r:Reach) WHERE r.name STARTS WITH 'n299' | 11",
-    "MATCH (r:Reach) WHERE r.code > 990 AND r.name > 'n4' | 9",
-    "UNWIND range(1, 20) AS code MATCH (r:Reach {code: code}) | 20",
-    "MATCH (a:Reach {flow: 1})-->(r:Reach {code: 7}) | 0",
-    "MERGE (r:Reach {code: 7}) | 1"})
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "MATCH (r:Reach {code: 7}) | 1",
+        "MATCH (r {code: 7.0}) | 1",
+        "MATCH (r:Reach) WHERE r.code IN [1, 2, -1] | 2",
+        "MATCH (r:Reach) WHERE 10 <= r.code < 15 | 5",
+        "MATCH (r:Reach) WHERE r.code > 2995 AND r.name <> '' | 5",
+        "MATCH (r:Reach) WHERE r.name STARTS WITH 'n299' | 11",
+        "MATCH (r:Reach) WHERE r.code > 990 AND r.name > 'n4' | 9",
+        "UNWIND range(1, 20) AS code MATCH (r:Reach {code: code}) | 20",
+        "MATCH (a:Reach {flow: 1})-->(r:Reach {code: 7}) | 0",
+        "MERGE (r:Reach {code: 7}) | 1"
+      })
   void aSearchReadsOnlyWhatItFinds(String match, long count) {
     play(
         scene -> {
           scene.query("CREATE INDEX FOR (r:Reach) ON r.name");
           for (SimBranch branch : List.of(scene.main, scene.main.fork("wet"))) {
-            assertThat(scene.stepsFor(branch, match + " RETURN count(r)", count)).isLessThan(REACHES / 10);
+            assertThat(scene.stepsFor(branch, match + " RETURN count(r)", count))
+                .isLessThan(REACHES / 10);
           }
         });
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-    "CREATE (:Reach {code: -5}) | true",
-    "MATCH (r {`~id`: 'r9'}) SET r.code = -5 | true",
-    "MATCH (r {`~id`: 'r1'}) SET r.code = 9 | true",
-    "MATCH (r {`~id`: 'r1'}) DELETE r | true",
-    "MATCH (r {`~id`: 'lake'}) REMOVE r:Lake SET r:Reach | true",
-    "CREATE (:Reach {code: 5000}) | false",
-    "MATCH (r {`~id`: 'r9'}) SET r.flow = -5 | false"})
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "CREATE (:Reach {code: -5}) | true",
+        "MATCH (r {`~id`: 'r9'}) SET r.code = -5 | true",
+        "MATCH (r {`~id`: 'r1'}) SET r.code = 9 | true",
+        "MATCH (r {`~id`: 'r1'}) DELETE r | true",
+        "MATCH (r {`~id`: 'lake'}) REMOVE r:Lake SET r:Reach | true",
+        "CREATE (:Reach {code: 5000}) | false",
+        "MATCH (r {`~id`: 'r9'}) SET r.flow = -5 | false"
+      })
   void aStrongSearchConflictsOnlyWithWhatChangesItsAnswer(String rival, boolean conflicts) {
     play(
         scene -> {
@@ -165,8 +191,11 @@ class IndexesTest {
           String explain = "EXPLAIN MATCH (r:Reach {code: 7}) RETURN r";
           HeapBudget heap = scene.cluster.node(0).gateway().heap();
           scene.query("CREATE INDEX other IF NOT EXISTS FOR (r:Reach) ON (r.code)");
-          assertThat(scene.query("SHOW INDEXES")).containsExactly(List.of("by_code", "RANGE", "NODE", List.of("Reach"), List.of("code")));
-          assertThat(scene.query(explain).getFirst()).containsExactly("IndexSeek", "(r:Reach) by code in the index by_code");
+          assertThat(scene.query("SHOW INDEXES"))
+              .containsExactly(
+                  List.of("by_code", "RANGE", "NODE", List.of("Reach"), List.of("code")));
+          assertThat(scene.query(explain).getFirst())
+              .containsExactly("IndexSeek", "(r:Reach) by code in the index by_code");
           long held = heap.heldBytes();
 
           scene.query("DROP INDEX by_code");
@@ -183,14 +212,31 @@ class IndexesTest {
   void wrongCommandsAreRefused() {
     play(
         scene -> {
-          for (String wrong : List.of(CREATE, "DROP INDEX other", "CREATE INDEX FOR (r:Reach) ON (s.x)", "CREATE INDEX FOR (r:Reach) ON (r.`~id`)", "CREATE INDEX FOR (r:Reach) ON (r.``)",
-              "CREATE INDEX FOR ()-[r:to]-() ON (r.x)", "CREATE TEXT INDEX FOR (r:Reach) ON (r.x)", "EXPLAIN DROP INDEX by_code")) {
-            assertThat(ClientError.codeOf(() -> scene.query(wrong))).as(wrong).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+          for (String wrong :
+              List.of(
+                  CREATE,
+                  "DROP INDEX other",
+                  "CREATE INDEX FOR (r:Reach) ON (s.x)",
+                  "CREATE INDEX FOR (r:Reach) ON (r.`~id`)",
+                  "CREATE INDEX FOR (r:Reach) ON (r.``)",
+                  "CREATE INDEX FOR ()-[r:to]-() ON (r.x)",
+                  "CREATE TEXT INDEX FOR (r:Reach) ON (r.x)",
+                  "EXPLAIN DROP INDEX by_code")) {
+            assertThat(ClientError.codeOf(() -> scene.query(wrong)))
+                .as(wrong)
+                .isEqualTo(ErrorCode.INVALID_ARGUMENT);
           }
           var request = CreateTokenRequest.newBuilder().setUser("guest").setRole(TokenRole.READER);
-          String token = scene.cluster.client().call(TokensGrpc.getCreateTokenMethod(), request.build()).getSecret();
-          SimBranch guests = new SimClient(scene.world, scene.cluster.nodes(), token).branch("main");
-          assertThat(ClientError.codeOf(() -> guests.weak().query("DROP INDEX by_code"))).isEqualTo(ErrorCode.DENIED);
+          String token =
+              scene
+                  .cluster
+                  .client()
+                  .call(TokensGrpc.getCreateTokenMethod(), request.build())
+                  .getSecret();
+          SimBranch guests =
+              new SimClient(scene.world, scene.cluster.nodes(), token).branch("main");
+          assertThat(ClientError.codeOf(() -> guests.weak().query("DROP INDEX by_code")))
+              .isEqualTo(ErrorCode.DENIED);
           assertThat(guests.weak().query("SHOW INDEXES")).hasSize(1);
         });
   }

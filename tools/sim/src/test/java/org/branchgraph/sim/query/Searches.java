@@ -1,17 +1,18 @@
 package org.branchgraph.sim.query;
-import java.util.Map;
-import java.util.stream.Collectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.util.stream.Stream;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.regex.Pattern;
 
 /** Random edits of two indexed props, and random searches that must find what a scan finds. */
 public record Searches(World world) {
@@ -19,18 +20,56 @@ public record Searches(World world) {
 
   /** Among them are values that share a key, and values that have none. */
   private static final List<String> VALUES =
-      List.of("0", "-0.0", "1", "1.0", "2", "-3.5", "9007199254740992", "9007199254740993", "1.0/0", "-1.0/0", "0.0/0",
-          "''", "'a'", "'ab'", "'a\\u0000b'", "'\\uFFFD'", "'\\uD83C\\uDF0A'", "'" + LONG + "1'", "'" + LONG + "2'",
-          "true", "false", "[1]", "[1, 2]", "null");
+      List.of(
+          "0",
+          "-0.0",
+          "1",
+          "1.0",
+          "2",
+          "-3.5",
+          "9007199254740992",
+          "9007199254740993",
+          "1.0/0",
+          "-1.0/0",
+          "0.0/0",
+          "''",
+          "'a'",
+          "'ab'",
+          "'a\\u0000b'",
+          "'\\uFFFD'",
+          "'\\uD83C\\uDF0A'",
+          "'" + LONG + "1'",
+          "'" + LONG + "2'",
+          "true",
+          "false",
+          "[1]",
+          "[1, 2]",
+          "null");
 
   private static final List<String> CONDITIONS =
-      List.of("P = V", "P = V", "V = P", "P < V", "P <= V", "V < P", "P >= V", "V >= P", "V < P <= V", "P IN [V, V, V]", "P STARTS WITH V");
+      List.of(
+          "P = V",
+          "P = V",
+          "V = P",
+          "P < V",
+          "P <= V",
+          "V < P",
+          "P >= V",
+          "V >= P",
+          "V < P <= V",
+          "P IN [V, V, V]",
+          "P STARTS WITH V");
 
   private static final int ENTITIES = 160;
 
   /** Makes the entities, and then the index. */
   public void setUp(SimBranch main) {
-    main.write(tx -> IntStream.range(0, ENTITIES).forEach(i -> tx.query(withValues("CREATE (:Reach {`~id`: 'n" + i + "', x: V, y: V})"))));
+    main.write(
+        tx ->
+            IntStream.range(0, ENTITIES)
+                .forEach(
+                    i ->
+                        tx.query(withValues("CREATE (:Reach {`~id`: 'n" + i + "', x: V, y: V})"))));
     define(main);
   }
 
@@ -67,23 +106,36 @@ public record Searches(World world) {
 
   /** The same in a query that has written. */
   void compareAfterWrites(SimTransaction tx) {
-    compare(tx, Stream.generate(() -> "CALL () { " + write() + " } ").limit(8).collect(Collectors.joining()));
+    compare(
+        tx,
+        Stream.generate(() -> "CALL () { " + write() + " } ")
+            .limit(8)
+            .collect(Collectors.joining()));
   }
 
   private void compare(SimTransaction tx, String before) {
     String condition =
-        Stream.generate(() -> world.pick(CONDITIONS).replace("P ", world.pick(List.of("n.x ", "n.y "))))
+        Stream.generate(
+                () -> world.pick(CONDITIONS).replace("P ", world.pick(List.of("n.x ", "n.y "))))
             .map(each -> each.replaceAll("P$", "n.x"))
             .limit(1 + world.random().nextInt(2))
             .collect(Collectors.collectingAndThen(Collectors.joining(" AND "), this::withValues));
     String found = "COLLECT { MATCH (n%s) WHERE %s RETURN id(n) ORDER BY id(n) }";
     String label = world.chance(0.8) ? ":Reach" : "";
-    String query = before + "RETURN " + found.formatted(label, condition) + " AS indexed, " + found.formatted(label, "coalesce(" + condition + ")") + " AS scanned";
+    String query =
+        before
+            + "RETURN "
+            + found.formatted(label, condition)
+            + " AS indexed, "
+            + found.formatted(label, "coalesce(" + condition + ")")
+            + " AS scanned";
     List<Object> row = tx.query(query).getFirst();
     assertThat(row.getFirst()).as(query).isEqualTo(row.getLast());
   }
 
   private String withValues(String text) {
-    return Pattern.compile("\\bV\\b").matcher(text).replaceAll(_ -> Matcher.quoteReplacement(world.pick(VALUES)));
+    return Pattern.compile("\\bV\\b")
+        .matcher(text)
+        .replaceAll(_ -> Matcher.quoteReplacement(world.pick(VALUES)));
   }
 }

@@ -1,13 +1,13 @@
 package org.branchgraph.sim.sync;
-import org.junit.jupiter.api.Test;
-import org.branchgraph.api.MergeRequest;
+
 import java.util.List;
 import java.util.stream.IntStream;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
-import org.branchgraph.sim.world.World;
-
 import org.branchgraph.sim.query.Searches;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
 
 /** Indexes follow what merges, syncs and restores write, and outlast pruning. */
 class IndexedCopiesTest {
@@ -25,7 +25,9 @@ class IndexedCopiesTest {
           home.sync("wet", lab, "basin");
           lab.fork("basin/wet", "study");
           for (int round = 0; round < 5; round++) {
-            for (SimBranch branch : List.of(home.site.branch("main"), home.site.branch("wet"), lab.site.branch("study"))) {
+            for (SimBranch branch :
+                List.of(
+                    home.site.branch("main"), home.site.branch("wet"), lab.site.branch("study"))) {
               branch.write(tx -> IntStream.range(0, 30).forEach(_ -> searches.edit(tx)));
             }
             new Merges(home.site).merge("main", "wet", MergeRequest.Side.SOURCE);

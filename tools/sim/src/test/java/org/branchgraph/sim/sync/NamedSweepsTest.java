@@ -165,7 +165,7 @@ class NamedSweepsTest {
 
           assertThat(new Merges(lab.site).merge("basin/wet", "study", prefer).getConflictsList())
               .extracting(MergeConflict::getId, MergeConflict::getSource)
-              .contains(tuple("dam", "deleted or collected"));
+              .containsExactly(tuple("dam", "deleted or collected"));
           assertThat(lab.site.graph("study").live().contains("dam")).isEqualTo(stays);
         });
   }

@@ -6,9 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
@@ -126,7 +124,12 @@ final class Site {
   /** Afterwards pruning knows nothing of what was sent. */
   void forgetPartnersWithoutTrace() {
     forgetPartners();
-    changeCatalog(update -> update.rows(Pins.FORGOTTEN, "").keySet().forEach(row -> update.remove(Pins.FORGOTTEN, row)));
+    changeCatalog(
+        update ->
+            update
+                .rows(Pins.FORGOTTEN, "")
+                .keySet()
+                .forEach(row -> update.remove(Pins.FORGOTTEN, row)));
   }
 
   void forgetPartners() {

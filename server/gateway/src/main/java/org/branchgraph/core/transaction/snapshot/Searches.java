@@ -1,14 +1,14 @@
 package org.branchgraph.core.transaction.snapshot;
-import com.google.common.collect.SetMultimap;
-import org.branchgraph.core.shard.index.KeyInterval;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.shard.Reads;
-import java.util.List;
-import org.branchgraph.core.graph.Spans;
-import com.google.common.collect.LinkedHashMultimap;
-import org.branchgraph.core.shard.index.SearchedReads;
-import org.branchgraph.core.shard.index.PropSearch;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.List;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.shard.Reads;
+import org.branchgraph.core.shard.index.KeyInterval;
+import org.branchgraph.core.shard.index.PropSearch;
+import org.branchgraph.core.shard.index.SearchedReads;
 
 /** The values that a strong transaction has looked for in indexes. */
 final class Searches {
@@ -27,7 +27,9 @@ final class Searches {
   Reads addTo(Reads.Builder reads, List<Span> spans) {
     if (byProp.size() <= NAMED_MAX && spans.size() <= NAMED_MAX) {
       SearchedReads.Builder real = SearchedReads.newBuilder().addAllSpans(Span.toMessages(spans));
-      byProp.asMap().forEach((prop, keys) -> real.addSearchesBuilder().setProp(prop).addAllIntervals(keys));
+      byProp
+          .asMap()
+          .forEach((prop, keys) -> real.addSearchesBuilder().setProp(prop).addAllIntervals(keys));
       reads.setSearched(real.build().toByteString());
     }
     return reads.addSpans(Spans.all().toMessage()).build();

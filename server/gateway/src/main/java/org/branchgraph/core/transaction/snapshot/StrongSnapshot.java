@@ -1,6 +1,4 @@
 package org.branchgraph.core.transaction.snapshot;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.shard.index.PropSearch;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
@@ -25,11 +23,13 @@ import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.RefreshRequest;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StrongRead;
+import org.branchgraph.core.shard.index.PropSearch;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.commit.Participants;
 import org.branchgraph.core.view.BranchReader;
 import org.branchgraph.core.view.InheritedRead;
 import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds every commit acknowledged before the transaction began, whatever the clocks say: it reads

@@ -1,7 +1,5 @@
 package org.branchgraph.core.query.graph;
-import org.branchgraph.core.query.index.Criterion;
 
-import org.branchgraph.core.query.value.Memory;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -29,6 +27,8 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.index.Criterion;
+import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.Relationship;
@@ -93,7 +93,8 @@ public final class EditedGraph implements Graph {
     Set<Node> own = new LinkedHashSet<>(retyped);
     criteria.forEach(criterion -> own.addAll(writtenFor(criterion)));
     meter.tick(own.size());
-    Iterator<Node> others = Iterators.filter(stored.indexed(type, criteria, memory), node -> !own.contains(node));
+    Iterator<Node> others =
+        Iterators.filter(stored.indexed(type, criteria, memory), node -> !own.contains(node));
     return shown(Iterators.concat(others, own.iterator()));
   }
 

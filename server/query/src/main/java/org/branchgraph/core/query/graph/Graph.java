@@ -1,13 +1,13 @@
 package org.branchgraph.core.query.graph;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterators;
-import org.branchgraph.core.query.index.Criterion;
-import java.util.List;
 
-import org.branchgraph.core.query.value.Memory;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.query.index.Criterion;
+import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.Relationship;
 import org.jspecify.annotations.Nullable;

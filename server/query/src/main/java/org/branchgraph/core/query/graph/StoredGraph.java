@@ -1,8 +1,5 @@
 package org.branchgraph.core.query.graph;
-import org.branchgraph.core.query.index.Criterion;
 
-import org.branchgraph.core.query.index.Candidates;
-import org.branchgraph.core.query.value.Memory;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -25,6 +22,9 @@ import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.query.index.Candidates;
+import org.branchgraph.core.query.index.Criterion;
+import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.Relationship;

@@ -1,26 +1,26 @@
 package org.branchgraph.core.query.index;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.shard.index.Entries;
-import java.util.TreeMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
-import java.util.Set;
-import org.branchgraph.core.graph.Keys;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.List;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.shard.index.KeyInterval;
-import java.util.SortedMap;
 import org.branchgraph.core.shard.index.IndexKeys;
-import java.util.function.Consumer;
-
-import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.shard.index.KeyInterval;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the ids of the entities that may satisfy all of some criteria. One for each query. */
 public final class Candidates {
@@ -56,8 +56,12 @@ public final class Candidates {
     fetched.clear();
     fetchedMemory.clear();
     Map<ByteString, List<String>> byKey = new LinkedHashMap<>();
-    values.stream().map(IndexKeys::of).filter(Objects::nonNull).forEach(key -> byKey.put(key, new ArrayList<>()));
-    List<KeyInterval> intervals = byKey.keySet().stream().map(key -> IndexKeys.between(key, key)).toList();
+    values.stream()
+        .map(IndexKeys::of)
+        .filter(Objects::nonNull)
+        .forEach(key -> byKey.put(key, new ArrayList<>()));
+    List<KeyInterval> intervals =
+        byKey.keySet().stream().map(key -> IndexKeys.between(key, key)).toList();
     ByteString found = reader.find(prop, intervals, (long) ENTRY_BYTES_PER_READ * values.size());
     if (found == null) {
       return List.of();
@@ -68,7 +72,8 @@ public final class Candidates {
           fetchedMemory.add(meter.weigh(id));
           Invariants.present(byKey.get(key), "a key that was asked for").add(id);
         });
-    byKey.forEach((key, ids) -> fetched.put(new Wanted(prop, List.of(IndexKeys.between(key, key))), ids));
+    byKey.forEach(
+        (key, ids) -> fetched.put(new Wanted(prop, List.of(IndexKeys.between(key, key))), ids));
     return byKey.values().stream().flatMap(List::stream).toList();
   }
 
@@ -127,7 +132,9 @@ public final class Candidates {
         byProp.merge(criterion.prop(), intervals, Candidates::narrowed);
       }
     }
-    return byProp.entrySet().stream().map(each -> new Wanted(each.getKey(), each.getValue())).toList();
+    return byProp.entrySet().stream()
+        .map(each -> new Wanted(each.getKey(), each.getValue()))
+        .toList();
   }
 
   /** Of two lists of values the first will do, since the filter tests the other. */

@@ -1,12 +1,12 @@
 package org.branchgraph.core.query.index;
-import org.branchgraph.core.shard.index.KeyInterval;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.shard.index.IndexKeys;
+
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.query.value.Null;
-import java.util.ArrayList;
-
+import org.branchgraph.core.shard.index.IndexKeys;
+import org.branchgraph.core.shard.index.KeyInterval;
+import org.jspecify.annotations.Nullable;
 
 /** That a prop stands in some relation to a value, as in {@code r.flow >= 3}. */
 public record Criterion(String prop, Relation relation, Object value) {

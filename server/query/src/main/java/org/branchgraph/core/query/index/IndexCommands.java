@@ -1,17 +1,17 @@
 package org.branchgraph.core.query.index;
-import org.branchgraph.core.catalog.Catalog;
-import java.util.SortedMap;
-import java.util.Map;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.runtime.Deadline;
-import java.util.List;
-import org.branchgraph.core.shard.index.IndexRow;
-import org.branchgraph.core.shard.index.IndexService;
-import org.branchgraph.core.query.syntax.IndexCommand;
+
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.syntax.IndexCommand;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.index.IndexRow;
+import org.branchgraph.core.shard.index.IndexService;
 
 /** Creates, drops and lists indexes. A change takes effect at once, and is no part of a commit. */
 public record IndexCommands(Catalog catalog, IndexReader reader, Deadline deadline) {
@@ -19,7 +19,8 @@ public record IndexCommands(Catalog catalog, IndexReader reader, Deadline deadli
   private static final int PROPS_MAX = 8;
 
   /** Named as in Neo4j, whose tools read them. */
-  private static final List<String> COLUMNS = List.of("name", "type", "entityType", "labelsOrTypes", "properties");
+  private static final List<String> COLUMNS =
+      List.of("name", "type", "entityType", "labelsOrTypes", "properties");
 
   public static List<String> columnsOf(IndexCommand command) {
     return command instanceof IndexCommand.Show ? COLUMNS : List.of();
@@ -34,7 +35,16 @@ public record IndexCommands(Catalog catalog, IndexReader reader, Deadline deadli
       case IndexCommand.Show _ ->
           Indexes.in(catalog.refresh(deadline))
               .rows()
-              .forEach((name, row) -> rows.add(new Object[] {name, "RANGE", "NODE", List.of(row.getType()), List.copyOf(row.getPropsList())}));
+              .forEach(
+                  (name, row) ->
+                      rows.add(
+                          new Object[] {
+                            name,
+                            "RANGE",
+                            "NODE",
+                            List.of(row.getType()),
+                            List.copyOf(row.getPropsList())
+                          }));
     }
     return rows;
   }
@@ -64,7 +74,11 @@ public record IndexCommands(Catalog catalog, IndexReader reader, Deadline deadli
     SortedMap<String, IndexRow> rows = Indexes.in(update).rows();
     for (Map.Entry<String, IndexRow> other : rows.entrySet()) {
       if (other.getKey().equals(create.name()) || other.getValue().equals(row)) {
-        return create.lenient() ? "" : "the index " + QueryError.quote(other.getKey()) + " exists already; drop it, or add IF NOT EXISTS";
+        return create.lenient()
+            ? ""
+            : "the index "
+                + QueryError.quote(other.getKey())
+                + " exists already; drop it, or add IF NOT EXISTS";
       }
     }
     if (rows.size() >= INDEXES_MAX) {
@@ -86,7 +100,8 @@ public record IndexCommands(Catalog catalog, IndexReader reader, Deadline deadli
               return exists;
             });
     if (!existed && !drop.lenient()) {
-      throw new QueryError("there is no index " + QueryError.quote(drop.name()) + "; SHOW INDEXES lists them");
+      throw new QueryError(
+          "there is no index " + QueryError.quote(drop.name()) + "; SHOW INDEXES lists them");
     }
   }
 }

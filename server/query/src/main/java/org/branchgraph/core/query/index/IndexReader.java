@@ -1,34 +1,34 @@
 package org.branchgraph.core.query.index;
-import java.util.Optional;
-import java.util.HashSet;
-import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.view.Layer;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.shard.index.Entries;
-import java.util.Map;
-import org.branchgraph.core.runtime.Deadline;
-import org.jspecify.annotations.Nullable;
+
 import com.google.protobuf.ByteString;
-import java.util.Set;
-import org.branchgraph.core.graph.Keys;
 import java.util.Collection;
-import org.branchgraph.core.shard.ScanSpec;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.shard.index.IndexService;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.index.Entries;
+import org.branchgraph.core.shard.index.IndexService;
 import org.branchgraph.core.shard.index.KeyInterval;
-import org.branchgraph.core.shard.index.SearchRequest;
-import org.branchgraph.core.view.View;
-import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.shard.index.SearchReply;
 import org.branchgraph.core.shard.index.PropSearch;
-
-import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.shard.index.SearchReply;
+import org.branchgraph.core.shard.index.SearchRequest;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the entries of an index from a transaction's snapshot and from its own edits. */
 public final class IndexReader {
@@ -131,7 +131,8 @@ public final class IndexReader {
       List<Piece> pieces =
           view.layers().stream()
               .filter(layer -> !layer.isUnborn())
-              .flatMap(layer -> map.shardsOf(layer.id()).stream().map(shard -> new Piece(layer, shard)))
+              .flatMap(
+                  layer -> map.shardsOf(layer.id()).stream().map(shard -> new Piece(layer, shard)))
               .toList();
       Parallel.forEach(router.lane(), pieces, CALLS_AT_ONCE, this::ask);
       return Optional.ofNullable(found);
@@ -142,7 +143,12 @@ public final class IndexReader {
       for (boolean waiting = true; waiting && found != null; ) {
         Deadline patience = transaction.deadline().within(PATIENCE_MILLIS);
         SearchReply reply =
-            router.replicaCall(piece.shard().getId(), IndexService.SEARCH, request, patience, Router.Patience.PATIENT);
+            router.replicaCall(
+                piece.shard().getId(),
+                IndexService.SEARCH,
+                request,
+                patience,
+                Router.Patience.PATIENT);
         waiting = reply.getOutcome() == SearchReply.Outcome.BUILDING;
         if (waiting) {
           transaction.deadline().giveWay("building an index");
@@ -158,7 +164,9 @@ public final class IndexReader {
       }
       ByteString more = reply.getEntries();
       found =
-          found != null && reply.getOutcome() == SearchReply.Outcome.FOUND && found.size() + more.size() <= room
+          found != null
+                  && reply.getOutcome() == SearchReply.Outcome.FOUND
+                  && found.size() + more.size() <= room
               ? found.concat(more)
               : null;
     }

@@ -1,12 +1,12 @@
 package org.branchgraph.core.query.index;
+
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.shard.index.IndexRow;
 import org.branchgraph.core.shard.index.IndexService;
-import org.branchgraph.core.catalog.CatalogView;
-
+import org.jspecify.annotations.Nullable;
 
 /** The definitions of indexes at one version of the catalog, by name. */
 public record Indexes(SortedMap<String, IndexRow> rows) {

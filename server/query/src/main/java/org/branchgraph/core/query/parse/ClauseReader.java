@@ -1,9 +1,5 @@
 package org.branchgraph.core.query.parse;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.syntax.Parsed;
-import org.branchgraph.core.query.syntax.IndexCommand;
 
-import org.branchgraph.core.query.syntax.Statement;
 import static org.branchgraph.core.query.parse.Tokens.at;
 import static org.branchgraph.core.query.parse.Tokens.name;
 import static org.branchgraph.core.query.parse.Tokens.refuse;
@@ -15,14 +11,18 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Clause.Assignment;
 import org.branchgraph.core.query.syntax.Clause.Change;
 import org.branchgraph.core.query.syntax.Clause.Item;
 import org.branchgraph.core.query.syntax.Clause.SortKey;
 import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.IndexCommand;
+import org.branchgraph.core.query.syntax.Parsed;
 import org.branchgraph.core.query.syntax.PathPattern;
 import org.branchgraph.core.query.syntax.Query;
+import org.branchgraph.core.query.syntax.Statement;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AddPropContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CallClauseContext;

@@ -1,17 +1,18 @@
 package org.branchgraph.core.query.parse;
-import org.branchgraph.core.query.error.QueryError;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
-import org.branchgraph.core.query.syntax.IndexCommand;
 
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StatementContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateIndexContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CommandNameExpressionContext;
-import java.util.regex.Pattern;
 import static org.branchgraph.core.query.parse.Tokens.at;
 import static org.branchgraph.core.query.parse.Tokens.name;
 import static org.branchgraph.core.query.parse.Tokens.refuse;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.syntax.IndexCommand;
+import org.jspecify.annotations.Nullable;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CommandNameExpressionContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateIndexContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StatementContext;
 
 /** Reads {@code CREATE INDEX}, {@code DROP INDEX} and {@code SHOW INDEXES}. */
 final class IndexCommandReader {
@@ -32,13 +33,16 @@ final class IndexCommandReader {
       return create(create.createIndex());
     }
     var drop = command.dropCommand() == null ? null : command.dropCommand().dropIndex();
-    return drop == null ? null : new IndexCommand.Drop(indexName(drop.commandNameExpression()), drop.IF() != null);
+    return drop == null
+        ? null
+        : new IndexCommand.Drop(indexName(drop.commandNameExpression()), drop.IF() != null);
   }
 
   private static IndexCommand create(CreateIndexContext kind) {
     var index = kind.createIndex_();
     if (index == null || kind.TEXT() != null || kind.POINT() != null) {
-      throw at(kind).error("there is one kind of index, for equality and ranges; write CREATE INDEX");
+      throw at(kind)
+          .error("there is one kind of index, for equality and ranges; write CREATE INDEX");
     } else if (index.commandRelPattern() != null) {
       throw at(index.commandRelPattern()).error("only the properties of nodes can be indexed");
     }

@@ -1,5 +1,4 @@
 package org.branchgraph.core.query.parse;
-import org.branchgraph.core.query.syntax.Parsed;
 
 import com.google.common.base.Ascii;
 import java.util.Arrays;
@@ -22,6 +21,7 @@ import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.dfa.DFA;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.syntax.Parsed;
 import org.branchgraph.core.query.syntax.Statement;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;

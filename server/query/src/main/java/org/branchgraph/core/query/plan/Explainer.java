@@ -32,8 +32,11 @@ public final class Explainer {
       case Step.Search it ->
           node(it.node(), it.type()) + " by " + it.prop() + " = " + text(it.value());
       case Step.IndexSeek it ->
-          node(it.node(), it.type()) + " by " + join(it.bounds().stream().map(Step.Bound::prop).distinct().toList(), prop -> prop)
-              + " in the index " + String.join(" and ", it.indexes());
+          node(it.node(), it.type())
+              + " by "
+              + join(it.bounds().stream().map(Step.Bound::prop).distinct().toList(), prop -> prop)
+              + " in the index "
+              + String.join(" and ", it.indexes());
       case Step.Seek it -> node(it.node(), null) + " by the ids " + text(it.ids());
       case Step.Expand it -> node(it.from(), null) + hop(it.hop()) + node(it.to(), null);
       case Step.Repeat it ->

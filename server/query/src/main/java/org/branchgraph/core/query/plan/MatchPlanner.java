@@ -1,7 +1,4 @@
 package org.branchgraph.core.query.plan;
-import java.util.Optional;
-import org.branchgraph.core.query.index.Criterion;
-import java.util.function.Function;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -17,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +24,7 @@ import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Functions;
 import org.branchgraph.core.query.graph.Graph;
+import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.plan.Conditions.Lookup;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
@@ -283,7 +283,8 @@ final class MatchPlanner {
   }
 
   private Optional<Start> byIndex(String node, @Nullable String type, List<Expr> own) {
-    Function<Step.Bound, Optional<String>> index = bound -> pipeline.indexes().on(type, bound.prop());
+    Function<Step.Bound, Optional<String>> index =
+        bound -> pipeline.indexes().on(type, bound.prop());
     List<Step.Bound> known =
         own.stream()
             .flatMap(condition -> Bounds.on(node, condition))
@@ -302,11 +303,16 @@ final class MatchPlanner {
     // A join scans twice in all, which beats reading a range for each of its rows.
     boolean joins =
         known.stream()
-            .anyMatch(bound -> bound.relation() == Criterion.Relation.EQUAL && !Names.in(bound.value()).isEmpty());
+            .anyMatch(
+                bound ->
+                    bound.relation() == Criterion.Relation.EQUAL
+                        && !Names.in(bound.value()).isEmpty());
     List<String> names = indexed.stream().map(index).flatMap(Optional::stream).distinct().toList();
     return width > 0 && joins
         ? Optional.empty()
-        : Optional.of(new Start(node, new Step.IndexSeek(node, type, names, indexed), Start.INDEX + width, null));
+        : Optional.of(
+            new Start(
+                node, new Step.IndexSeek(node, type, names, indexed), Start.INDEX + width, null));
   }
 
   private boolean canFollow(Stretch stretch) {

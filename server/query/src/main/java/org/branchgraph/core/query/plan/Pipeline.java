@@ -1,5 +1,4 @@
 package org.branchgraph.core.query.plan;
-import org.branchgraph.core.query.index.Indexes;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
 import org.jspecify.annotations.Nullable;

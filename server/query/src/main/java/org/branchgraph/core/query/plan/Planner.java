@@ -1,5 +1,4 @@
 package org.branchgraph.core.query.plan;
-import org.branchgraph.core.query.index.Indexes;
 
 import static org.branchgraph.core.query.value.Null.NULL;
 
@@ -15,6 +14,7 @@ import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.function.Functions;
+import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Clause.Item;
 import org.branchgraph.core.query.syntax.Direction;
@@ -49,7 +49,8 @@ public final class Planner {
 
   public static Plan plan(Query query, Indexes indexes) {
     return union(
-        query, part -> new Planner(part, new Pipeline(Set.of(), indexes), Set.of(), query.distinct()));
+        query,
+        part -> new Planner(part, new Pipeline(Set.of(), indexes), Set.of(), query.distinct()));
   }
 
   /** For a subquery in an expression, which sees these variables. */
@@ -168,7 +169,8 @@ public final class Planner {
             part ->
                 new Planner(
                     part,
-                    new Pipeline(call.importsByWith(part) ? pipeline.bound() : imports, pipeline.indexes()),
+                    new Pipeline(
+                        call.importsByWith(part) ? pipeline.bound() : imports, pipeline.indexes()),
                     imports,
                     query.distinct()));
     if (query.returns()) {

@@ -1,8 +1,8 @@
 package org.branchgraph.core.query.plan;
-import org.branchgraph.core.query.index.Criterion;
 
 import java.util.Collections;
 import java.util.List;
+import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
@@ -19,7 +19,8 @@ public sealed interface Step {
   record Search(String node, @Nullable String type, String prop, Expr value) implements Step {}
 
   /** The nodes of a type that indexes say may be within all the bounds. A filter must follow. */
-  record IndexSeek(String node, @Nullable String type, List<String> indexes, List<Bound> bounds) implements Step {}
+  record IndexSeek(String node, @Nullable String type, List<String> indexes, List<Bound> bounds)
+      implements Step {}
 
   /** That a node's prop stands in some relation to a value. */
   record Bound(String prop, Criterion.Relation relation, Expr value) {}

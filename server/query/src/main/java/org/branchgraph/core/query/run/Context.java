@@ -1,10 +1,10 @@
 package org.branchgraph.core.query.run;
-import org.branchgraph.core.query.index.Indexes;
 
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.plan.Plan;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Meter;

@@ -1,11 +1,11 @@
 package org.branchgraph.core.query.run;
-import org.branchgraph.core.query.index.Indexes;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.plan.Explainer;
 import org.branchgraph.core.query.plan.Plan;
 import org.branchgraph.core.query.plan.Planner;
@@ -19,7 +19,11 @@ public final class Execution {
   private final Program program;
   private final Meter meter;
 
-  public Execution(Statement statement, Map<String, Object> parameters, Indexes indexes, Environment environment) {
+  public Execution(
+      Statement statement,
+      Map<String, Object> parameters,
+      Indexes indexes,
+      Environment environment) {
     mode = statement.mode();
     plan = Planner.plan(statement.query(), indexes);
     program = new Program(plan, Layout.EMPTY, new Context(environment, parameters, indexes));

@@ -209,7 +209,10 @@ final class ExpressionCompiler {
 
   private Evaluator subquery(Expr.Subquery subquery) {
     Program program =
-        new Program(Planner.plan(subquery, layout.variables(), context.indexes()), layout.onlyVariables(), context);
+        new Program(
+            Planner.plan(subquery, layout.variables(), context.indexes()),
+            layout.onlyVariables(),
+            context);
     subqueries.add(program.prefetch());
     return row -> {
       Memory memory = meter.memory().part();

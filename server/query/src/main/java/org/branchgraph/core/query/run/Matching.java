@@ -1,6 +1,4 @@
 package org.branchgraph.core.query.run;
-import java.util.Optional;
-import org.branchgraph.core.query.index.Criterion;
 
 import static org.branchgraph.core.query.value.Null.NULL;
 
@@ -11,11 +9,13 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.graph.Graph;
+import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
@@ -40,7 +40,8 @@ record Matching(Context context, Layout input) {
   }
 
   Operator indexSeek(Step.IndexSeek seek) {
-    List<Formula> values = context.compile(Lists.transform(seek.bounds(), Step.Bound::value), input);
+    List<Formula> values =
+        context.compile(Lists.transform(seek.bounds(), Step.Bound::value), input);
     Prefetch ofValues = Prefetch.all(values);
     return nodes(
         seek.node(),
@@ -53,7 +54,8 @@ record Matching(Context context, Layout input) {
           for (int i = 0; i < values.size(); i++) {
             Step.Bound bound = seek.bounds().get(i);
             unlessWrong(values.get(i), row, memory)
-                .ifPresent(value -> criteria.add(new Criterion(bound.prop(), bound.relation(), value)));
+                .ifPresent(
+                    value -> criteria.add(new Criterion(bound.prop(), bound.relation(), value)));
           }
           return context.graph().indexed(seek.type(), criteria, memory);
         });
@@ -71,7 +73,8 @@ record Matching(Context context, Layout input) {
   private void prefetchEqual(Step.Bound bound, Formula value, List<Object[]> rows) {
     if (rows.size() > 1 && bound.relation() == Criterion.Relation.EQUAL) {
       Memory memory = context.meter().memory().part();
-      List<Object> values = rows.stream().flatMap(row -> unlessWrong(value, row, memory).stream()).toList();
+      List<Object> values =
+          rows.stream().flatMap(row -> unlessWrong(value, row, memory).stream()).toList();
       context.graph().fetchIndexed(bound.prop(), values);
       memory.clear();
     }

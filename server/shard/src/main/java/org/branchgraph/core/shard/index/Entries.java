@@ -1,17 +1,17 @@
 package org.branchgraph.core.shard.index;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
-import java.util.List;
-import java.nio.ByteBuffer;
-import org.branchgraph.core.graph.Keys;
-import com.google.protobuf.UnsafeByteOperations;
-import java.util.function.BiConsumer;
-import java.util.Arrays;
 
 import com.google.common.primitives.Shorts;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.branchgraph.core.graph.Keys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted set of pairs of an {@linkplain IndexKeys index key} and an entity's id. They are packed
@@ -99,7 +99,10 @@ public final class Entries {
   }
 
   void addAll(Entries others) {
-    others.blocks.values().forEach(block -> unpack(UnsafeByteOperations.unsafeWrap(block), this::add));
+    others
+        .blocks
+        .values()
+        .forEach(block -> unpack(UnsafeByteOperations.unsafeWrap(block), this::add));
   }
 
   /** Hands over the key and the id of each packed entry. */
@@ -121,7 +124,8 @@ public final class Entries {
   }
 
   private static int compare(byte[] block, int at, byte[] bytes) {
-    return Arrays.compareUnsigned(block, at + Short.BYTES, after(block, at), bytes, 0, bytes.length);
+    return Arrays.compareUnsigned(
+        block, at + Short.BYTES, after(block, at), bytes, 0, bytes.length);
   }
 
   private static int after(byte[] block, int at) {

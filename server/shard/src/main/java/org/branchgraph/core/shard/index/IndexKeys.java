@@ -1,17 +1,17 @@
 package org.branchgraph.core.shard.index;
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedInputStream;
-import com.google.common.collect.Comparators;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.graph.Spans;
-import java.nio.ByteBuffer;
-import org.branchgraph.core.graph.Keys;
-import java.io.UncheckedIOException;
-import org.branchgraph.core.graph.Records;
 
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Spans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns values into keys whose bytes sort as the values do. Several values may share a key: long
@@ -48,7 +48,8 @@ public final class IndexKeys {
     }
     long bits = number == 0 ? 0 : Double.doubleToLongBits(number);
     long sortable = bits < 0 ? ~bits : bits | Long.MIN_VALUE;
-    return ByteString.copyFrom(ByteBuffer.allocate(1 + Long.BYTES).put(NUMBER).putLong(sortable).flip());
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(1 + Long.BYTES).put(NUMBER).putLong(sortable).flip());
   }
 
   private static ByteString ofText(ByteString text) {
@@ -80,7 +81,9 @@ public final class IndexKeys {
         case Value.INTEGER_FIELD_NUMBER -> ofNumber((double) input.readSInt64());
         case Value.REAL_FIELD_NUMBER -> ofNumber(input.readDouble());
         case Value.TEXT_FIELD_NUMBER ->
-            ofText(ByteString.copyFrom(input.readRawBytes(Math.min(input.readRawVarint32(), TEXT_BYTES_MAX))));
+            ofText(
+                ByteString.copyFrom(
+                    input.readRawBytes(Math.min(input.readRawVarint32(), TEXT_BYTES_MAX))));
         default -> null;
       };
     } catch (IOException e) {

@@ -1,8 +1,8 @@
 package org.branchgraph.core.shard.index;
-import java.util.concurrent.atomic.AtomicLong;
-import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.runtime.Account;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.HeapBudget;
 
 /**
  * The part of a node's heap that the lists of all its lanes may take. It counts toward the heap's

@@ -1,26 +1,26 @@
 package org.branchgraph.core.shard.index;
+
 import java.util.HashSet;
-import org.branchgraph.core.shard.Replica;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.graph.Span;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.branchgraph.core.shard.Replicas;
-import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.runtime.Gate;
-import java.util.LinkedHashMap;
-import org.branchgraph.core.shard.ScanSpec;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.List;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.catalog.Catalog;
-
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.ScanSpec;
 
 /** Answers searches from the lists of one lane's replicas, and decides which lists there are. */
 public final class IndexService {
@@ -88,9 +88,13 @@ public final class IndexService {
   /** Otherwise pruning may have taken a version before the list was made. */
   private static void requireReadable(Replica replica, ScanSpec spec, Span span) {
     replica.requireHolds(Keys.firstPosition(spec.getLayer()) | Spans.lastHash(span));
-    replica.reads().requireReadable(spec.getLayer(), List.of(span), spec.getStamp(), spec.getPinned());
-    if (spec.hasCatalogVersion() && spec.getCatalogVersion() < replica.horizon().getCatalogVersion()) {
-      throw Failure.Kind.WRONG_SHARD.because("this node's copy of the catalog is too old for that stamp");
+    replica
+        .reads()
+        .requireReadable(spec.getLayer(), List.of(span), spec.getStamp(), spec.getPinned());
+    if (spec.hasCatalogVersion()
+        && spec.getCatalogVersion() < replica.horizon().getCatalogVersion()) {
+      throw Failure.Kind.WRONG_SHARD.because(
+          "this node's copy of the catalog is too old for that stamp");
     }
   }
 

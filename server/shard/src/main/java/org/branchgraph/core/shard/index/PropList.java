@@ -1,19 +1,19 @@
 package org.branchgraph.core.shard.index;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.shard.read.Watches;
-import org.branchgraph.core.shard.StoredValues;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.branchgraph.core.shard.Replica;
-import org.branchgraph.core.runtime.Done;
+import java.util.Optional;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.shard.Skips;
-import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Skips;
+import org.branchgraph.core.shard.StoredValues;
+import org.branchgraph.core.shard.read.Watches;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
+import org.branchgraph.core.store.KeyRange;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of one prop in one layer of one replica. */
 final class PropList implements Watches.Watcher {
@@ -126,7 +126,10 @@ final class PropList implements Watches.Watcher {
     }
     usedNanos = replica.lane.nanos();
     ByteString found = entries.within(intervals, room);
-    return (found == null ? reply.setOutcome(SearchReply.Outcome.TOO_MANY) : reply.setEntries(found)).build();
+    return (found == null
+            ? reply.setOutcome(SearchReply.Outcome.TOO_MANY)
+            : reply.setEntries(found))
+        .build();
   }
 
   /** A snapshot brings records that no watcher hears of, and a split takes many away. */

@@ -1,14 +1,15 @@
 package org.branchgraph.core.shard.index;
-import java.util.Objects;
-import org.junit.jupiter.api.Test;
-import com.google.protobuf.ByteString;
-import java.util.List;
-import java.util.Random;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.TreeMultimap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class EntriesTest {
   @Test
@@ -27,8 +28,14 @@ class EntriesTest {
       int high = low + random.nextInt(-3, 20);
       List<String> found = new ArrayList<>();
       var interval = List.of(IndexKeys.between(key(low), key(high)));
-      Entries.unpack(Objects.requireNonNull(entries.within(interval, 1 << 20)), (_, id) -> found.add(id));
-      assertThat(found).isEqualTo(IntStream.rangeClosed(low, high).boxed().flatMap(value -> model.get(value).stream()).toList());
+      Entries.unpack(
+          Objects.requireNonNull(entries.within(interval, 1 << 20)), (_, id) -> found.add(id));
+      assertThat(found)
+          .isEqualTo(
+              IntStream.rangeClosed(low, high)
+                  .boxed()
+                  .flatMap(value -> model.get(value).stream())
+                  .toList());
     }
     assertThat(entries.within(List.of(IndexKeys.atLeast(key(0))), 1000)).isNull();
   }
