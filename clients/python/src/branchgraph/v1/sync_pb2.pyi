@@ -285,6 +285,40 @@ class Manifest(_message.Message):
     stamp: int
     def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ...) -> None: ...
 
+class MatchRequest(_message.Message):
+    __slots__ = ["branches", "holdings"]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    HOLDINGS_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedScalarFieldContainer[str]
+    holdings: Holdings
+    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ...) -> None: ...
+
+class Matches(_message.Message):
+    __slots__ = ["deleted", "empty_globs", "unknown"]
+    DELETED_FIELD_NUMBER: _ClassVar[int]
+    EMPTY_GLOBS_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    deleted: _containers.RepeatedCompositeFieldContainer[HeldBranch]
+    empty_globs: _containers.RepeatedScalarFieldContainer[str]
+    unknown: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, empty_globs: _Optional[_Iterable[str]] = ..., deleted: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ..., unknown: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class MirrorDigestRequest(_message.Message):
+    __slots__ = ["origin", "page"]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    origin: Origin
+    page: _compare_pb2.PageRequest
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., page: _Optional[_Union[_compare_pb2.PageRequest, _Mapping]] = ...) -> None: ...
+
+class MirrorSnapshotsRequest(_message.Message):
+    __slots__ = ["origin", "snapshots"]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
+    origin: Origin
+    snapshots: _compare_pb2.SnapshotsRequest
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., snapshots: _Optional[_Union[_compare_pb2.SnapshotsRequest, _Mapping]] = ...) -> None: ...
+
 class Origin(_message.Message):
     __slots__ = ["name"]
     NAME_FIELD_NUMBER: _ClassVar[int]
@@ -325,6 +359,22 @@ class PlanRequest(_message.Message):
     since: int
     take_over: bool
     def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ..., backup: bool = ..., take_over: bool = ..., forgotten: _Optional[int] = ...) -> None: ...
+
+class PruneRequest(_message.Message):
+    __slots__ = ["mirrors", "origin"]
+    MIRRORS_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    mirrors: _containers.RepeatedCompositeFieldContainer[HeldBranch]
+    origin: Origin
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., mirrors: _Optional[_Iterable[_Union[HeldBranch, _Mapping]]] = ...) -> None: ...
+
+class Pruned(_message.Message):
+    __slots__ = ["deleted", "kept"]
+    DELETED_FIELD_NUMBER: _ClassVar[int]
+    KEPT_FIELD_NUMBER: _ClassVar[int]
+    deleted: _containers.RepeatedScalarFieldContainer[str]
+    kept: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, deleted: _Optional[_Iterable[str]] = ..., kept: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Released(_message.Message):
     __slots__ = ["pins"]

@@ -60,11 +60,18 @@ public final class Inspector {
 
   /** The digests by branch name. What the branches have in common is read once. */
   public Map<String, Digest> digests(List<String> branches, long at) {
-    List<NamedSnapshot> snapshots = snapshots(branches, at);
+    return digests(snapshots(branches, at));
+  }
+
+  Map<String, Digest> digests(List<NamedSnapshot> snapshots) {
+    return digests(snapshots, pagesOf(CompareGrpc.getDigestMethod()));
+  }
+
+  Map<String, Digest> digests(List<NamedSnapshot> snapshots, Function<PageRequest, DigestPage> fetch) {
     List<PageRequest> steps = steps(snapshots);
     Map<Snapshot, DigestPage> sums = new HashMap<>();
     readAll(
-        CompareGrpc.getDigestMethod(),
+        fetch,
         steps,
         DigestPage::getRest,
         (step, page) -> sums.merge(step.getTo(), page, Inspector::add));
@@ -90,7 +97,7 @@ public final class Inspector {
   /** As the other, for some types or props. */
   public void diff(Snapshot from, Snapshot to, Selection only, Consumer<DiffPage> pages) {
     readAll(
-        CompareGrpc.getDiffMethod(),
+        pagesOf(CompareGrpc.getDiffMethod()),
         List.of(PageRequest.newBuilder().setFrom(from).setTo(to).setOnly(only).build()),
         DiffPage::getRest,
         (step, page) -> pages.accept(page));
@@ -115,11 +122,11 @@ public final class Inspector {
     Map<Integer, PageRequest> lastSteps = new LinkedHashMap<>();
     steps.forEach(step -> lastSteps.put(step.getTo().getBranch(), step));
     readAll(
-        CompareGrpc.getCheckReplicasMethod(),
+        pagesOf(CompareGrpc.getCheckReplicasMethod()),
         List.copyOf(lastSteps.values()),
         CheckPage::getRest,
         collect);
-    readAll(CompareGrpc.getCheckGraphMethod(), steps, CheckPage::getRest, collect);
+    readAll(pagesOf(CompareGrpc.getCheckGraphMethod()), steps, CheckPage::getRest, collect);
     // A node that meets corruption gives no answer: it starts afresh, and the page is read
     // elsewhere.
     nodes()
@@ -180,9 +187,13 @@ public final class Inspector {
     return steps;
   }
 
+  private <P> Function<PageRequest, P> pagesOf(MethodDescriptor<PageRequest, P> method) {
+    return request -> cluster.call(method, request);
+  }
+
   /** Reads a first page of each request, and then what is left, in slices side by side. */
   private <P> void readAll(
-      MethodDescriptor<PageRequest, P> method,
+      Function<PageRequest, P> fetch,
       List<PageRequest> requests,
       Function<P, Range> restOf,
       BiConsumer<PageRequest, P> pages) {
@@ -190,7 +201,7 @@ public final class Inspector {
     Object oneAtATime = new Object();
     Function<PageRequest, Range> read =
         request -> {
-          P page = cluster.call(method, request);
+          P page = fetch.apply(request);
           synchronized (oneAtATime) {
             pages.accept(request, page);
           }

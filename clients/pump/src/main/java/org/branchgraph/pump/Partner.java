@@ -12,6 +12,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.api.AppliedChunk;
 import org.branchgraph.api.ApplyRequest;
+import com.google.common.collect.Lists;
+import org.branchgraph.api.HeldBranch;
+import org.branchgraph.api.Pruned;
+import org.branchgraph.api.PruneRequest;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.MirrorSnapshotsRequest;
+import org.branchgraph.api.MirrorDigestRequest;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origin;
@@ -27,6 +34,8 @@ import org.branchgraph.api.SyncTargetGrpc;
 public final class Partner {
   /** Publishing a run reads every owner that spans chunks once more. */
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(10);
+
+  private static final int PRUNED_AT_ONCE = 500;
 
   /** What some files held, and those of their runs that are not published. */
   public record Applied(Moved moved, List<Run> runs, List<RunStatus> unpublished) {}
@@ -98,6 +107,35 @@ public final class Partner {
     return result.getRunsList().stream()
         .filter(status -> status.getState() != RunStatus.State.PUBLISHED)
         .toList();
+  }
+
+  /** Deletes the mirrors, as far as the partner lets them go. */
+  public Pruned prune(List<HeldBranch> mirrors) {
+    Pruned.Builder all = Pruned.newBuilder();
+    for (List<HeldBranch> some : Lists.partition(mirrors, PRUNED_AT_ONCE)) {
+      var request = PruneRequest.newBuilder().setOrigin(origin).addAllMirrors(some).build();
+      all.mergeFrom(cluster.call(SyncTargetGrpc.getPruneMethod(), request));
+    }
+    return all.build();
+  }
+
+  /** The mirrors of the source's branches at a stamp, under the source's names. */
+  List<NamedSnapshot> snapshots(List<String> branches, long at) {
+    var request = MirrorSnapshotsRequest.newBuilder().setOrigin(origin);
+    request.getSnapshotsBuilder().addAllBranches(branches).setAt(at);
+    return cluster.call(SyncTargetGrpc.getMirrorSnapshotsMethod(), request.build())
+        .getSnapshotsList().stream()
+        .map(each -> each.toBuilder().setName(each.getName().split("/", 2)[1]).build())
+        .toList();
+  }
+
+  /** They must be mirrors under this name. */
+  public Map<String, Inspector.Digest> digests(List<NamedSnapshot> mirrors, Workers workers) {
+    var ofOrigin = MirrorDigestRequest.newBuilder().setOrigin(origin).build();
+    return new Inspector(cluster, workers)
+        .digests(
+            mirrors,
+            page -> cluster.call(SyncTargetGrpc.getMirrorDigestMethod(), ofOrigin.toBuilder().setPage(page).build()));
   }
 
   /** Makes the mirrors the writable branches of a cluster that has nothing else. */

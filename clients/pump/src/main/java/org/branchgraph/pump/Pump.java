@@ -31,7 +31,9 @@ public final class Pump {
   private static final int PIECES_PER_BATCH_MAX = 128;
 
   /** What travelled, and where that leaves each mirror. */
-  public record Result(Moved moved, List<NamedSnapshot> branches) {}
+  public record Result(Moved moved, List<NamedSnapshot> branches) {
+    public static final Result NOTHING = new Result(new Moved(0, 0, 0), List.of());
+  }
 
   /** A restore needs the manifest as well as the chunks. */
   public record Backup(Result written, Manifest manifest) {}

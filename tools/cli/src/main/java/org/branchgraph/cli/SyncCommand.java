@@ -7,6 +7,8 @@ import org.branchgraph.api.RunStatus;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Mirroring;
+import org.branchgraph.pump.Remote;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -65,22 +67,63 @@ final class SyncCommand extends BulkCommand {
           "Replace mirrors that have commits which this cluster lost in a restore or revival.")
   private boolean takeOver;
 
+  @Option(
+      names = "--prune",
+      description = "With --to: also delete the mirrors of matching branches that were deleted.")
+  private boolean prune;
+
+  @Option(
+      names = "--verify",
+      description = "With --to: then compare digests, which reads the branches on both sides.")
+  private boolean verify;
+
+  @Option(names = "--allow-empty", description = "Let a glob match nothing.")
+  private boolean allowEmpty;
+
   @Override
   void run(Database db) {
     Transfer transfer = new Transfer(output);
     Pump pump = new Pump(db::call, Transfer.workers(), takeOver);
+    Mirroring mirroring = new Mirroring(db::call, Transfer.workers());
     if (way.partner != null) {
       try (Database partner = ClientOptions.connectForBulk(way.partner)) {
-        Pump.Result sent =
-            pump.sync(partner::call, origin, branches, chunkSize, transfer::progress);
-        transfer.report("Synced", sent.moved(), sent.branches());
+        sync(pump, mirroring, partner::call, transfer);
       }
     } else if (way.folder != null) {
-      Pump.Result sent = pump.export(way.folder, branches, since, chunkSize, transfer::progress);
+      List<String> matching = mirroring.select(branches, null, allowEmpty).branches();
+      Pump.Result sent =
+          matching.isEmpty()
+              ? Pump.Result.NOTHING
+              : pump.export(way.folder, matching, since, chunkSize, transfer::progress);
       transfer.report("Exported", sent.moved(), sent.branches());
     } else {
       apply(new Partner(db::call, origin), transfer);
     }
+  }
+
+  /** Prunes last, so that a sync which fails deletes nothing. */
+  private void sync(Pump pump, Mirroring mirroring, Remote target, Transfer transfer) {
+    Partner partner = new Partner(target, origin);
+    Mirroring.Selection selected = mirroring.select(branches, prune ? partner : null, allowEmpty);
+    Pump.Result sent =
+        selected.branches().isEmpty() ? Pump.Result.NOTHING : pump.sync(target, origin, selected.branches(), chunkSize, transfer::progress);
+    if (verify) {
+      output.progress("Comparing digests...");
+      List<String> differing = mirroring.differing(sent.branches(), partner);
+      if (!differing.isEmpty()) {
+        throw new Failure(
+            "these branches and their mirrors have different digests: %s. Run `check` on both clusters"
+                .formatted(String.join(", ", differing)));
+      }
+      transfer.note("The digests are equal.");
+    }
+    if (prune) {
+      transfer.notePruned(partner.prune(selected.deleted()));
+      for (String name : selected.unknown()) {
+        transfer.note("Kept the mirror of " + name + ": this cluster has no record of its last sync, and may have lost it.");
+      }
+    }
+    transfer.report("Synced", sent.moved(), sent.branches());
   }
 
   @Override
@@ -90,6 +133,8 @@ final class SyncCommand extends BulkCommand {
           branches.isEmpty()
               ? "say what to send with --branch NAME, or --branch '*' for everything"
               : "--apply takes whatever branches the files hold; leave out --branch");
+    } else if ((prune || verify) && way.partner == null) {
+      throw new Failure("--prune and --verify need the partner itself, so they go with --to");
     } else if (chunkSize < 1) {
       throw new Failure("--chunk-size is " + chunkSize + "; give 1 or more");
     } else if (since != 0 && way.folder == null) {

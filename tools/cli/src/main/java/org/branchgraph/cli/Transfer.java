@@ -1,5 +1,8 @@
 package org.branchgraph.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.api.Pruned;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,11 +25,14 @@ final class Transfer {
       double seconds,
       long stamp,
       List<String> branches,
-      List<String> waiting) {}
+      List<String> waiting,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> pruned) {}
 
   private final Output output;
   private final long beganNanos = System.nanoTime();
+  private final List<String> notes = new ArrayList<>();
   private long reportedNanos = beganNanos;
+  private @Nullable List<String> pruned;
 
   Transfer(Output output) {
     this.output = output;
@@ -40,6 +46,19 @@ final class Transfer {
     if (System.nanoTime() - reportedNanos >= PROGRESS_PERIOD_NANOS) {
       reportedNanos = System.nanoTime();
       output.progress(size(moved) + " so far");
+    }
+  }
+
+  /** Adds a line to the report. */
+  void note(String line) {
+    notes.add(line);
+  }
+
+  void notePruned(Pruned mirrors) {
+    pruned = mirrors.getDeletedList().stream().sorted().toList();
+    note("Pruned " + Words.count(mirrors.getDeletedCount(), "mirror") + ".");
+    for (String kept : mirrors.getKeptList()) {
+      note("Kept " + kept + ", which is tagged or protected, or has just been synced.");
     }
   }
 
@@ -65,9 +84,10 @@ final class Transfer {
             size(moved),
             seconds));
     waiting.forEach(reason -> lines.add("Kept for later: " + reason + "."));
+    lines.addAll(notes);
     output.result(
         new Document(
-            moved.records(), moved.chunks(), moved.bytes(), seconds, stamp, branches, waiting),
+            moved.records(), moved.chunks(), moved.bytes(), seconds, stamp, branches, waiting, pruned),
         String.join("\n", lines));
   }
 

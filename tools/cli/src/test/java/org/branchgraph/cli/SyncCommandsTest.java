@@ -63,6 +63,19 @@ class SyncCommandsTest {
   }
 
   @Test
+  void aNightlySyncVerifiesItsScenariosAndPrunesThemOnceTheyAreDeleted() {
+    set(db.branch("main").fork("night-1"), 5);
+    Object[] sync = {"sync", "--to", partner.clientConfig(), "--as", "nightly", "--branch", "night-*", "--prune", "--verify", "--allow-empty"};
+    assertThat(on(source, sync).get("pruned")).isEmpty();
+    assertThat(digest(partner, "nightly/night-1")).isEqualTo(digest(source, "night-1"));
+
+    db.deleteBranch("night-1");
+    assertThat(on(source, sync).get("pruned")).hasToString("[\"nightly/night-1\"]");
+    assertThat(on(partner, "branch", "list").toString()).doesNotContain("nightly/night-1");
+    assertThat(on(source, sync).get("pruned")).isEmpty();
+  }
+
+  @Test
   void syncRidesOutACrashOfThePartnerAndThenSendsOnlyChanges() throws Exception {
     set(db.branch("main").fork("dry"), -1);
     Object[] sync = {"sync", "--to", partner.clientConfig(), "--branch", "d*", "--chunk-size", 2};

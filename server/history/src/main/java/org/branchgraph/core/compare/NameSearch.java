@@ -19,7 +19,7 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 
 /** Finds the branches that one call's names and globs stand for, without holding up its lane. */
-final class NameSearch {
+public final class NameSearch {
   private static final long COMPARISONS_MAX = 20_000_000;
   private static final long STEPS_PER_TURN = 1 << 19;
 
@@ -28,7 +28,7 @@ final class NameSearch {
   private final Supplier<List<Branch>> inOrder;
   private long steps;
 
-  NameSearch(CatalogView catalog, Deadline deadline) {
+  public NameSearch(CatalogView catalog, Deadline deadline) {
     this.catalog = catalog;
     this.deadline = deadline;
     inOrder = Suppliers.memoize(() -> catalog.branchesAfter("").toList());
@@ -46,6 +46,23 @@ final class NameSearch {
       matches.forEach(branch -> found.putIfAbsent(branch.getId(), branch));
     }
     return List.copyOf(found.values());
+  }
+
+  /** A glob matches mirrors only if it has a slash. */
+  public List<String> unmatched(List<String> globs) {
+    requireFeasible(globs);
+    return globs.stream().filter(glob -> matchGlob(glob, false).isEmpty()).toList();
+  }
+
+  public boolean anyMatches(List<String> globs, String name) {
+    Limits.checkName("branch name", name);
+    for (String glob : globs) {
+      spend(glob, name);
+      if (new Glob(glob).matches(name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void requireFeasible(List<String> patterns) {

@@ -10,9 +10,12 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Names;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.sync.backup.Restorer;
+import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.receive.Inbox;
+import org.branchgraph.core.sync.receive.Pruning;
 import org.branchgraph.core.sync.receive.Reports;
 import org.branchgraph.core.sync.receive.Settler;
+import org.branchgraph.core.sync.send.Matching;
 import org.branchgraph.core.sync.send.Source;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -50,6 +53,38 @@ public final class SyncApi {
           return gate.pass(deadline, () -> source.cut(request, deadline));
         });
     registerTarget(api, gateway, gate);
+    registerUpkeep(api, gateway);
+  }
+
+  private static void registerUpkeep(Api api, Gateway gateway) {
+    api.serve(
+        SyncSourceGrpc.getMatchMethod(),
+        Caller.Role.READER,
+        (caller, request, deadline) ->
+            new Matching(gateway.catalog().refresh(deadline), deadline).of(request));
+    api.serve(
+        SyncTargetGrpc.getPruneMethod(),
+        Caller.Role.PARTNER,
+        (caller, request, deadline) -> {
+          String origin = origin(caller, request.getOrigin().getName());
+          Pruning pruning = new Pruning(caller, origin, gateway.clock().now());
+          gateway.catalog().refresh(deadline);
+          return Retries.update(
+              gateway, deadline, update -> pruning.prune(update, request.getMirrorsList()));
+        });
+    MirrorDigests digests = new MirrorDigests(api, gateway.catalog());
+    api.serve(
+        SyncTargetGrpc.getMirrorSnapshotsMethod(),
+        Caller.Role.PARTNER,
+        (caller, request, deadline) ->
+            digests.snapshots(
+                origin(caller, request.getOrigin().getName()), request.getSnapshots(), deadline));
+    api.serve(
+        SyncTargetGrpc.getMirrorDigestMethod(),
+        Caller.Role.PARTNER,
+        (caller, request, deadline) ->
+            digests.digest(
+                origin(caller, request.getOrigin().getName()), request.getPage(), deadline));
   }
 
   private static void registerTarget(Api api, Gateway gateway, Gate gate) {

@@ -82,6 +82,11 @@ public final class SentLog {
         : plan.getBranchesList().contains(branch.getId());
   }
 
+  /** Whether a plan on record has this stamp and sent this branch, which may be gone by now. */
+  public boolean lists(int branch, long stamp) {
+    return plans.getOrDefault(key(stamp), Sending.getDefaultInstance()).getBranchesList().contains(branch);
+  }
+
   /** Whether the export with this stamp is still kept, and did not send the branch. */
   public boolean leftOut(Branch branch, long stamp) {
     return !sent(branch, stamp) && exports.get().contains(stamp);

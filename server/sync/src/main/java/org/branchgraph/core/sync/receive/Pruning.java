@@ -1,0 +1,52 @@
+package org.branchgraph.core.sync.receive;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.List;
+import org.branchgraph.api.HeldBranch;
+import org.branchgraph.api.Pruned;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.sync.lineage.Copies;
+
+/** Deletes mirrors for their source, apart from those that the partner has tagged or protected. */
+public record Pruning(Caller caller, String origin, long now) {
+  private static final int MIRRORS_MAX = 1000;
+
+  public Pruned prune(Catalog.Update update, List<HeldBranch> mirrors) {
+    if (mirrors.size() > MIRRORS_MAX) {
+      throw INVALID_ARGUMENT.because("prune at most 1,000 mirrors in a call");
+    }
+    Revoked.guardAgainst(update, caller.token());
+    Pruned.Builder pruned = Pruned.newBuilder();
+    for (HeldBranch listed : mirrors) {
+      String name = origin + "/" + listed.getName();
+      Branch branch = update.branchNamed(name);
+      if (branch == null) {
+        // The reply to an earlier try may have been lost.
+        pruned.addDeleted(name);
+      } else if (isAsListed(update, branch, listed) && mayGo(update, branch)) {
+        Copies.delete(update, branch.getId(), now);
+        pruned.addDeleted(name);
+      } else {
+        pruned.addKept(name);
+      }
+    }
+    return pruned.build();
+  }
+
+  private static boolean isAsListed(Catalog.Update update, Branch branch, HeldBranch listed) {
+    return Copies.at(update, branch.getId()) instanceof Copies.Held mirror
+        && mirror.copy().getSource().equals(listed.getBranch())
+        && listed.getPublishedList().contains(mirror.last());
+  }
+
+  private boolean mayGo(Catalog.Update update, Branch mirror) {
+    return caller.isAdmittedBy(mirror)
+        && update.rows(Table.PINS, mirror.getId() + Pins.TAG).isEmpty();
+  }
+}
