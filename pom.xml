@@ -35,6 +35,7 @@
     <module>server/node</module>
     <module>clients/java</module>
     <module>clients/pump</module>
+    <module>tools/backup</module>
     <module>tools/files</module>
     <module>tools/local</module>
     <module>tools/bench</module>
@@ -153,6 +154,11 @@
       <dependency>
         <groupId>org.branchgraph</groupId>
         <artifactId>branchgraph-pump</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -32,6 +32,10 @@
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-files</artifactId>
     </dependency>
     <dependency>
@@ -187,6 +191,7 @@
                     <includedLicense>Bouncy Castle Licence</includedLicense>
                     <includedLicense>Go License</includedLicense>
                     <includedLicense>MIT</includedLicense>
+                    <includedLicense>MIT-0</includedLicense>
                     <includedLicense>MIT License</includedLicense>
                     <includedLicense>MIT license</includedLicense>
                     <includedLicense>The BSD License</includedLicense>

@@ -67,7 +67,8 @@ public final class Inspector {
     return digests(snapshots, pagesOf(CompareGrpc.getDigestMethod()));
   }
 
-  Map<String, Digest> digests(List<NamedSnapshot> snapshots, Function<PageRequest, DigestPage> fetch) {
+  Map<String, Digest> digests(
+      List<NamedSnapshot> snapshots, Function<PageRequest, DigestPage> fetch) {
     List<PageRequest> steps = steps(snapshots);
     Map<Snapshot, DigestPage> sums = new HashMap<>();
     readAll(

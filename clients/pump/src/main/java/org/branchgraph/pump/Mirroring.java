@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a sync may do before and after it carries chunks. */
 public record Mirroring(Remote source, Workers workers) {
-  /** The names and globs that are to be sent, the mirrors whose branches have been deleted, and the branches that are gone with no record of that. */
+  /**
+   * The names and globs that are to be sent, the mirrors whose branches have been deleted, and the
+   * branches that are gone with no record of that.
+   */
   public record Selection(List<String> branches, List<HeldBranch> deleted, List<String> unknown) {}
 
   /**
@@ -32,12 +35,15 @@ public record Mirroring(Remote source, Workers workers) {
       request.setHoldings(pruned.holdings());
     }
     Matches matches = source.call(SyncSourceGrpc.getMatchMethod(), request.build());
-    Set<String> left = new HashSet<>(Lists.transform(matches.getDeletedList(), HeldBranch::getName));
+    Set<String> left =
+        new HashSet<>(Lists.transform(matches.getDeletedList(), HeldBranch::getName));
     if (allowEmpty) {
       left.addAll(matches.getEmptyGlobsList());
     }
     return new Selection(
-        branches.stream().filter(each -> !left.contains(each)).toList(), matches.getDeletedList(), matches.getUnknownList());
+        branches.stream().filter(each -> !left.contains(each)).toList(),
+        matches.getDeletedList(),
+        matches.getUnknownList());
   }
 
   /** The names of the snapshots whose mirrors have another digest at their stamps. */

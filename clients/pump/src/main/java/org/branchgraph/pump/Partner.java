@@ -1,5 +1,6 @@
 package org.branchgraph.pump;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,16 +13,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.api.AppliedChunk;
 import org.branchgraph.api.ApplyRequest;
-import com.google.common.collect.Lists;
 import org.branchgraph.api.HeldBranch;
-import org.branchgraph.api.Pruned;
-import org.branchgraph.api.PruneRequest;
-import org.branchgraph.api.NamedSnapshot;
-import org.branchgraph.api.MirrorSnapshotsRequest;
-import org.branchgraph.api.MirrorDigestRequest;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MirrorDigestRequest;
+import org.branchgraph.api.MirrorSnapshotsRequest;
+import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Origin;
+import org.branchgraph.api.PruneRequest;
+import org.branchgraph.api.Pruned;
 import org.branchgraph.api.RestoreRequest;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.Run;
@@ -123,8 +123,10 @@ public final class Partner {
   List<NamedSnapshot> snapshots(List<String> branches, long at) {
     var request = MirrorSnapshotsRequest.newBuilder().setOrigin(origin);
     request.getSnapshotsBuilder().addAllBranches(branches).setAt(at);
-    return cluster.call(SyncTargetGrpc.getMirrorSnapshotsMethod(), request.build())
-        .getSnapshotsList().stream()
+    return cluster
+        .call(SyncTargetGrpc.getMirrorSnapshotsMethod(), request.build())
+        .getSnapshotsList()
+        .stream()
         .map(each -> each.toBuilder().setName(each.getName().split("/", 2)[1]).build())
         .toList();
   }
@@ -135,7 +137,10 @@ public final class Partner {
     return new Inspector(cluster, workers)
         .digests(
             mirrors,
-            page -> cluster.call(SyncTargetGrpc.getMirrorDigestMethod(), ofOrigin.toBuilder().setPage(page).build()));
+            page ->
+                cluster.call(
+                    SyncTargetGrpc.getMirrorDigestMethod(),
+                    ofOrigin.toBuilder().setPage(page).build()));
   }
 
   /** Makes the mirrors the writable branches of a cluster that has nothing else. */

@@ -17,8 +17,10 @@ import org.branchgraph.api.Origins;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
+import org.branchgraph.api.SourceBranch;
 import org.branchgraph.pump.RunChains.Pick;
 import org.branchgraph.pump.RunChains.Use;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores backups. The outcome depends only on what is given: the runs to load are picked before
@@ -27,9 +29,13 @@ import org.branchgraph.pump.RunChains.Use;
  */
 public final class Restore {
   private static final int NAME_CHARACTERS_MAX = 40;
+  private static final String TAG = "tag/";
 
   /** What travelled, and what the cluster made of it. */
   public record Result(Moved moved, RestoreResult restored) {}
+
+  /** What travelled, and the mirror's snapshot that was asked for. */
+  public record Loaded(Moved moved, String mirror, long stamp) {}
 
   private final Map<Run, List<StoredChunk>> chunks = new LinkedHashMap<>();
   private final Manifest manifest;
@@ -41,7 +47,7 @@ public final class Restore {
     Revivals.requireOneHistory(manifests);
     for (StoredChunk chunk : stored) {
       List<StoredChunk> ofRun = chunks.computeIfAbsent(chunk.run(), run -> new ArrayList<>());
-      if (ofRun.isEmpty()) {
+      if (ofRun.isEmpty() && chunk.knownHead() == null) {
         chunk.verify();
       }
       ofRun.add(chunk);
@@ -82,11 +88,66 @@ public final class Restore {
   }
 
   public Result into(Remote cluster, Workers workers, Consumer<Moved> progress) {
-    String origin = Origins.restoring(fingerprint());
+    String origin = Origins.restoring(fingerprint(waves));
+    Moved moved = loadAll(waves, cluster, origin, workers, progress);
+    return new Result(moved, new Partner(cluster, origin).restore(List.of(manifest)));
+  }
+
+  /** Loads only one branch, as a mirror, which a cluster that is in use can take too. */
+  public Loaded asMirror(
+      String branch,
+      @Nullable String tag,
+      Remote cluster,
+      Workers workers,
+      Consumer<Moved> progress) {
+    Manifest.Entry entry =
+        manifest.getBranchesList().stream()
+            .filter(each -> !branch.isEmpty() && each.getName().equals(branch))
+            .findFirst()
+            .orElseThrow(() -> lacks("branch '" + branch + "'"));
+    Manifest.Entry.Builder goal = entry.toBuilder().clearPins().clearBases();
+    long stamp = entry.getStamp();
+    if (tag != null) {
+      Manifest.Pin pin =
+          entry.getPinsList().stream()
+              .filter(each -> each.getKey().equals(TAG + tag))
+              .findFirst()
+              .orElseThrow(() -> lacks("tag '" + tag + "' on '" + branch + "'"));
+      stamp = pin.getStamp();
+      goal.setBranch(pin.getHolder()).setStamp(firstEndWith(pin)).addPins(pin);
+    }
+    Manifest one = Manifest.newBuilder().setComplete(true).addBranches(goal).build();
+    List<List<Pick>> picked = RunChains.pick(one, chunks.keySet());
+    String origin = Origins.restoring(fingerprint(picked));
+    Moved moved = loadAll(picked, cluster, origin, workers, progress);
+    return new Loaded(moved, origin + "/" + mirrorName(branch, goal.getBranch()), stamp);
+  }
+
+  /** A mirror stands at the end of a run, and has that run's earlier stops too. */
+  private long firstEndWith(Manifest.Pin pin) {
+    return chunks.keySet().stream()
+        .filter(run -> run.getBranch().equals(pin.getHolder()))
+        .filter(run -> run.getStopsList().contains(pin.getStamp()))
+        .mapToLong(RunChains::end)
+        .min()
+        .orElseThrow(() -> notWhole("the files with stamp %s are missing", pin.getStamp()));
+  }
+
+  private IllegalStateException lacks(String what) {
+    return new IllegalStateException(
+        "the backup of stamp %s has no %s; an earlier one may".formatted(stamp(), what));
+  }
+
+  private Moved loadAll(
+      List<List<Pick>> picked,
+      Remote cluster,
+      String origin,
+      Workers workers,
+      Consumer<Moved> progress) {
     Partner partner = new Partner(cluster, origin);
     Partner parts = new Partner(cluster, Origins.partsOf(origin));
     Meter meter = new Meter(progress);
-    for (List<Pick> wave : waves) {
+    for (List<Pick> wave : picked) {
       load(only(Use.PART, wave), parts, workers, meter);
       load(only(Use.LOAD, wave), partner, workers, meter);
       List<Run> joins = only(Use.JOIN, wave).stream().map(Restore::named).toList();
@@ -94,10 +155,10 @@ public final class Restore {
         requirePublished(partner.settle(joins, joins));
       }
     }
-    return new Result(meter.total(), partner.restore(List.of(manifest)));
+    return meter.total();
   }
 
-  private long fingerprint() {
+  private static long fingerprint(List<List<Pick>> waves) {
     return waves.stream()
         .flatMap(List::stream)
         .mapToLong(
@@ -133,10 +194,13 @@ public final class Restore {
    * Short, since a branch's name may leave no room for the origin's. The manifest has all of it.
    */
   private static String mirrorName(Pick pick) {
-    String name = pick.name();
+    return mirrorName(pick.name(), pick.run().getBranch());
+  }
+
+  private static String mirrorName(String name, SourceBranch branch) {
     int characters = Math.min(NAME_CHARACTERS_MAX, name.codePointCount(0, name.length()));
     String start = name.substring(0, name.offsetByCodePoints(0, characters));
-    return name.isEmpty() ? "" : start + "#" + pick.run().getBranch().getId();
+    return name.isEmpty() ? "" : start + "#" + branch.getId();
   }
 
   /** The backups of a restored cluster may be given with those that it was restored from. */

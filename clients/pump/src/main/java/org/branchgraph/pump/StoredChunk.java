@@ -17,13 +17,15 @@ import java.util.Map;
 import org.branchgraph.api.ChunkHead;
 import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A chunk that is read only when it is needed.
  *
  * @param label what errors call it
+ * @param knownHead from an index that has a checksum of its own
  */
-public record StoredChunk(String label, long size, Opener opener) {
+public record StoredChunk(String label, long size, Opener opener, @Nullable Head knownHead) {
   private static final long FILE_BYTES_MAX = 90 << 20;
   private static final long BATCH_BYTES = 256 << 10;
   private static final int BATCH_CHUNKS_MAX = 128;
@@ -34,8 +36,11 @@ public record StoredChunk(String label, long size, Opener opener) {
     InputStream open() throws IOException;
   }
 
+  /** The run that a chunk is part of, and its first key. */
+  public record Head(Run run, ByteString start) {}
+
   public static StoredChunk of(ByteString bytes) {
-    return new StoredChunk("a chunk", bytes.size(), bytes::newInput);
+    return new StoredChunk("a chunk", bytes.size(), bytes::newInput, null);
   }
 
   static StoredChunk of(Path file) throws IOException {
@@ -43,7 +48,17 @@ public record StoredChunk(String label, long size, Opener opener) {
     if (size > FILE_BYTES_MAX) {
       throw new IOException(file + " is too large to be a chunk; check the path");
     }
-    return new StoredChunk(file.toString(), size, () -> Files.newInputStream(file));
+    return new StoredChunk(file.toString(), size, () -> Files.newInputStream(file), null);
+  }
+
+  public Head head() {
+    return new Head(run(), start());
+  }
+
+  /** Reads it all. A sound chunk in another's place does not pass. */
+  public boolean isSound() {
+    ByteString bytes = read();
+    return ChunkHead.matches(bytes) && (knownHead == null || knownHead.equals(of(bytes).head()));
   }
 
   ByteString read() {
@@ -56,6 +71,9 @@ public record StoredChunk(String label, long size, Opener opener) {
 
   /** Reads only the chunk's first field, which {@link #verify} vouches for. */
   Run run() {
+    if (knownHead != null) {
+      return knownHead.run();
+    }
     try (InputStream in = opener.open()) {
       CodedInputStream fields = fields(in);
       fields.readTag();
@@ -79,6 +97,9 @@ public record StoredChunk(String label, long size, Opener opener) {
    * The span follows the run, and is laid out as a range is. The cluster judges a damaged chunk.
    */
   private ByteString start() {
+    if (knownHead != null) {
+      return knownHead.start();
+    }
     try (InputStream in = opener.open()) {
       CodedInputStream fields = fields(in);
       fields.skipField(fields.readTag());
@@ -95,7 +116,7 @@ public record StoredChunk(String label, long size, Opener opener) {
   }
 
   void verify() {
-    if (!ChunkHead.matches(read())) {
+    if (!isSound()) {
       throw new IllegalStateException(label + " is damaged, or is no chunk; copy it again");
     }
   }

@@ -3,51 +3,155 @@ package org.branchgraph.cli;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.backup.Backup;
+import org.branchgraph.backup.Repository;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Pump;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "backup", description = "Write branches, all at one stamp, as files for `restore`.")
+@Command(
+    name = "backup",
+    description = "Save branches, all at one stamp, for `restore`.",
+    subcommands = {BackupCommand.ListAll.class, BackupCommand.Verify.class})
 final class BackupCommand extends BulkCommand {
+  @Mixin private RepositoryOptions repository;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      description = "With --repo: remove older backups, once no newer one needs them.")
+  private @Nullable Duration keep;
+
+  @Option(names = "--full", description = "With --repo: do not go on from the last backup.")
+  private boolean full;
+
   @Option(
       names = "--out",
-      required = true,
       paramLabel = "DIR",
-      description = "A new or empty folder.")
-  private Path folder;
+      description = "A new or empty folder, in place of a repository.")
+  private @Nullable Path folder;
 
   @Option(
       names = "--branch",
       paramLabel = "B",
-      description = "A branch, or a glob; may be repeated. Default: all but mirrors.")
+      description = "With --out: a branch, or a glob; may be repeated. Default: all but mirrors.")
   private List<String> branches = BranchOption.ALL;
 
   @Option(
       names = "--since",
       paramLabel = "STAMP",
-      description = "Only what changed after an earlier backup's stamp.")
+      description = "With --out: only what changed after an earlier backup's stamp.")
   private long since;
+
+  @Override
+  void checkOptions() {
+    if (repository.isGiven() == (folder != null)) {
+      throw new Failure("say where the backup goes, with either --repo URL or --out DIR");
+    } else if (folder != null && (keep != null || full)) {
+      throw new Failure("--keep and --full go with --repo");
+    } else if (folder == null && (since != 0 || !branches.equals(BranchOption.ALL))) {
+      throw new Failure(
+          "--branch and --since go with --out; a repository has all branches, and knows its last stamp");
+    }
+  }
 
   @Override
   void run(Database db) throws IOException {
     Transfer transfer = new Transfer(output);
-    BackupFolder backup = new BackupFolder(folder);
-    Pump.Backup made = backup.fill(() -> export(db, backup, transfer));
-    if (made.manifest().getSince() != since) {
-      output.progress("No backup with stamp " + since + " is on record, so this is a full one.");
-    }
+    Pump pump = new Pump(db::call, Transfer.workers());
+    Pump.Backup made =
+        folder == null
+            ? repository.use(opened -> toRepository(opened, pump, transfer))
+            : toFolder(new BackupFolder(folder), pump, transfer);
     List<String> names = Lists.transform(made.written().branches(), NamedSnapshot::getName);
     transfer.report(
         "Backed up", made.written().moved(), made.manifest().getStamp(), names, List.of());
   }
 
-  private Pump.Backup export(Database db, BackupFolder backup, Transfer transfer) {
-    Pump pump = new Pump(db::call, Transfer.workers());
-    Pump.Backup made = pump.backup(folder, branches, since, transfer::progress);
-    backup.write(made.manifest());
+  /** A chain can only go as a whole, so one that is older than what is kept must come to an end. */
+  private Pump.Backup toRepository(Repository opened, Pump pump, Transfer transfer) {
+    Instant limit = keep == null ? Instant.MIN : Instant.now().minus(keep);
+    Pump.Backup made = opened.backUp(pump, full ? Instant.MAX : limit, transfer::progress);
+    long earlier = made.manifest().getSince();
+    transfer.note(earlier == 0 ? "It is a full backup." : "It goes on from " + earlier + ".");
+    if (keep != null) {
+      transfer.note(
+          "Removed " + Words.count(opened.removeBefore(limit).size(), "old backup") + ".");
+    }
     return made;
+  }
+
+  private Pump.Backup toFolder(BackupFolder backup, Pump pump, Transfer transfer)
+      throws IOException {
+    Pump.Backup made =
+        backup.fill(
+            () -> {
+              Pump.Backup written = pump.backup(backup.path(), branches, since, transfer::progress);
+              backup.write(written.manifest());
+              return written;
+            });
+    if (made.manifest().getSince() != since) {
+      output.progress("No backup with stamp " + since + " is on record, so this is a full one.");
+    }
+    return made;
+  }
+
+  @Command(name = "list", description = "List a repository's backups, oldest first.")
+  static final class ListAll implements Runnable {
+    private record Row(long stamp, String time, long bytes, boolean full) {}
+
+    @Mixin private Output output;
+    @Mixin private RepositoryOptions repository;
+
+    @Override
+    public void run() {
+      List<Row> rows = Lists.transform(repository.use(Repository::list), ListAll::row);
+      var table = new TextTable("STAMP", "TIME", "BYTES", "KIND");
+      rows.forEach(
+          row ->
+              table.row(
+                  String.valueOf(row.stamp()),
+                  row.time(),
+                  row.bytes(),
+                  row.full() ? "full" : "incremental"));
+      output.result(Map.of("backups", rows), table.toString());
+    }
+
+    private static Row row(Backup backup) {
+      return new Row(backup.stamp(), backup.time().toString(), backup.bytes(), backup.isFull());
+    }
+  }
+
+  @Command(name = "verify", description = "Read all of a repository's backups, and check them.")
+  static final class Verify implements Callable<Integer> {
+    private record Document(boolean ok, List<String> problems) {}
+
+    @Mixin private Output output;
+    @Mixin private RepositoryOptions repository;
+
+    @Override
+    public Integer call() {
+      List<String> problems =
+          repository.use(
+              opened -> {
+                RepositoryOptions.requireBackups(opened);
+                return opened.verify();
+              });
+      output.result(
+          new Document(problems.isEmpty(), problems),
+          problems.isEmpty()
+              ? "All backups are whole."
+              : String.join("\n", problems) + "\nMake a new one with `backup --full`.");
+      return problems.isEmpty() ? 0 : 1;
+    }
   }
 }

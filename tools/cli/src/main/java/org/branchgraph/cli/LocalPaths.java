@@ -20,7 +20,12 @@ final class LocalPaths {
             && URL.matcher(text).lookingAt()) {
           throw new CommandLine.ParameterException(
               command,
-              "'%s' is a URL; give the path of a file or folder on this machine".formatted(text));
+              "'%s' is a URL; give the path of a file or folder on this machine%s"
+                  .formatted(
+                      text,
+                      command.getCommandSpec().findOption("--repo") == null
+                          ? ""
+                          : ", or use --repo"));
         }
       }
     }

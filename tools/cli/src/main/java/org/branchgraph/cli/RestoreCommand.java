@@ -3,9 +3,9 @@ package org.branchgraph.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.branchgraph.api.Manifest;
-import org.branchgraph.api.RestoreResult;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
@@ -13,44 +13,114 @@ import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.pump.Revivals;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "restore", description = "Load backups into a new cluster, as writable branches.")
+@Command(
+    name = "restore",
+    description = "Load a backup into a new cluster, or one of its branches into any.")
 final class RestoreCommand extends BulkCommand {
   @Parameters(
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "DIR",
-      description = "A full backup, and any that were made after it with --since.")
+      description =
+          "In place of --repo: a full backup, and any that were made after it with --since.")
   private List<Path> folders = List.of();
+
+  @Mixin private RepositoryOptions repository;
+  @Mixin private BackupChoice choice;
+
+  @Option(
+      names = "--branch",
+      paramLabel = "B",
+      description = "Only this branch, into a cluster that may be in use.")
+  private @Nullable String branch;
+
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "With --branch: the name that it gets. Default: its own.")
+  private @Nullable String name;
 
   @Override
   void checkOptions() {
+    if (repository.isGiven() != folders.isEmpty()) {
+      throw new Failure("say what to restore, with either --repo URL or the backups' folders");
+    } else if (choice.isGiven() && !repository.isGiven()) {
+      throw new Failure("--at goes with --repo; of folders, give only those up to that time");
+    } else if (branch == null && name != null) {
+      throw new Failure("--as goes with --branch");
+    } else if (branch == null && choice.tag() != null) {
+      throw new Failure(
+          "'%s' is no stamp or ISO 8601 time with a zone, and a tag needs --branch"
+              .formatted(choice.tag()));
+    }
     folders.forEach(folder -> new BackupFolder(folder).requireFinished());
   }
 
   @Override
   void run(Database db) throws IOException {
-    requireEmpty(db.branch("main"));
+    if (branch == null) {
+      requireEmpty(db.branch("main"));
+    } else {
+      requireFree(db, Objects.requireNonNullElse(name, branch));
+    }
+    if (repository.isGiven()) {
+      repository.use(
+          opened -> {
+            load(opened.restore(choice.among(RepositoryOptions.requireBackups(opened))), db);
+            return opened;
+          });
+    } else {
+      fromFolders(db);
+    }
+  }
+
+  private void fromFolders(Database db) throws IOException {
     List<Manifest> given = manifests();
     folders = folders.stream().filter(folder -> !isSuperseded(folder, given)).toList();
     List<Manifest> manifests = manifests();
-    Transfer transfer = new Transfer(output);
-    Restore.Result result;
     try (RecutFiles recut = new RecutFiles()) {
       Restore restore = Restore.of(folders, recut::of, manifests);
       requireListed(restore);
       restore.skipped().forEach(this::reportSkipped);
-      result = restore.into(db::call, Transfer.workers(), transfer::progress);
+      load(restore, db);
     }
-    RestoreResult restored = result.restored();
     if (manifests.stream().allMatch(each -> each.getBranchesCount() == 0)) {
       output.progress("These files have no manifest, so no tags, protection or times to live.");
     }
-    for (String tag : restored.getLostTagsList()) {
+  }
+
+  private void load(Restore restore, Database db) {
+    Transfer transfer = new Transfer(output);
+    if (branch != null) {
+      loadOne(restore, branch, db, transfer);
+      return;
+    }
+    Restore.Result result = restore.into(db::call, Transfer.workers(), transfer::progress);
+    for (String tag : result.restored().getLostTagsList()) {
       output.progress("The tag " + tag + " is left out: none of these backups has its snapshot.");
     }
-    transfer.report("Restored", result.moved(), restored.getBranchesList());
+    transfer.report("Restored", result.moved(), result.restored().getBranchesList());
+  }
+
+  /** The branch is a fork of a mirror, and so knows what it has in common with the others. */
+  private void loadOne(Restore restore, String saved, Database db, Transfer transfer) {
+    String target = Objects.requireNonNullElse(name, saved);
+    Restore.Loaded loaded =
+        restore.asMirror(saved, choice.tag(), db::call, Transfer.workers(), transfer::progress);
+    db.branch(loaded.mirror()).fork(target, loaded.stamp());
+    db.deleteBranch(loaded.mirror());
+    transfer.report("Restored", loaded.moved(), loaded.stamp(), List.of(target), List.of());
+  }
+
+  private static void requireFree(Database db, String name) {
+    if (db.branches().stream().anyMatch(each -> each.name().equals(name))) {
+      throw new Failure("the branch '" + name + "' exists; give the restored one a name with --as");
+    }
   }
 
   /** No refusal, since it may be lost, and the later backups must restore all the same. */
@@ -94,7 +164,7 @@ final class RestoreCommand extends BulkCommand {
     try (Transaction tx = main.transaction(Isolation.STRONG)) {
       if (tx.linksFrom("root").findAny().isPresent()) {
         throw new Failure(
-            "'main' holds data; restore into a new cluster, or use `sync --apply` for mirrors");
+            "'main' holds data; restore into a new cluster, or one branch with --branch");
       }
     } catch (NotFoundException frozen) {
       // An interrupted restore has closed it to commits, and left the check to the cluster.

@@ -5,9 +5,9 @@ import java.util.List;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.client.Database;
+import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
-import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Remote;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -106,7 +106,9 @@ final class SyncCommand extends BulkCommand {
     Partner partner = new Partner(target, origin);
     Mirroring.Selection selected = mirroring.select(branches, prune ? partner : null, allowEmpty);
     Pump.Result sent =
-        selected.branches().isEmpty() ? Pump.Result.NOTHING : pump.sync(target, origin, selected.branches(), chunkSize, transfer::progress);
+        selected.branches().isEmpty()
+            ? Pump.Result.NOTHING
+            : pump.sync(target, origin, selected.branches(), chunkSize, transfer::progress);
     if (verify) {
       output.progress("Comparing digests...");
       List<String> differing = mirroring.differing(sent.branches(), partner);
@@ -120,7 +122,10 @@ final class SyncCommand extends BulkCommand {
     if (prune) {
       transfer.notePruned(partner.prune(selected.deleted()));
       for (String name : selected.unknown()) {
-        transfer.note("Kept the mirror of " + name + ": this cluster has no record of its last sync, and may have lost it.");
+        transfer.note(
+            "Kept the mirror of "
+                + name
+                + ": this cluster has no record of its last sync, and may have lost it.");
       }
     }
     transfer.report("Synced", sent.moved(), sent.branches());

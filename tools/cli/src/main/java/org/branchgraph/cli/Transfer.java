@@ -1,14 +1,14 @@
 package org.branchgraph.cli;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.api.Pruned;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.Pruned;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Workers;
+import org.jspecify.annotations.Nullable;
 
 /** One run of sync, backup or restore: its workers, its progress and its report. */
 final class Transfer {
@@ -87,7 +87,14 @@ final class Transfer {
     lines.addAll(notes);
     output.result(
         new Document(
-            moved.records(), moved.chunks(), moved.bytes(), seconds, stamp, branches, waiting, pruned),
+            moved.records(),
+            moved.chunks(),
+            moved.bytes(),
+            seconds,
+            stamp,
+            branches,
+            waiting,
+            pruned),
         String.join("\n", lines));
   }
 

@@ -105,7 +105,8 @@ class ArchitectureTest {
   void clientsAndCheckersKnowOnlyThePublicApi() {
     noClasses()
         .that()
-        .resideInAnyPackage(modules("client", "pump", "files", "local", "bench", "torture"))
+        .resideInAnyPackage(
+            modules("client", "pump", "backup", "files", "local", "bench", "torture"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(modules("core", "storage", "transport", "raft", "server"))

@@ -65,7 +65,18 @@ class SyncCommandsTest {
   @Test
   void aNightlySyncVerifiesItsScenariosAndPrunesThemOnceTheyAreDeleted() {
     set(db.branch("main").fork("night-1"), 5);
-    Object[] sync = {"sync", "--to", partner.clientConfig(), "--as", "nightly", "--branch", "night-*", "--prune", "--verify", "--allow-empty"};
+    Object[] sync = {
+      "sync",
+      "--to",
+      partner.clientConfig(),
+      "--as",
+      "nightly",
+      "--branch",
+      "night-*",
+      "--prune",
+      "--verify",
+      "--allow-empty"
+    };
     assertThat(on(source, sync).get("pruned")).isEmpty();
     assertThat(digest(partner, "nightly/night-1")).isEqualTo(digest(source, "night-1"));
 
@@ -297,7 +308,7 @@ class SyncCommandsTest {
     assertThat(on(source, "diff", "left", "right").get("entity_changes")).isEmpty();
   }
 
-  private static LocalCluster oneNode() {
+  static LocalCluster oneNode() {
     return LocalCluster.temporary(ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)));
   }
 

@@ -26,7 +26,9 @@ record MirrorDigests(Api api, Catalog catalog) {
             .addAllBranches(Lists.transform(request.getBranchesList(), name -> origin + "/" + name))
             .build();
     SnapshotList found = api.call(CompareGrpc.getSnapshotsMethod(), Caller.SYSTEM, own, deadline);
-    found.getSnapshotsList().forEach(each -> requireFrom(origin, catalog.view(), each.getSnapshot()));
+    found
+        .getSnapshotsList()
+        .forEach(each -> requireFrom(origin, catalog.view(), each.getSnapshot()));
     return found;
   }
 

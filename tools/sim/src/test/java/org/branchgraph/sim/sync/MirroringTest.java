@@ -12,8 +12,8 @@ import org.branchgraph.api.TokenRole;
 import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimUser;
 import org.junit.jupiter.api.Test;
 

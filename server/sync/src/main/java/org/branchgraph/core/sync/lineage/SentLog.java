@@ -84,7 +84,10 @@ public final class SentLog {
 
   /** Whether a plan on record has this stamp and sent this branch, which may be gone by now. */
   public boolean lists(int branch, long stamp) {
-    return plans.getOrDefault(key(stamp), Sending.getDefaultInstance()).getBranchesList().contains(branch);
+    return plans
+        .getOrDefault(key(stamp), Sending.getDefaultInstance())
+        .getBranchesList()
+        .contains(branch);
   }
 
   /** Whether the export with this stamp is still kept, and did not send the branch. */

@@ -6,10 +6,8 @@ import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.HeldBranch;
-import org.branchgraph.api.Holdings;
 import org.branchgraph.api.MatchRequest;
 import org.branchgraph.api.Matches;
-import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.NameSearch;
 import org.branchgraph.core.runtime.Deadline;
@@ -20,8 +18,8 @@ import org.branchgraph.core.sync.lineage.SentLog;
  * Finds the globs of a sync that match nothing, and the mirrors whose branches have been deleted.
  *
  * <p>A branch that is merely absent does not count as deleted. This cluster may have lost it in a
- * restore, and the mirror is then its only copy. So the record of syncs must show that
- * this history had the branch, as the mirror has it.
+ * restore, and the mirror is then its only copy. So the record of syncs must show that this history
+ * had the branch, as the mirror has it.
  */
 public record Matching(CatalogView catalog, Deadline deadline) {
   private static final int GLOBS_MAX = 1000;

@@ -1,0 +1,58 @@
+package org.branchgraph.cli;
+
+import com.google.common.primitives.Longs;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.function.Predicate;
+import org.branchgraph.backup.Backup;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code @Mixin} that picks one of a repository's backups. */
+final class BackupChoice {
+  @Option(
+      names = "--at",
+      paramLabel = "WHEN",
+      description =
+          "With --repo: the last backup up to this stamp, or ISO 8601 time with a zone."
+              + " With --branch, also a tag. Default: the last.")
+  private @Nullable String when;
+
+  boolean isGiven() {
+    return when != null;
+  }
+
+  /** A tag is looked for in the last backup. */
+  @Nullable String tag() {
+    return limit() == null ? when : null;
+  }
+
+  Backup among(List<Backup> oldestFirst) {
+    Predicate<Backup> limit = limit();
+    Backup first = oldestFirst.getFirst();
+    return oldestFirst.reversed().stream()
+        .filter(backup -> limit == null || limit.test(backup))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Failure(
+                    "no backup is as old as %s; the first has stamp %s, from %s"
+                        .formatted(when, first.stamp(), first.time())));
+  }
+
+  private @Nullable Predicate<Backup> limit() {
+    if (when == null) {
+      return null;
+    } else if (Longs.tryParse(when) instanceof Long stamp) {
+      return backup -> backup.stamp() <= stamp;
+    }
+    try {
+      Instant time = OffsetDateTime.parse(when).toInstant();
+      return backup -> !backup.time().isAfter(time);
+    } catch (DateTimeParseException tag) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package org.branchgraph.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.backup.Backup;
+import org.branchgraph.backup.ObjectStore;
+import org.branchgraph.backup.Repository;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Isolation;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.pump.Pump;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups in a repository, in a folder and on a real S3 server. */
+class RepositoryTest {
+  private static LocalCluster source;
+  private static Database db;
+  @TempDir private Path dir;
+
+  @BeforeAll
+  static void start() {
+    source = SyncCommandsTest.oneNode();
+    db = source.connect();
+    put(db.branch("main"), "reach", 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    db.close();
+    source.close();
+  }
+
+  @Test
+  void backupsOnAFaultyS3ServerAreIncrementalAndRestoreAndExpire() throws IOException {
+    assumeTrue(S3Server.isInstalled(), "SeaweedFS's `weed` is not on the PATH");
+    try (S3Server s3 = new S3Server(dir);
+        LocalCluster heir = SyncCommandsTest.oneNode()) {
+      List<Object> repo =
+          List.of("--repo", "s3://lab/our graph", "--endpoint", s3.faultyEndpoint());
+      Branch wet = db.branch("main").fork("on-s3");
+      on(source, "backup", repo);
+      put(wet, "dam", 2);
+      String stamp = on(source, "backup", repo).get("stamp_text").asText();
+      String saved = digest(source, "on-s3");
+      put(wet, "dam", 3);
+      on(source, "backup", repo, "--keep", "30d");
+      assertThat(kinds(repo)).containsExactly("true", "false", "false");
+      assertThat(Cli.json(flat("backup", "verify", repo)).get("ok").asBoolean()).isTrue();
+
+      assertThat(failure(heir, "backup", repo)).contains("another cluster's backups");
+      on(heir, "restore", repo, "--at", stamp);
+      assertThat(digest(heir, "on-s3")).isEqualTo(saved);
+      on(heir, "backup", repo, "--keep", "1ms");
+      assertThat(kinds(repo)).containsExactly("true");
+      assertThat(Cli.json(flat("backup", "verify", repo)).get("ok").asBoolean()).isTrue();
+
+      try (ObjectStore store = ObjectStore.at("s3://lab", s3.endpoint())) {
+        List<String> keys = IntStream.range(0, 1100).mapToObj(i -> "many/" + i).toList();
+        Transfer.workers().forEach(keys, key -> store.put(key, new byte[1]));
+        assertThat(store.list("many/")).map(ObjectStore.Listed::key).hasSameElementsAs(keys);
+      }
+      System.setProperty("aws.secretAccessKey", "wrong");
+      assertThat(failure(source, "backup", repo)).contains("s3://lab/our graph/", "403");
+    }
+  }
+
+  @Test
+  void oneBranchComesBackIntoItsRunningClusterAndStillMerges() {
+    List<Object> repo = List.of("--repo", dir.resolve("new/folder"));
+    Branch trunk = db.branch("main").fork("trunk");
+    Branch study = trunk.fork("study");
+    put(study, "weir", 1);
+    on(source, "tag", "create", "first", "--branch", "study");
+    String tagged = digest(source, "study");
+    put(study, "weir", 2);
+    String last = digest(source, "study");
+    on(source, "backup", repo);
+    assertThat(failure(source, "restore", repo, "--branch", "study")).contains("--as");
+    on(source, "restore", repo, "--branch", "study", "--at", "first", "--as", "study-then");
+    assertThat(digest(source, "study-then")).isEqualTo(tagged);
+
+    Instant beforeDeletion = Instant.now();
+    db.deleteBranch("study");
+    put(trunk, "reach", 7);
+    on(source, "backup", repo);
+    assertThat(failure(source, "restore", repo, "--branch", "study")).contains("an earlier one");
+    for (String name : List.of("study", "study-again")) {
+      on(source, "restore", repo, "--branch", "study", "--at", beforeDeletion, "--as", name);
+      assertThat(digest(source, name)).isEqualTo(last);
+    }
+
+    assertThat(db.branches()).noneMatch(each -> each.name().startsWith("restoring"));
+    on(source, "merge", "study", "--into", "trunk");
+    put(db.branch("study"), "reach", 7);
+    assertThat(digest(source, "trunk")).isEqualTo(digest(source, "study"));
+  }
+
+  @Test
+  void aChainGoesOnlyOnceAllOfItIsOldAndAFailedBackupIsNeverListed() {
+    Instant[] now = {Instant.now()};
+    ObjectStore store = ObjectStore.at(dir.toString(), null);
+    Repository repository = new Repository(store, Transfer.workers(), () -> now[0]);
+    Pump pump = new Pump(db::call, Transfer.workers());
+    assertThatThrownBy(
+            () ->
+                repository.backUp(
+                    pump,
+                    Instant.MIN,
+                    moved -> {
+                      throw new IllegalStateException("the command died");
+                    }))
+        .hasMessage("the command died");
+    List<ObjectStore.Listed> abandoned = store.list("chunks/");
+    assertThat(repository.list()).isEmpty();
+
+    for (int kept : List.of(1, 2, 3, 4, 5, 6, 4, 5)) {
+      Instant limit = now[0].minus(Duration.ofDays(3));
+      repository.backUp(pump, limit.plusSeconds(1), moved -> {});
+      repository.removeBefore(limit.minusSeconds(1));
+      assertThat(repository.list()).hasSize(kept).first().matches(Backup::isFull);
+      assertThat(repository.verify()).isEmpty();
+      now[0] = now[0].plus(Duration.ofDays(1));
+    }
+    assertThat(store.list("chunks/")).doesNotContainAnyElementsOf(abandoned);
+  }
+
+  @Test
+  void damageIsFoundAndNoBackupGoesOnFromAChainThatLacksAChunk() throws IOException {
+    List<Object> repo = List.of("--repo", dir);
+    assertThat(Cli.run(flat("backup", "verify", repo)).err()).contains("no whole backup");
+    on(source, "backup", repo);
+    String key = ObjectStore.at(dir.toString(), null).list("chunks/").getFirst().key();
+    byte[] bytes = Files.readAllBytes(dir.resolve(key));
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(dir.resolve(key), bytes);
+
+    Cli verified = Cli.run(flat("backup", "verify", repo));
+    assertThat(verified.exitCode()).isOne();
+    assertThat(verified.out()).contains(key + " is damaged");
+    Files.delete(dir.resolve(key));
+    assertThat(Cli.run(flat("backup", "verify", repo)).out()).contains(key + " is missing");
+    on(source, "backup", repo);
+    assertThat(kinds(repo)).containsExactly("true", "true");
+  }
+
+  /** For each backup, whether it is full. */
+  private static List<String> kinds(List<Object> repo) {
+    return Cli.json(flat("backup", "list", repo)).get("backups").findValuesAsText("full");
+  }
+
+  private static void put(Branch branch, String id, int level) {
+    branch.run(
+        Isolation.STRONG,
+        tx -> {
+          tx.put(id, "Thing", Map.of("level", level), ByteString.EMPTY);
+          tx.keep(id);
+          return null;
+        });
+  }
+
+  private static String digest(LocalCluster cluster, String branch) {
+    return on(cluster, "digest", "--branch", branch).get("digest").asText();
+  }
+
+  private static JsonNode on(LocalCluster cluster, Object... arguments) {
+    return Cli.json(flat(List.of(flat(arguments)), "--config", cluster.clientConfig()));
+  }
+
+  private static String failure(LocalCluster cluster, Object... arguments) {
+    Cli run = Cli.run(flat(List.of(flat(arguments)), "--config", cluster.clientConfig()));
+    assertThat(run.exitCode()).isNotZero();
+    return run.err();
+  }
+
+  private static Object[] flat(Object... arguments) {
+    return Stream.of(arguments)
+        .flatMap(each -> each instanceof List<?> list ? list.stream() : Stream.of(each))
+        .toArray();
+  }
+}
