@@ -1,5 +1,6 @@
 package org.branchgraph.sim;
 
+import java.util.function.IntUnaryOperator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -172,12 +173,21 @@ public final class SimNode implements Server {
 
   @Override
   public @Nullable Door door() {
+    return door(host.world().random()::nextInt);
+  }
+
+  /** For a client that follows referrals: the lane that has this node's replica of the shard. */
+  public Server laneOf(int shard) {
+    return () -> door(lanes -> shard % lanes);
+  }
+
+  private @Nullable Door door(IntUnaryOperator chooser) {
     SimProcess process = host.process();
     if (process == null || node == null || !node.isReady()) {
       return null;
     }
     List<Frontend> frontends = node.frontends();
-    return new Door(process, frontends.get(host.world().random().nextInt(frontends.size())));
+    return new Door(process, frontends.get(chooser.applyAsInt(frontends.size())));
   }
 
   @Override

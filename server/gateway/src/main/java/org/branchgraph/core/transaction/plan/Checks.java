@@ -52,10 +52,9 @@ public final class Checks {
       if (subject.expected != null) {
         work.take(2L * (Weights.ENTRY + subject.id.length()));
         checked.add(subject);
-        Part last = subject.isSetBlindly() ? Part.PROP : Part.HEADER;
-        spans.add(Spans.entity(subject.id, Part.HEADER, last));
+        spans.add(subject.inheritedSpan());
       }
-      if (subject.propBytes() > Limits.PROPS_SAFE_BYTES && !subject.isSetBlindly()) {
+      if (subject.hasLargeProps() && !subject.isSetBlindly()) {
         large.add(subject.id);
       }
       work.step(0);
@@ -65,16 +64,10 @@ public final class Checks {
       Subject subject = checked.get(i);
       Inherited below = new Inherited();
       reader.next(below);
-      Check.Builder check =
-          Check.newBuilder()
-              .setKey(spans.get(i).getFrom())
-              .setExists(Boolean.TRUE.equals(subject.expected))
-              .setInherited(below.exists);
-      long room = Limits.PROPS_SAFE_BYTES - below.bytes - subject.propBytes();
-      if (subject.isSetBlindly() && (nearLimit || room < 0)) {
+      Check.Builder check = subject.check(spans.get(i), below.exists, below.bytes);
+      if (subject.isSetBlindly() && (nearLimit || !check.hasRoom())) {
+        check.clearRoom();
         large.add(subject.id);
-      } else if (subject.isSetBlindly()) {
-        check.setRoom((int) room);
       }
       request.addChecks(check);
       work.step(0);

@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class GraphReader {
   static final int PAGE_RECORDS = 4096;
 
-  private static final int ENTITY_RECORDS_MIN = 256;
   private static final int REPLY_BYTES = 2 << 20;
 
   /** Encoding is mostly copying, which is so many times faster than work on objects. */
@@ -64,16 +63,20 @@ public final class GraphReader {
   public Answer get(Get get) {
     if (!get.getPropsCursor().isEmpty()) {
       return moreProps(get);
-    } else if (get.getHeldCount() != 0 && get.getHeldCount() != get.getIdsCount()) {
-      throw INVALID_ARGUMENT.because("give a held version for each id, or for none");
     }
-    HeldLinks held = get.getLinks() && get.getHeldCount() > 0 ? HeldLinks.of(transaction) : null;
+    HeldLinks held = HeldLinks.namedIn(get, transaction);
     BitSet changed = new BitSet(0);
     List<Page> pages =
         held == null
             ? entityPages(get.getIdsList(), get.getLinks(), get.getContent())
             : pagesOrChanges(get, held, changed);
-    pages = upToOversized(pages);
+    return answer(get, upToOversized(pages), changed);
+  }
+
+  /**
+   * @param changed the indexes of the pages that have only the changes to their entities' links
+   */
+  Answer answer(Get get, List<Page> pages, BitSet changed) {
     boolean complete = pages.size() == get.getIdsCount();
     boolean worthKeeping = !changed.isEmpty();
     for (int i = 0; i < pages.size() && get.getLinks(); i++) {
@@ -81,15 +84,14 @@ public final class GraphReader {
       complete &= page.isLast() || !Messages.exists(page);
       worthKeeping |= page.getCount() >= KEPT_RECORDS_MIN || !page.isLast();
     }
-    List<Page> found = pages;
     ByteString entities =
         transaction
             .work()
             .compute(
-                Pages.weight(found) / ENCODING_SPEEDUP,
+                Pages.weight(pages) / ENCODING_SPEEDUP,
                 () ->
                     Messages.entities(
-                        found, get.getContent(), get.getLinks(), changed::get, ByteString.EMPTY));
+                        pages, get.getContent(), get.getLinks(), changed::get, ByteString.EMPTY));
     return new Answer(
         Reply.ENTITIES_FIELD_NUMBER,
         entities,
@@ -172,13 +174,13 @@ public final class GraphReader {
 
   /** The records of as many of the first entities as fit in a reply, and of one at least. */
   private List<Page> entityPages(List<String> ids, boolean links, boolean content) {
-    List<Span> spans = entitySpans(ids, index -> links);
-    if (spans.isEmpty()) {
+    if (ids.isEmpty()) {
       transaction.fixSnapshot();
       return List.of();
     }
-    RecordSource source = entitySource(limitFor(spans), content);
-    return fitting(rescued(source.readLeading(spans, Part.OUT)));
+    GetSpans spans = GetSpans.of(ids, links);
+    RecordSource source = entitySource(spans.limit(), content);
+    return fitting(rescued(source.readLeading(spans.entities(), Part.OUT)));
   }
 
   /** As many of the first pages as fit in a reply, and one at least. */
@@ -192,15 +194,12 @@ public final class GraphReader {
 
   /** As {@link #entityPages}, but where it can with only the changes to links; it marks those. */
   private List<Page> pagesOrChanges(Get get, HeldLinks held, BitSet changed) {
-    BitSet known = new BitSet();
-    for (int i = 0; i < Math.min(get.getIdsCount(), RecordSource.SPANS_PER_READ); i++) {
-      known.set(i, held.knows(get.getHeld(i)));
-    }
-    List<Span> spans = entitySpans(get.getIdsList(), index -> !known.get(index));
-    List<Span> recent = new ArrayList<>(known.cardinality());
-    known.stream().forEach(i -> recent.add(HeldLinks.recent(get.getIds(i), get.getHeld(i))));
-    List<Page> first = held.read(spans, recent, limitFor(spans), get.getContent());
-    RecordSource source = entitySource(limitFor(spans), get.getContent());
+    GetSpans wanted = GetSpans.of(get, held);
+    BitSet known = wanted.known();
+    List<Span> spans = wanted.entities();
+    List<Span> recent = wanted.recent();
+    List<Page> first = held.read(spans, recent, wanted.limit(), get.getContent());
+    RecordSource source = entitySource(wanted.limit(), get.getContent());
     List<Page> leading = source.extend(spans, first.subList(0, spans.size()), Part.OUT);
 
     List<Page> pages = new ArrayList<>(leading.size());
@@ -225,23 +224,6 @@ public final class GraphReader {
       }
     }
     return pages;
-  }
-
-  private static List<Span> entitySpans(List<String> ids, IntPredicate withLinks) {
-    List<Span> spans = new ArrayList<>(Math.min(ids.size(), RecordSource.SPANS_PER_READ));
-    for (int i = 0; i < ids.size(); i++) {
-      String id = ids.get(i);
-      Limits.checkId(id);
-      if (spans.size() < RecordSource.SPANS_PER_READ) {
-        Part last = withLinks.test(spans.size()) ? Part.OUT : Part.CONDEMNED;
-        spans.add(Spans.entity(id, Part.HEADER, last));
-      }
-    }
-    return spans;
-  }
-
-  private static int limitFor(List<Span> spans) {
-    return Math.max(ENTITY_RECORDS_MIN, PAGE_RECORDS / spans.size());
   }
 
   private List<Page> rescued(List<Page> pages) {

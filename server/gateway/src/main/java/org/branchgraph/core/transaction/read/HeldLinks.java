@@ -1,5 +1,7 @@
 package org.branchgraph.core.transaction.read;
 
+import org.branchgraph.api.Get;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.LinksVersion;
@@ -43,6 +45,14 @@ final class HeldLinks {
   static @Nullable HeldLinks of(Transaction transaction) {
     WeakSnapshot snapshot = transaction.plainWeakSnapshot();
     return snapshot == null ? null : new HeldLinks(transaction, snapshot);
+  }
+
+  /** Null also if the client holds no links. */
+  static @Nullable HeldLinks namedIn(Get get, Transaction transaction) {
+    if (get.getHeldCount() != 0 && get.getHeldCount() != get.getIdsCount()) {
+      throw INVALID_ARGUMENT.because("give a held version for each id, or for none");
+    }
+    return get.getLinks() && get.getHeldCount() > 0 ? of(transaction) : null;
   }
 
   /** The version of all that has been read so far. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.session;
 
+import org.branchgraph.api.Begin;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -66,9 +67,21 @@ public final class Referrals {
         : problem;
   }
 
-  /** A branch on one shard is served fastest by the lane that leads it. */
-  void recommend(int branch, ReplyDraft reply) {
+  /** Adds where the branch's next transactions had best go. */
+  void advise(Begin begin, ReplyDraft reply) {
     CatalogView map = catalog.view();
+    try {
+      if (begin.getStretches()) {
+        reply.more().addAllStretches(stretches(map, begin.getBranch()));
+      }
+      recommend(map, begin.getBranch(), reply);
+    } catch (Failure noShard) {
+      // The branch has been purged meanwhile, which does not undo the request.
+    }
+  }
+
+  /** A branch on one shard is served fastest by the lane that leads it. */
+  private void recommend(CatalogView map, int branch, ReplyDraft reply) {
     Shard shard = map.onlyShardOf(branch);
     if (shard == null) {
       return;
@@ -88,8 +101,7 @@ public final class Referrals {
   /**
    * Names the preferred leaders: asking every shard who leads would cost more than a wrong guess.
    */
-  List<Stretch> stretches(int branch) {
-    CatalogView map = catalog.view();
+  private static List<Stretch> stretches(CatalogView map, int branch) {
     List<Shard> shards = map.shardsOf(branch);
     if (shards.size() == 1) {
       return List.of();

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.session;
 
+import org.jspecify.annotations.Nullable;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -156,8 +157,6 @@ public final class Session {
       send(ReplyDraft.of(request.getId(), Admission.overloaded().toProblem()));
       return false;
     }
-    inFlight++;
-    admission.beginRequest();
     long travelled = request.hasCommit() ? travelledMillis : 0;
     ClientTransaction known = open.get(request.getTransaction());
     // Its sender has long left, or else the clock has leapt and the time means nothing.
@@ -168,44 +167,68 @@ public final class Session {
             || (travelled > Math.min(TRAVEL_MILLIS_MAX, millisLeft / 2)
                 && (known == null || !known.wasLate()));
     // The client's reckoning may be what is late, so only it can say how much time is left.
-    lane.spawn(() -> serve(request, late, late ? millisLeft : Math.max(0, millisLeft - travelled)))
-        .onDone(
-            done -> {
-              inFlight--;
-              admission.endRequest();
-              Failure failure = done.failure();
-              send(
-                  failure == null
-                      ? done.await()
-                      : ReplyDraft.of(request.getId(), referrals.explain(failure)));
-            });
+    Deadline deadline = lane.deadline(late ? millisLeft : Math.max(0, millisLeft - travelled));
+    new Call(request, late, deadline.abandonedWhen(isClosed)).start();
     return true;
   }
 
-  private ReplyDraft serve(Request request, boolean late, long millis) {
-    Deadline deadline = lane.deadline(millis).abandonedWhen(isClosed);
-    ReplyDraft reply = new ReplyDraft(request.getId());
-    if (request.hasResolve()) {
+  /** One request, from its start to its reply. */
+  private final class Call {
+    private final Request request;
+    private final boolean late;
+    private final Deadline deadline;
+    private final ReplyDraft reply;
+
+    Call(Request request, boolean late, Deadline deadline) {
+      this.request = request;
+      this.late = late;
+      this.deadline = deadline;
+      reply = new ReplyDraft(request.getId());
+    }
+
+    void start() {
+      inFlight++;
+      admission.beginRequest();
+      if (request.hasResolve()) {
+        lane.start(this::resolve).onDone(done -> answer(done.failure()));
+        return;
+      }
+      ClientTransaction transaction;
+      try {
+        transaction = transactionOf(request);
+      } catch (Failure refusal) {
+        answer(refusal);
+        return;
+      }
+      serveInFiber(transaction);
+    }
+
+    private void resolve() {
       caller.require(Caller.Role.WRITER);
       admission.requireRoom();
       reply.setCommitted(resolver.resolve(request.getResolve(), deadline));
-      return reply;
     }
-    ClientTransaction transaction = transactionOf(request);
-    try {
-      transaction.serve(request, late, deadline, reply);
-    } finally {
+
+    private void serveInFiber(ClientTransaction transaction) {
+      lane.start(() -> transaction.serve(request, late, deadline, reply))
+          .onDone(done -> served(transaction, done.failure()));
+    }
+
+    private void served(ClientTransaction transaction, @Nullable Failure failure) {
       if (transaction.isOver()) {
         open.remove(request.getTransaction(), transaction);
       }
+      if (failure == null && request.hasBegin()) {
+        referrals.advise(request.getBegin(), reply);
+      }
+      answer(failure);
     }
-    if (request.getBegin().getStretches()) {
-      reply.more().addAllStretches(referrals.stretches(request.getBegin().getBranch()));
+
+    private void answer(@Nullable Failure failure) {
+      inFlight--;
+      admission.endRequest();
+      send(failure == null ? reply : ReplyDraft.of(request.getId(), referrals.explain(failure)));
     }
-    if (request.hasBegin()) {
-      referrals.recommend(request.getBegin().getBranch(), reply);
-    }
-    return reply;
   }
 
   private ClientTransaction transactionOf(Request request) {
