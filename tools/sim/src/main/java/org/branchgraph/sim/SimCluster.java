@@ -3,6 +3,7 @@ package org.branchgraph.sim;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
@@ -14,10 +15,13 @@ import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.shard.Replica;
 import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.Server;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.log.SimReplication;
@@ -117,6 +121,28 @@ public final class SimCluster {
   /** A new admin client that uses only these nodes, or any if none is given. */
   public SimClient client(SimNode... only) {
     return new SimClient(world, only.length == 0 ? nodes : List.of(only), ADMIN_TOKEN);
+  }
+
+  /**
+   * A new admin client that connects to the lane which then leads the branch's first shard, as the
+   * real clients do. While there is none, it connects anywhere.
+   */
+  public SimClient clientAtLeaderOf(Supplier<SimBranch> branch) {
+    return new SimClient(
+        world, List.<Server>of(() -> leadingLaneOf(branch.get()).door()), ADMIN_TOKEN);
+  }
+
+  private Server leadingLaneOf(SimBranch branch) {
+    long position = Keys.firstPosition(branch.id());
+    for (SimNode node : nodes.stream().filter(SimNode::isReady).toList()) {
+      for (Shard shard : node.gateway().catalog().view().shards()) {
+        if (Replica.holds(shard, position)
+            && node.address().equals(replication.leaderOf(shard.getId()))) {
+          return node.laneOf(shard.getId());
+        }
+      }
+    }
+    return world.pick(nodes);
   }
 
   /** A client that shows this node its own key, in place of a token. */

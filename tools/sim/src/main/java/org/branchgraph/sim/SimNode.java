@@ -1,9 +1,9 @@
 package org.branchgraph.sim;
 
-import java.util.function.IntUnaryOperator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.core.cluster.NodeSettings;

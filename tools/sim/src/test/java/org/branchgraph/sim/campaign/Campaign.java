@@ -13,6 +13,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Done;
@@ -39,6 +40,7 @@ final class Campaign {
   private static final long CALM_MILLIS = 3000;
   private static final long STUDY_GAP_MILLIS = 10_000;
   private static final long CATALOG_CHANGE_GAP_MILLIS = 1500;
+  private static final long SCENARIO_BEAT_MILLIS = 100;
   private static final int USERS = 6;
   private static final int PASSES_MAX = 4;
   private static final int STEADY_SHARDS_MAX = 16;
@@ -60,6 +62,7 @@ final class Campaign {
   private final Garbage garbage;
   private final List<Promise<Done>> users = new ArrayList<>();
   private List<Episode> episodes = List.of();
+  private int scenarios;
   private boolean over;
 
   Campaign(World world, SimSpec spec) {
@@ -71,6 +74,12 @@ final class Campaign {
     branching = new Branching(main);
     workloads.addAll(
         List.of(new Ring(), new Reservoirs(), new Tanks(), new Sluices(), new Churn(), garbage));
+  }
+
+  /** Adds users who make short transactions on the lanes that lead their branches. */
+  Campaign withScenarios(int count) {
+    scenarios = count;
+    return this;
   }
 
   void play(Set<Fault> faults, long meanGapMillis) {
@@ -125,6 +134,9 @@ final class Campaign {
     }
     for (int i = 0; i < USERS; i++) {
       startUser(mix, 250);
+    }
+    for (int i = 0; i < scenarios; i++) {
+      startScenario(i);
     }
     startUser(List.of(branching), 3000);
     if (collects()) {
@@ -187,6 +199,22 @@ final class Campaign {
                 int busy = (int) (world.millis() / beatMillis % 2 * (alive.size() - 1));
                 SimBranch branch = world.chance(0.7) ? alive.get(busy) : world.pick(alive);
                 step(world.pick(mix), user(number, client, branch));
+              }
+            }));
+  }
+
+  private void startScenario(int index) {
+    int number = users.size() + 1;
+    Supplier<SimBranch> branch =
+        () -> branching.alive().reversed().get(index / 2 % branching.alive().size());
+    SimClient client =
+        cluster.clientAtLeaderOf(branch).withTimeout(world.pick(List.of(1500L, 10_000L)));
+    users.add(
+        world.start(
+            () -> {
+              while (!over) {
+                world.sleep(SCENARIO_BEAT_MILLIS - world.millis() % SCENARIO_BEAT_MILLIS);
+                step(Churn::shortStep, user(number, client, branch.get()));
               }
             }));
   }

@@ -24,6 +24,11 @@ class CampaignTest {
   }
 
   @Test
+  void promisesHoldForShortTransactionsAtTheirLeaders() {
+    Seeds.run(30, world -> underFaults(world, 4));
+  }
+
+  @Test
   void promisesHoldWhileOneClockAfterAnotherIsWild() {
     Seeds.run(
         30,
@@ -65,9 +70,14 @@ class CampaignTest {
   }
 
   private static void underFaults(World world) {
+    underFaults(world, 0);
+  }
+
+  private static void underFaults(World world, int scenarios) {
     SimSpec spec = Shapes.any(world);
     new Campaign(
             world, world.chance(0.6) ? spec.withRetention(world.pick(List.of(3000L, 8000L))) : spec)
+        .withScenarios(scenarios)
         .play(Nemesis.someFaults(world), world.pick(List.of(700L, 2000L, 6000L)));
   }
 }

@@ -48,9 +48,34 @@ final class Churn implements Workload {
       }
       tx.commit();
     } catch (ClientError error) {
-      if (!List.of(NOT_FOUND, ALREADY_EXISTS, STILL_LINKED).contains(error.code())) {
-        throw error;
-      }
+      requireRefusal(error);
+    }
+  }
+
+  /** A scenario's step: it reads some entities with their links, or commits without reading. */
+  static void shortStep(User user) {
+    Dice dice = new Dice(user.world(), IDS);
+    Recorded reader = user.weak();
+    Graph guess = reader.read(Query.linked(IDS)).copy();
+    if (user.world().chance(0.3)) {
+      user.hesitate();
+      reader.read(Query.linked(List.of(HUB, dice.id())));
+    }
+    reader.commit();
+    Recorded tx = user.world().chance(0.8) ? user.weak() : user.strong();
+    for (int i = user.world().random().nextInt(1, 4); i > 0; i--) {
+      tryEdit(tx, guess, dice.edit(guess));
+    }
+    try {
+      tx.commit();
+    } catch (ClientError error) {
+      requireRefusal(error);
+    }
+  }
+
+  private static void requireRefusal(ClientError error) {
+    if (!List.of(NOT_FOUND, ALREADY_EXISTS, STILL_LINKED).contains(error.code())) {
+      throw error;
     }
   }
 

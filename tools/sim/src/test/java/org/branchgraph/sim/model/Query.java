@@ -94,8 +94,20 @@ public record Query<T>(String name, Function<SimTransaction, T> ask, Function<Gr
   public static Query<Graph> these(List<String> ids) {
     return new Query<>(
         "these " + ids,
-        tx -> read(tx, ids).only(ids::contains),
+        tx -> read(tx, ids, true).only(ids::contains),
         graph -> graph.only(ids::contains));
+  }
+
+  /** As {@link #these}, but without their content. */
+  public static Query<Graph> linked(List<String> ids) {
+    return new Query<>(
+        "linked " + ids,
+        tx -> read(tx, ids, false).only(ids::contains),
+        graph -> {
+          Graph part = graph.only(ids::contains);
+          part.entities().replaceAll((id, thing) -> thing.with(ByteString.EMPTY));
+          return part;
+        });
   }
 
   /** The whole graph, which must have no dangling link and list each link at both its ends. */
@@ -113,15 +125,15 @@ public record Query<T>(String name, Function<SimTransaction, T> ask, Function<Gr
 
   private static Graph read(SimTransaction tx, Predicate<String> wanted) {
     List<String> ids = tx.scan().stream().map(Entity::getId).filter(wanted).toList();
-    Graph graph = read(tx, ids);
+    Graph graph = read(tx, ids, true);
     assertThat(graph.entities()).as("what a scan lists, once each").hasSize(ids.size());
     graph.links().keySet().removeIf(arc -> !wanted.test(arc.target()));
     return graph;
   }
 
-  private static Graph read(SimTransaction tx, List<String> ids) {
+  private static Graph read(SimTransaction tx, List<String> ids, boolean content) {
     Graph graph = new Graph();
-    Get get = Get.newBuilder().addAllIds(ids).setContent(true).setLinks(true).build();
+    Get get = Get.newBuilder().addAllIds(ids).setContent(content).setLinks(true).build();
     for (Found found : tx.get(get)) {
       if (!found.hasEntity()) {
         continue;

@@ -1,10 +1,10 @@
 package org.branchgraph.core.transaction.plan;
 
-import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.shard.Check;
 import org.jspecify.annotations.Nullable;
 
 /** What a plan knows of one entity that its edits name. */

@@ -1,14 +1,15 @@
 package org.branchgraph.core.transaction.read;
 
-import org.branchgraph.core.graph.Part;
-import java.util.BitSet;
-import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.api.Get;
-import org.branchgraph.core.graph.Spans;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.branchgraph.api.Get;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.transaction.plan.RecordSource;
+
 /**
  * What to read first for a {@link Get}.
  *
@@ -48,7 +49,8 @@ record GetSpans(List<Span> entities, BitSet known, List<Span> recent) {
       String id = ids.get(i);
       Limits.checkId(id);
       if (i < RecordSource.SPANS_PER_READ) {
-        spans.add(Spans.entity(id, Part.HEADER, links && !known.get(i) ? Part.OUT : Part.CONDEMNED));
+        spans.add(
+            Spans.entity(id, Part.HEADER, links && !known.get(i) ? Part.OUT : Part.CONDEMNED));
       }
     }
     return spans;

@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.branchgraph.api.Entities;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.FramePage;

@@ -1,9 +1,10 @@
 package org.branchgraph.core.transaction.read;
 
-import org.branchgraph.api.Get;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Get;
 import org.branchgraph.api.LinksVersion;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;

@@ -1,12 +1,12 @@
 package org.branchgraph.core.transaction.session;
 
-import org.branchgraph.api.Begin;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;
+import org.branchgraph.api.Begin;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Stretch;

@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction.session;
 
-import org.jspecify.annotations.Nullable;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -25,6 +24,7 @@ import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.StartQueue;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.read.ReplyDraft;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's stream. Each request gets a fiber, and replies that are ready together go together.
