@@ -48,6 +48,9 @@ class Cluster:
         only = None if node is None else [self.nodes[node]["address"]]
         return branchgraph.connect(self.config, nodes=only, timeout=timeout)
 
+    def ask(self, *command: str) -> Any:
+        return self._command(*command, "--config", str(self.config))
+
     def _command(self, *arguments: str) -> Any:
         # `up` notes the last cluster there, which is no business of a test's.
         environment = {**os.environ, "XDG_STATE_HOME": str(self.folder.parent)}

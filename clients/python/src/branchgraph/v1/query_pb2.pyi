@@ -52,27 +52,38 @@ class Query(_message.Message):
     def __init__(self, text: _Optional[str] = ..., parameter_names: _Optional[_Iterable[str]] = ..., parameters: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., read_only: bool = ..., cursor: _Optional[int] = ..., close: bool = ...) -> None: ...
 
 class QueryPage(_message.Message):
-    __slots__ = ["anchor", "columns", "cursor", "edits", "problem", "values"]
+    __slots__ = ["anchor", "columns", "counts", "cursor", "edits", "problem", "values"]
+    class CountsEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     ANCHOR_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    COUNTS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     EDITS_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     anchor: str
     columns: _containers.RepeatedScalarFieldContainer[str]
+    counts: _containers.ScalarMap[str, int]
     cursor: int
     edits: int
     problem: QueryProblem
     values: _containers.RepeatedCompositeFieldContainer[Datum]
-    def __init__(self, columns: _Optional[_Iterable[str]] = ..., values: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., cursor: _Optional[int] = ..., edits: _Optional[int] = ..., anchor: _Optional[str] = ..., problem: _Optional[_Union[QueryProblem, _Mapping]] = ...) -> None: ...
+    def __init__(self, columns: _Optional[_Iterable[str]] = ..., values: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., cursor: _Optional[int] = ..., edits: _Optional[int] = ..., anchor: _Optional[str] = ..., problem: _Optional[_Union[QueryProblem, _Mapping]] = ..., counts: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class QueryProblem(_message.Message):
-    __slots__ = ["column", "line", "message"]
+    __slots__ = ["column", "line", "message", "while_running"]
     COLUMN_FIELD_NUMBER: _ClassVar[int]
     LINE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    WHILE_RUNNING_FIELD_NUMBER: _ClassVar[int]
     column: int
     line: int
     message: str
-    def __init__(self, message: _Optional[str] = ..., line: _Optional[int] = ..., column: _Optional[int] = ...) -> None: ...
+    while_running: bool
+    def __init__(self, message: _Optional[str] = ..., line: _Optional[int] = ..., column: _Optional[int] = ..., while_running: bool = ...) -> None: ...

@@ -7,7 +7,7 @@ import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import java.net.InetSocketAddress;
 
-/** Where a node listens: for clients on the port, for peers on the next, for HTTP on the third. */
+/** Where a node listens: on four ports in a row, for clients, peers, HTTP and Bolt. */
 public record Address(String host, int port) {
   private static final int DEFAULT_PORT = 7400;
 
@@ -17,7 +17,7 @@ public record Address(String host, int port) {
             ? !InetAddresses.forString(host).isAnyLocalAddress()
             : InternetDomainName.isValid(host);
     checkArgument(named, "'%s' is no name or address by which others can reach a node", host);
-    checkArgument(port >= 1 && port <= 65533, "a node needs three ports from %s on", port);
+    checkArgument(port >= 1 && port <= 65532, "a node needs four ports from %s on", port);
   }
 
   /** Reads {@code host} or {@code host:port}. */
@@ -39,6 +39,14 @@ public record Address(String host, int port) {
   /** The console's URL. */
   public String forBrowsers() {
     return (isLoopback() ? "http://" : "https://") + HostAndPort.fromParts(host, port + 2) + "/";
+  }
+
+  public String forBolt() {
+    return HostAndPort.fromParts(host, port + 3).toString();
+  }
+
+  public InetSocketAddress boltSocket() {
+    return new InetSocketAddress(host, port + 3);
   }
 
   String forPeers() {

@@ -13,6 +13,7 @@ import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.raft.wal.Tallies;
+import org.branchgraph.server.bolt.BoltServer;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.server.front.TlsIdentity;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
  * uncaught exceptions and the signal to stop, and leaves its resources for the exit to free.
  */
 public final class NodeProcess {
+  public static final String RELEASE = "0.4.0";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   /** The systemd unit's {@code TimeoutStopSec} allows for this and the rest of the stop. */
@@ -149,6 +152,7 @@ public final class NodeProcess {
         node.heap(),
         metrics,
         node::isReady);
+    BoltServer.start(address, RELEASE, tls, node.frontends(), node.heap());
   }
 
   private NodeSettings nodeSettings(DataFolder folder) throws IOException {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.branchgraph.server.NodeProcess;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -20,7 +21,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "branchgraph",
     description = "A distributed graph store with branches.",
-    version = "branchgraph 0.4.0",
+    version = "branchgraph " + NodeProcess.RELEASE,
     mixinStandardHelpOptions = true,
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT)

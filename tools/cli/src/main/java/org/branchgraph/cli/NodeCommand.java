@@ -48,7 +48,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "HOST[:PORT]",
-      description = "Clients use PORT, peers PORT+1 and HTTP PORT+2. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Clients use PORT, peers PORT+1, HTTP PORT+2 and Bolt PORT+3. Default: ${DEFAULT-VALUE}.")
   private String listen = "127.0.0.1:7400";
 
   @Option(names = "--tls", description = "Serve clients over TLS on loopback too.")

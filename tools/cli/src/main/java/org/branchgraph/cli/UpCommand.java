@@ -85,7 +85,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "PORT",
-      description = "Node i uses three from PORT + 10i. Default: 7400.")
+      description = "Node i uses four from PORT + 10i. Default: 7400.")
   private @Nullable Integer port;
 
   @Option(

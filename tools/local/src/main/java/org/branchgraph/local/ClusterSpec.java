@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What to start. Immutable: each {@code with} method returns a changed copy. */
 public final class ClusterSpec {
-  /** Node i uses three ports, from {@code port + PORT_STEP * i}. */
+  /** Node i uses four ports, from {@code port + PORT_STEP * i}. */
   public static final int PORT_STEP = 10;
 
   private static final Gson JSON = new GsonBuilder().setPrettyPrinting().create();

@@ -38,8 +38,11 @@ public final class Cypher implements QueryEngine {
       }
       return page.setCursor(cursor).build();
     } catch (QueryError error) {
+      boolean ran = unfinished.containsKey(cursor) && open(cursor).isRunning();
       close(cursor);
-      return QueryPage.newBuilder().setProblem(error.toProblem()).build();
+      return QueryPage.newBuilder()
+          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran))
+          .build();
     }
   }
 

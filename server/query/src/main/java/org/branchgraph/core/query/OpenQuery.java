@@ -63,6 +63,7 @@ final class OpenQuery {
 
   private Rows rows = List::of;
   private Iterator<Object[]> batch = Collections.emptyIterator();
+  private boolean running;
   private boolean exhausted;
 
   OpenQuery(QueryEngine.Host host, Router router, long heapBytes, int editsSeen) {
@@ -88,7 +89,9 @@ final class OpenQuery {
    * @param alone whether the transaction does nothing else
    */
   QueryPage.Builder start(org.branchgraph.api.Query request, boolean alone) {
-    return switch (compile(request)) {
+    Compiled compiled = compile(request);
+    running = true;
+    return switch (compiled) {
       case Planned planned -> run(planned, alone);
       case OnIndexes(IndexCommand command) -> run(command, request.getReadOnly());
     };
@@ -175,7 +178,13 @@ final class OpenQuery {
     QueryError.checking(() -> host.edits().accept(edits));
     return next()
         .setEdits(edits.size())
+        .putAllCounts(environment.graph().counts())
         .setAnchor(edits.isEmpty() ? "" : Anchors.of(edits.getFirst()));
+  }
+
+  /** Whether its text has been found sound. */
+  boolean isRunning() {
+    return running;
   }
 
   boolean isDone() {

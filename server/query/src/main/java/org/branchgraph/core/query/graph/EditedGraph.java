@@ -378,6 +378,11 @@ public final class EditedGraph implements Graph {
     return new NetEdits(this, meter).of(nodes, links);
   }
 
+  /** That effect in figures. */
+  public Map<String, Long> counts() {
+    return NetCounts.of(nodes.values(), links.values());
+  }
+
   private void requireNoDanglingLinks() {
     List<Node> deleted =
         List.copyOf(

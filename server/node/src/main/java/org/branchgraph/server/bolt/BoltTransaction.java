@@ -1,0 +1,199 @@
+package org.branchgraph.server.bolt;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.Commit;
+import org.branchgraph.api.CommitId;
+import org.branchgraph.api.Committed;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Query;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.api.QueryProblem;
+import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
+import org.branchgraph.api.Resolve;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.HeapBudget;
+
+/** The client's part of one transaction. */
+final class BoltTransaction {
+  private static final long REQUEST_MILLIS_DEFAULT = 60_000;
+  private static final long REQUEST_MILLIS_MAX = TimeUnit.HOURS.toMillis(24);
+  private static final int RESOLVE_MILLIS = 10_000;
+  private static final int RESOLVE_TRIES = 3;
+
+  final Terms terms;
+
+  private final LaneSession session;
+
+  /** It holds nothing itself, but has its results count as one piece of work. */
+  private final Account memory;
+
+  private final long beganNanos = System.nanoTime();
+  private final Begin.Builder begin;
+  private volatile long number;
+  private volatile boolean rolledBack;
+  private boolean begun;
+
+  /** Empty until a query has written. */
+  private String anchor = "";
+
+  private long stamp;
+
+  BoltTransaction(Terms terms, LaneSession session, HeapBudget heap) {
+    this.terms = terms;
+    this.session = session;
+    memory = heap.open();
+    begin = terms.begin().toBuilder().setSteady(terms.readOnly());
+    number = session.nextTransaction();
+    stamp = begin.getAfter();
+  }
+
+  Result run(Query.Builder query) throws IOException {
+    return run(query, false);
+  }
+
+  /** Runs it as the whole transaction, and again after a conflict. What it writes is committed. */
+  Result runAlone(Query.Builder query) throws IOException {
+    for (int retries = 0; ; retries++) {
+      // A reader at a steady stamp meets no conflict. A writer that has met one must move on.
+      begin.setRetries(retries).setSteady(retries == 0);
+      try {
+        return runAndCommit(query);
+      } catch (Refusal refusal) {
+        if (!refusal.code.equals(Refusal.CONFLICT) || millisSpent() > REQUEST_MILLIS_DEFAULT) {
+          throw refusal;
+        }
+      }
+      number = session.nextTransaction();
+      begun = false;
+      anchor = "";
+    }
+  }
+
+  private Result runAndCommit(Query.Builder query) throws IOException {
+    Result result = run(query, true);
+    try {
+      if (!anchor.isEmpty()) {
+        result.fetchAll();
+        commit();
+      }
+      return result;
+    } catch (IOException | RuntimeException e) {
+      result.close();
+      throw e;
+    }
+  }
+
+  private Result run(Query.Builder query, boolean last) throws IOException {
+    Result.Source source = next -> page(next, last);
+    return new Result(source.ask(query.setReadOnly(terms.readOnly())), source, memory);
+  }
+
+  private QueryPage page(Query.Builder query, boolean last) throws IOException {
+    QueryPage page = send(Request.newBuilder().setQuery(query).setLast(last)).getQuery();
+    if (page.hasProblem()) {
+      QueryProblem problem = page.getProblem();
+      throw new Refusal(
+          problem.getWhileRunning() ? Refusal.ARGUMENT : Refusal.SYNTAX, problem.getMessage());
+    }
+    anchor = anchor.isEmpty() ? page.getAnchor() : anchor;
+    return page;
+  }
+
+  void commit() throws IOException {
+    for (boolean unfinished = begun; unfinished; ) {
+      CommitId id = session.nextCommitId();
+      try {
+        Commit.Builder commit = Commit.newBuilder().setId(id).setIdIsNew(true);
+        Committed committed = send(Request.newBuilder().setCommit(commit)).getCommitted();
+        unfinished = committed.getUnfinished();
+        stamp = committed.getStamp();
+      } catch (Refusal refusal) {
+        if (!refusal.code.equals(Refusal.OUTCOME_UNKNOWN)) {
+          throw refusal;
+        }
+        stamp = resolve(id);
+        return;
+      }
+    }
+  }
+
+  /** Drivers cannot ask, and would repeat a commit whose error is transient. */
+  private long resolve(CommitId id) throws IOException {
+    Resolve.Builder resolve =
+        Resolve.newBuilder()
+            .setBranch(begin.getBranch())
+            .setGeneration(begin.getGeneration())
+            .setId(id)
+            .setAnchor(anchor);
+    for (int tries = 0; tries < RESOLVE_TRIES; tries++) {
+      Reply reply =
+          session.ask(
+              Request.newBuilder().setResolve(resolve).setTimeoutMillis(RESOLVE_MILLIS).build());
+      if (reply.getCommitted().getStamp() != 0) {
+        return reply.getCommitted().getStamp();
+      } else if (!reply.hasProblem()) {
+        throw new Refusal(Refusal.UNAVAILABLE, "the commit was not made; try again");
+      }
+    }
+    throw new Refusal(
+        Refusal.OUTCOME_UNKNOWN,
+        "the commit may or may not have been made; read what it wrote before repeating it");
+  }
+
+  private Reply send(Request.Builder request) throws IOException {
+    long millis = millisForRequest();
+    if (rolledBack || millis <= 0) {
+      throw timedOut();
+    } else if (!begun) {
+      request.setBegin(begin);
+      begun = true;
+    }
+    long sentAt = millisSpent();
+    Reply reply =
+        session.ask(request.setTransaction(number).setTimeoutMillis((int) millis).build());
+    if (reply.hasProblem()) {
+      boolean late =
+          reply.getProblem().getCode() == ErrorCode.UNAVAILABLE && millisSpent() - sentAt >= millis;
+      throw late ? timedOut() : Refusal.of(reply.getProblem());
+    }
+    stamp = Math.max(stamp, reply.getSnapshot());
+    return reply;
+  }
+
+  private static Refusal timedOut() {
+    return new Refusal(
+        Refusal.TIMED_OUT,
+        "the transaction ran out of time, and changed nothing; allow a longer timeout");
+  }
+
+  private long millisForRequest() {
+    return terms
+        .timeoutMillis()
+        .map(
+            whole ->
+                whole == 0
+                    ? REQUEST_MILLIS_MAX
+                    : Math.clamp(whole, 0, REQUEST_MILLIS_MAX) - millisSpent())
+        .orElse(REQUEST_MILLIS_DEFAULT);
+  }
+
+  private long millisSpent() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+  }
+
+  /** What a SUCCESS says of its commit, or else of its snapshot. */
+  Map<String, Object> bookmark() {
+    // A driver replaces its bookmarks with this one, so one of the past would lose its commits.
+    return stamp == 0 || begin.getAt() != 0 ? Map.of() : Map.of("bookmark", terms.bookmark(stamp));
+  }
+
+  /** Any thread may call it, also after the end. */
+  void rollBack() {
+    rolledBack = true;
+    session.rollBack(number);
+  }
+}

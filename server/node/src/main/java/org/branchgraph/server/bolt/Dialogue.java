@@ -1,0 +1,307 @@
+package org.branchgraph.server.bolt;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.branchgraph.api.Query;
+import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.server.Address;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one connection's requests, as Bolt's state machine prescribes. */
+final class Dialogue implements AutoCloseable {
+  private static final int SUCCESS = 0x70;
+  private static final int IGNORED = 0x7e;
+  private static final int FAILURE = 0x7f;
+  private static final int RESULTS_MAX = 100;
+  private static final int ROUTES_SECONDS = 30;
+  private static final long ALL = -1;
+  private static final long LATEST = -1;
+
+  private final BoltServer.Setting setting;
+  private final Frontend frontend;
+  private final Wire wire;
+  private final int minorVersion;
+  private final Runnable hangUp;
+  private final Map<Long, Result> results = new HashMap<>();
+
+  /** While a RESET waits, the requests before it are ignored. */
+  private final AtomicInteger resets = new AtomicInteger();
+
+  /** The thread that reads uses these two as well. */
+  private volatile @Nullable LaneSession session;
+
+  private volatile @Nullable BoltTransaction transaction;
+
+  /** Whether the transaction was begun by BEGIN, and not for one query. */
+  private boolean explicit;
+
+  private long lastQuery;
+
+  /** After a failure, all requests but RESET are ignored. */
+  private boolean failed;
+
+  Dialogue(
+      BoltServer.Setting setting, Frontend frontend, Wire wire, int minorVersion, Runnable hangUp) {
+    this.setting = setting;
+    this.frontend = frontend;
+    this.wire = wire;
+    this.minorVersion = minorVersion;
+    this.hangUp = hangUp;
+  }
+
+  boolean isSignedIn() {
+    return session != null;
+  }
+
+  boolean isInTransaction() {
+    return transaction != null;
+  }
+
+  /** Throws if the connection is to end. */
+  void answer(Message request) throws IOException {
+    if (request.tag() == Message.RESET) {
+      resets.decrementAndGet();
+    } else if (failed || (resets.get() > 0 && isSignedIn())) {
+      ignore();
+      return;
+    }
+    try {
+      send(SUCCESS, serve(request));
+    } catch (Refusal refusal) {
+      refuse(refusal);
+    } catch (Failure failure) {
+      refuse(Refusal.of(failure.toProblem()));
+    }
+  }
+
+  void ignore() throws IOException {
+    wire.write(out -> out.structure(IGNORED, 0));
+  }
+
+  void refuse(Refusal refusal) throws IOException {
+    if (failed) {
+      ignore();
+      return;
+    }
+    failed = true;
+    endTransaction();
+    send(FAILURE, Map.of("code", refusal.code, "message", String.valueOf(refusal.getMessage())));
+    if (session == null) {
+      wire.flush();
+      throw new IOException("the client has not signed in");
+    }
+  }
+
+  private void send(int tag, Map<String, ?> metadata) throws IOException {
+    wire.write(
+        out -> {
+          out.structure(tag, 1);
+          out.value(metadata);
+        });
+  }
+
+  private Map<String, ?> serve(Message request) throws IOException {
+    return switch (request.tag()) {
+      case Message.HELLO -> hello(request.map(0));
+      case Message.LOGON -> signIn(request.map(0));
+      case Message.LOGOFF -> signOut();
+      case Message.ROUTE -> routes(request.map(2));
+      case Message.BEGIN -> begin(request.map(0));
+      case Message.RUN -> run(request);
+      case Message.PULL, Message.DISCARD -> pull(request.map(0), request.tag() == Message.PULL);
+      case Message.COMMIT -> commit();
+      case Message.ROLLBACK, Message.RESET -> {
+        failed = false;
+        endTransaction();
+        yield Map.of();
+      }
+      case Message.TELEMETRY -> Map.of();
+      default -> throw Refusal.malformed("Bolt has no request of the kind " + request.tag());
+    };
+  }
+
+  private Map<String, ?> hello(Map<?, ?> extra) {
+    if (minorVersion == 0) {
+      // Later versions sign in by a request of its own.
+      signIn(extra);
+    }
+    return Map.of(
+        "server", setting.agent(), "connection_id", "bolt-" + System.identityHashCode(this));
+  }
+
+  private Map<String, ?> signIn(Map<?, ?> auth) {
+    if (session != null) {
+      throw Refusal.malformed("the connection has signed in already");
+    }
+    try {
+      session =
+          new LaneSession(
+              frontend, Message.option(auth, "credentials", String.class).orElse(""), hangUp);
+    } catch (Failure failure) {
+      throw failure.kind() == Failure.Kind.DENIED
+          ? new Refusal(Refusal.UNAUTHORIZED, failure.getMessage())
+          : failure;
+    }
+    return Map.of();
+  }
+
+  private Map<String, ?> signOut() {
+    endTransaction();
+    session().close();
+    session = null;
+    return Map.of();
+  }
+
+  private LaneSession session() {
+    LaneSession signedIn = session;
+    if (signedIn == null) {
+      throw new Refusal(Refusal.UNAUTHORIZED, "sign in first, with a token as bearer or password");
+    }
+    return signedIn;
+  }
+
+  /** Any node can read, write and route. */
+  private Map<String, ?> routes(Map<?, ?> extra) throws IOException {
+    String database = Terms.of(extra, session()).database();
+    session().renew();
+    Set<String> nodes = new LinkedHashSet<>(session().nodes());
+    if (nodes.isEmpty() || !session().isDraining()) {
+      nodes.add(setting.address().forClients());
+    }
+    List<String> addresses = nodes.stream().map(node -> Address.parse(node).forBolt()).toList();
+    List<Map<String, Object>> servers =
+        Stream.of("ROUTE", "READ", "WRITE")
+            .map(role -> Map.of("role", role, "addresses", addresses))
+            .toList();
+    return Map.of("rt", Map.of("ttl", ROUTES_SECONDS, "db", database, "servers", servers));
+  }
+
+  private Map<String, ?> begin(Map<?, ?> extra) {
+    open(extra);
+    explicit = true;
+    return Map.of();
+  }
+
+  private void open(Map<?, ?> extra) {
+    if (transaction != null) {
+      throw Refusal.malformed("the connection has a transaction already");
+    }
+    transaction = new BoltTransaction(Terms.of(extra, session()), session(), setting.heap());
+    if (resets.get() > 0) {
+      // The RESET came too early to find it.
+      rollBack();
+    }
+  }
+
+  private BoltTransaction transaction() {
+    BoltTransaction open = transaction;
+    if (open == null) {
+      throw Refusal.malformed("the connection has no transaction");
+    }
+    return open;
+  }
+
+  private Map<String, ?> run(Message request) throws IOException {
+    if (results.size() >= RESULTS_MAX) {
+      throw Refusal.malformed(
+          "a transaction may have %s unfinished results".formatted(RESULTS_MAX));
+    } else if (!explicit) {
+      open(request.map(2));
+    }
+    Query.Builder query = Query.newBuilder().setText(request.text(0));
+    Data.addParameters(request.map(1), query);
+    Stopwatch watch = Stopwatch.createStarted();
+    Result result = explicit ? transaction().run(query) : transaction().runAlone(query);
+    results.put(++lastQuery, result);
+    return Map.of(
+        "fields", result.columns, "qid", lastQuery, "t_first", watch.elapsed().toMillis());
+  }
+
+  private Map<String, ?> pull(Map<?, ?> extra, boolean wanted) throws IOException {
+    long query =
+        Message.option(extra, "qid", Long.class).filter(id -> id != LATEST).orElse(lastQuery);
+    long rows = Message.option(extra, "n", Long.class).orElse(ALL);
+    Result result = results.get(query);
+    if (result == null || (rows != ALL && (rows < 1 || !wanted))) {
+      throw Refusal.malformed("pull some rows of an unfinished result, or discard them all");
+    } else if (!wanted) {
+      result.discard();
+    }
+    for (long sent = 0; sent != rows && result.hasRow(); sent++) {
+      wire.write(result::packRow);
+    }
+    return result.hasRow() ? Map.of("has_more", true) : finish(query, result);
+  }
+
+  private Map<String, ?> finish(long query, Result result) {
+    results.remove(query);
+    result.close();
+    String type = result.counts.isEmpty() ? "r" : result.columns.isEmpty() ? "w" : "rw";
+    Map<String, Object> summary =
+        new HashMap<>(
+            Map.of("type", type, "stats", result.counts, "db", transaction().terms.database()));
+    if (!explicit) {
+      summary.putAll(transaction().bookmark());
+      endTransaction();
+    }
+    return summary;
+  }
+
+  private Map<String, ?> commit() throws IOException {
+    if (!explicit) {
+      throw Refusal.malformed("only a transaction that was begun can be committed");
+    }
+    BoltTransaction open = transaction();
+    open.commit();
+    endTransaction();
+    return open.bookmark();
+  }
+
+  /** Keeps an open transaction from outliving its lease. */
+  void renew() throws IOException {
+    session().renew();
+  }
+
+  /** Tells of a RESET as it arrives, which ends the running query. Any thread may call it. */
+  void interrupt() {
+    resets.incrementAndGet();
+    rollBack();
+  }
+
+  private void rollBack() {
+    BoltTransaction open = transaction;
+    if (open != null) {
+      open.rollBack();
+    }
+  }
+
+  /** Ends whatever the dialogue waits for. Any thread may call it. */
+  void abandon() {
+    LaneSession signedIn = session;
+    if (signedIn != null) {
+      signedIn.close();
+    }
+  }
+
+  private void endTransaction() {
+    rollBack();
+    transaction = null;
+    explicit = false;
+    results.values().forEach(Result::close);
+    results.clear();
+  }
+
+  @Override
+  public void close() {
+    endTransaction();
+    abandon();
+  }
+}

@@ -1,0 +1,98 @@
+package org.branchgraph.server.bolt;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.core.runtime.Failure;
+
+/**
+ * What a client asks of a transaction.
+ *
+ * @param timeoutMillis of the whole transaction; 0 for none, and absent if the client does not say
+ */
+record Terms(
+    String database,
+    String branchRef,
+    Begin begin,
+    boolean readOnly,
+    Optional<Long> timeoutMillis) {
+  private static final String BOOKMARK = "branchgraph:";
+
+  static String database(Map<?, ?> extra) {
+    return Message.option(extra, "db", String.class).filter(name -> !name.isEmpty()).orElse("main");
+  }
+
+  static Terms of(Map<?, ?> extra, LaneSession session) {
+    if (Message.option(extra, "imp_user", String.class).isPresent()) {
+      throw Refusal.malformed("impersonation is not supported; sign in with that user's token");
+    }
+    String database = database(extra);
+    List<String> parts = Splitter.on('@').limit(2).splitToList(database);
+    try {
+      BranchInfo branch =
+          session.call(
+              BranchesGrpc.getGetBranchMethod(),
+              BranchName.newBuilder().setName(parts.getFirst()).build());
+      Begin.Builder begin =
+          Begin.newBuilder()
+              .setBranch(branch.getId())
+              .setGeneration(branch.getGeneration())
+              .setStrong(isStrong(extra));
+      if (parts.size() > 1) {
+        var when =
+            FindStampRequest.newBuilder().setBranch(branch.getRef()).setWhen(parts.getLast());
+        begin.setAt(session.call(BranchesGrpc.getFindStampMethod(), when.build()).getStamp());
+      } else if (!begin.getStrong()) {
+        // A strong transaction sees every acknowledged commit anyway.
+        begin.setAfter(newestBookmark(extra, branch.getRef()));
+      }
+      return new Terms(
+          database,
+          branch.getRef(),
+          begin.build(),
+          Message.option(extra, "mode", String.class).orElse("w").equals("r"),
+          Message.option(extra, "tx_timeout", Long.class));
+    } catch (Failure failure) {
+      throw failure.kind() == Failure.Kind.NOT_FOUND
+          ? new Refusal(Refusal.NO_DATABASE, failure.getMessage())
+          : failure;
+    }
+  }
+
+  private static boolean isStrong(Map<?, ?> extra) {
+    Map<?, ?> metadata = Message.option(extra, "tx_metadata", Map.class).orElse(Map.of());
+    return switch (Message.option(metadata, "isolation", String.class).orElse("strong")) {
+      case "strong" -> true;
+      case "weak" -> false;
+      default -> throw Refusal.malformed("'isolation' must be 'strong' or 'weak'");
+    };
+  }
+
+  /** Drivers pass on the bookmarks of all databases. */
+  private static long newestBookmark(Map<?, ?> extra, String branchRef) {
+    String prefix = BOOKMARK + branchRef + ":";
+    List<?> bookmarks = Message.option(extra, "bookmarks", List.class).orElse(List.of());
+    long newest = 0;
+    for (Object bookmark : bookmarks) {
+      if (bookmark instanceof String text && text.startsWith(prefix)) {
+        Long stamp = Longs.tryParse(text.substring(prefix.length()));
+        if (stamp == null) {
+          throw Refusal.malformed("a bookmark must end in a stamp");
+        }
+        newest = Math.max(newest, stamp);
+      }
+    }
+    return newest;
+  }
+
+  String bookmark(long stamp) {
+    return BOOKMARK + branchRef + ":" + stamp;
+  }
+}

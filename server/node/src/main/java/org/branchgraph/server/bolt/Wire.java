@@ -1,0 +1,126 @@
+package org.branchgraph.server.bolt;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+
+/**
+ * Bolt's handshake and framing. A message is a series of chunks, each after its length, and then an
+ * empty one. One thread may read while another writes.
+ */
+final class Wire {
+  private static final int PREAMBLE = 0x6060b017;
+  private static final int PROPOSALS = 4;
+  private static final int MAJOR_VERSION = 5;
+  private static final int MINOR_VERSION_MAX = 4;
+  private static final int CHUNK_BYTES = 8 << 10;
+
+  /** A message's bytes are held as chunks, in one piece, and as strings of up to twice the size. */
+  private static final int COPIES = 4;
+
+  /** Writes one message. */
+  interface Content {
+    void packInto(Packer out) throws IOException;
+  }
+
+  private final DataInputStream in;
+  private final DataOutputStream out;
+  private final Packer packer;
+
+  Wire(InputStream from, OutputStream to) {
+    in = new DataInputStream(new BufferedInputStream(from));
+    out = new DataOutputStream(new BufferedOutputStream(to, 2 * CHUNK_BYTES));
+    packer = new Packer(new DataOutputStream(new BufferedOutputStream(new Chunks(), CHUNK_BYTES)));
+  }
+
+  /** Answers the handshake. Returns the minor version, or throws if there is none in common. */
+  int agreeOnVersion() throws IOException {
+    if (in.readInt() != PREAMBLE) {
+      throw new IOException("the client does not speak Bolt");
+    }
+    int best = -1;
+    for (int i = 0; i < PROPOSALS; i++) {
+      int earlierMinors = in.readUnsignedShort();
+      int minor = in.readUnsignedByte();
+      if (in.readUnsignedByte() == MAJOR_VERSION && minor - earlierMinors <= MINOR_VERSION_MAX) {
+        best = Math.max(best, Math.min(minor, MINOR_VERSION_MAX));
+      }
+    }
+    out.writeInt(best < 0 ? 0 : best << Byte.SIZE | MAJOR_VERSION);
+    out.flush();
+    if (best < 0) {
+      throw new IOException("the client speaks none of Bolt 5.0 to 5.4");
+    }
+    return best;
+  }
+
+  /**
+   * Waits for the next message. If it throws a {@link Refusal}, the message has been passed over.
+   *
+   * @param bytesMax asked as the message arrives, since signing in raises it
+   * @param pay throws if there is no room for so many more bytes
+   */
+  Message read(IntSupplier bytesMax, LongConsumer pay) throws IOException {
+    ByteString message = ByteString.EMPTY;
+    // An empty chunk between messages only keeps the connection alive.
+    for (int size = in.readUnsignedShort();
+        size > 0 || message.isEmpty();
+        size = in.readUnsignedShort()) {
+      try {
+        if (message.size() + size > bytesMax.getAsInt()) {
+          throw Refusal.malformed(
+              "a message may have %s KiB; send less at a time"
+                  .formatted(bytesMax.getAsInt() >> 10));
+        }
+        pay.accept((long) COPIES * size);
+      } catch (Refusal tooLarge) {
+        skipRest(size);
+        throw tooLarge;
+      }
+      byte[] chunk = new byte[size];
+      in.readFully(chunk);
+      message = message.concat(UnsafeByteOperations.unsafeWrap(chunk));
+    }
+    return new Unpacker(message.asReadOnlyByteBuffer(), pay).message();
+  }
+
+  private void skipRest(int chunkBytes) throws IOException {
+    for (int size = chunkBytes; size > 0; size = in.readUnsignedShort()) {
+      in.skipNBytes(size);
+    }
+  }
+
+  void write(Content content) throws IOException {
+    content.packInto(packer);
+    packer.out().flush();
+    out.writeShort(0);
+  }
+
+  void flush() throws IOException {
+    out.flush();
+  }
+
+  private final class Chunks extends OutputStream {
+    @Override
+    public void write(int single) throws IOException {
+      write(new byte[] {(byte) single}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      for (int done = 0; done < length; done += CHUNK_BYTES) {
+        int size = Math.min(CHUNK_BYTES, length - done);
+        out.writeShort(size);
+        out.write(bytes, offset + done, size);
+      }
+    }
+  }
+}
