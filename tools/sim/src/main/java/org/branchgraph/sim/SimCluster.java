@@ -1,5 +1,7 @@
 package org.branchgraph.sim;
 
+import org.branchgraph.sim.world.Machine;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class SimCluster {
   private final SimSpec spec;
   private final SimReplication replication;
   private final List<SimNode> nodes = new ArrayList<>();
+  private boolean smallInheritedCaches;
 
   private SimCluster(World world, SimSpec spec) {
     this.world = world;
@@ -71,8 +74,18 @@ public final class SimCluster {
     return new SimCluster(world, spec);
   }
 
+  /** On the nodes that are added afterwards, nearly every read of what a fork inherits misses. */
+  public void keepInheritedCachesSmall() {
+    smallInheritedCaches = true;
+  }
+
   /** Starts one more node, without waiting for it. */
   public SimNode addNode() {
+    return addNodeOn(null);
+  }
+
+  /** As {@link #addNode}, on a machine that it may share with others. */
+  public SimNode addNodeOn(@Nullable Machine machine) {
     int index = nodes.size();
     String name = spec.name() + index;
     List<String> seeds =
@@ -82,7 +95,7 @@ public final class SimCluster {
         new NodeSettings(
             name,
             name + ":7400",
-            name,
+            machine == null ? name : machine.name(),
             "",
             seeds,
             spec.nodes(),
@@ -90,9 +103,12 @@ public final class SimCluster {
             Tokens.hash(ADMIN_TOKEN),
             Tokens.hash(Tokens.NODE_PREFIX + name),
             cacheBytes,
-            cacheBytes / 2);
+            smallInheritedCaches ? SMALL_CACHE_BYTES / 2 : cacheBytes / 2);
     SimNode node =
         new SimNode(world.newHost(peerAddress(index)), settings, replication, spec.lanes());
+    if (machine != null) {
+      node.host().putOn(machine);
+    }
     nodes.add(node);
     node.start();
     return node;
@@ -204,7 +220,12 @@ public final class SimCluster {
   }
 
   public ClusterStatus status() {
-    return client().call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+    return statusFrom();
+  }
+
+  /** As one of these nodes sees it, or any if none is given. */
+  public ClusterStatus statusFrom(SimNode... only) {
+    return client(only).call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
   }
 
   /** The shard that holds the branch's own records of the entity. */

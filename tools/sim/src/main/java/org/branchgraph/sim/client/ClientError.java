@@ -11,10 +11,12 @@ public final class ClientError extends RuntimeException {
 
   private final ErrorCode code;
   private boolean contended;
+  private boolean overloaded;
 
   ClientError(Problem problem) {
     this(problem.getCode(), problem.getMessage());
     contended = problem.getContended();
+    overloaded = problem.getOverloaded();
   }
 
   ClientError(ErrorCode code, String message) {
@@ -35,6 +37,10 @@ public final class ClientError extends RuntimeException {
 
   public ErrorCode code() {
     return code;
+  }
+
+  public boolean isOverloaded() {
+    return overloaded;
   }
 
   public boolean isContended() {

@@ -3,7 +3,7 @@ package org.branchgraph.sim.world;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
-/** A machine: a disk and a wall clock, which outlast the processes that run on it. */
+/** One node's disk and wall clock, which outlast the processes that use them. */
 public final class Host {
 
   private static final long SMALL_CACHE_BYTES = 32 << 10;
@@ -22,6 +22,8 @@ public final class Host {
   private long diskMillis;
   private boolean diskStuck;
   private int disksLost;
+  private @Nullable Machine machine;
+  private long packetsFromPeers;
 
   Host(World world, String address) {
     this.world = world;
@@ -37,6 +39,24 @@ public final class Host {
 
   public String address() {
     return address;
+  }
+
+  /** From now on it has only its share of that machine's cores, packets and disk. */
+  public void putOn(Machine shared) {
+    machine = shared;
+  }
+
+  public @Nullable Machine machine() {
+    return machine;
+  }
+
+  /** Those that other machines' nodes have sent it, without bare acknowledgements. */
+  public long packetsFromPeers() {
+    return packetsFromPeers;
+  }
+
+  void countPacket() {
+    packetsFromPeers++;
   }
 
   public SimStore store() {

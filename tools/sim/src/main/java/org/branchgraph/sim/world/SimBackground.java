@@ -33,7 +33,9 @@ final class SimBackground implements Background {
     Promise<T> result = new Promise<>();
     long nanos =
         process.host().diskMillis() * MILLISECOND
-            + world.random().nextLong(50 * MICROSECOND, 500 * MICROSECOND);
+            + world.random().nextLong(50 * MICROSECOND, 500 * MICROSECOND)
+            + (process.host().machine() instanceof Machine machine ? machine.useDisk() : 0);
+    
     long before = world.random().nextLong(nanos);
     Runnable job =
         () -> {

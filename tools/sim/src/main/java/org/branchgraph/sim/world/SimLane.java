@@ -39,6 +39,8 @@ final class SimLane implements Lane {
   private boolean turnDue;
   private long busyNanos;
   private long owedNanos;
+  private long lastTurnNanos;
+  private int unpaidTasks;
 
   SimLane(SimProcess process, String name) {
     this.process = process;
@@ -133,6 +135,12 @@ final class SimLane implements Lane {
       long wait = world.random().nextLong(MICROSECOND, longest) * process.host().slowness();
       wait += owedNanos;
       owedNanos = 0;
+      if (process.host().machine() instanceof Machine machine && process.isRunning()) {
+        // A turn's cost is known only afterwards, so each pays for the tasks of the one before.
+        long waking = world.nanos() == lastTurnNanos ? 0 : Machine.WAKE_NANOS;
+        wait += machine.compute(waking + unpaidTasks * Machine.TASK_NANOS);
+      }
+      unpaidTasks = 0;
       busyNanos += wait;
       world.after(wait, turn);
     }
@@ -150,7 +158,9 @@ final class SimLane implements Lane {
     for (int i = 0; i < count && process.isRunning() && !tasks.isEmpty(); i++) {
       world.stepMeter().run(tasks.remove(), !equals(world.lane()));
       checks.removeIf(check -> !check.getAsBoolean());
+      unpaidTasks++;
     }
+    lastTurnNanos = world.nanos();
     turnDue = false;
     if (process.isRunning()) {
       wake();

@@ -120,11 +120,28 @@ public final class SimNetwork {
     }
     if (!world.chance(lossChance)) {
       Long revival = sender.revival();
-      world.after(
-          heldMillis * MILLISECOND + travelNanos(), () -> deliver(sender, revival, to, frame));
+      Runnable arrival = () -> deliver(sender, revival, to, frame);
+      if (heldMillis == 0 && betweenMachines(sender, to) instanceof SimConnection connection) {
+        connection.send(arrival);
+      } else {
+        world.after(heldMillis * MILLISECOND + travelNanos(), arrival);
+      }
     } else if (world.chance(0.5)) {
       reportLoss(sender, to);
     }
+  }
+
+  private @Nullable SimConnection betweenMachines(SimPort sender, String to) {
+    if (sender.host().machine() instanceof Machine near
+        && hosts.get(to) instanceof Host host
+        && host.machine() instanceof Machine far
+        && !near.equals(far)) {
+      return sender.connections.computeIfAbsent(
+          to,
+          unused ->
+              new SimConnection(world, near, far, host::countPacket, () -> reportLoss(sender, to)));
+    }
+    return null;
   }
 
   void closeConnections(Host host) {
@@ -163,7 +180,7 @@ public final class SimNetwork {
     return host == null ? null : host.process();
   }
 
-  private long travelNanos() {
+  long travelNanos() {
     long held = world.chance(delayChance) ? world.random().nextLong(delayMillisMax + 1) : 0;
     return held * MILLISECOND + world.random().nextLong(50 * MICROSECOND, 700 * MICROSECOND);
   }

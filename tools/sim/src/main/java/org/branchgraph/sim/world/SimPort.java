@@ -1,10 +1,15 @@
 package org.branchgraph.sim.world;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.branchgraph.core.net.Network;
 import org.jspecify.annotations.Nullable;
 
 /** A process's connections for one kind of traffic. */
 final class SimPort implements Network {
+
+  /** By peer. Only hosts on a {@link Machine} have any. */
+  final Map<String, SimConnection> connections = new HashMap<>();
 
   private final SimProcess process;
   private final Traffic traffic;
@@ -38,6 +43,10 @@ final class SimPort implements Network {
   /** Null if its frames pass whatever their receiver's revival is. */
   @Nullable Long revival() {
     return traffic == Traffic.REJOIN ? null : process.revival();
+  }
+
+  Host host() {
+    return process.host();
   }
 
   Traffic traffic() {

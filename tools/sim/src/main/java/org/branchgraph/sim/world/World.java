@@ -35,6 +35,7 @@ public final class World {
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SimNetwork network;
+  private final Host scriptHost;
   private final Lane lane;
   private long nanos;
   private long sequence;
@@ -47,7 +48,8 @@ public final class World {
     this.seed = seed;
     random = new SplittableRandom(seed);
     network = new SimNetwork(this);
-    lane = new Host(this, "script").boot().newLane();
+    scriptHost = new Host(this, "script");
+    lane = scriptHost.boot().newLane();
   }
 
   /**
@@ -63,6 +65,11 @@ public final class World {
       throw new AssertionError("seed %s, %s: %s".formatted(seed, world, e), e);
     }
     return world.trace;
+  }
+
+  /** For a script that stands for thousands of clients, and must not be their bottleneck. */
+  public void makeScriptInstant() {
+    scriptHost.setSlowness(0);
   }
 
   /** For a test of what caches save. It holds for the hosts that are made afterwards. */
