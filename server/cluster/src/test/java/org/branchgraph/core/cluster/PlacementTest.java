@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -62,6 +63,17 @@ class PlacementTest {
     double mean = 3.0 * (founders + mainShards) / founders;
     assertThat(holds.values())
         .allMatch(count -> count >= Math.floor(mean) - 1 && count <= Math.ceil(mean) + 1);
+  }
+
+  @Test
+  void theCopysetsOfOneHostLieOnManyOthers() {
+    CatalogView view = found(120, 5, 1);
+    Map<String, Set<String>> neighbours = new HashMap<>();
+    for (Shard shard : view.shards()) {
+      List<String> hosts = Roster.nodesOf(view, shard, null).stream().map(NodeRow::getHost).toList();
+      hosts.forEach(host -> neighbours.computeIfAbsent(host, any -> new HashSet<>()).addAll(hosts));
+    }
+    assertThat(neighbours.values()).allSatisfy(hosts -> assertThat(hosts).hasSizeGreaterThan(8));
   }
 
   @Test

@@ -1,5 +1,10 @@
 package org.branchgraph.core.branch;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.AbstractIterator;
+import java.util.PriorityQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -78,8 +83,8 @@ final class Packing {
     int offered = 0;
     // Conflicts are no reason to give a copyset a second leader.
     int widest = Math.max(RETRY_LANES_MIN, countCopysets(parent));
-    for (List<Layers.Room> lane : lanes(parent, count)) {
-      Offer offer = offer(lane);
+    for (Lanes lanes = new Lanes(parent, count); lanes.hasNext(); ) {
+      Offer offer = offer(lanes.next());
       offers.add(offer);
       offered += offer.keys().size();
       if (offered >= wanted || (offered >= count && offers.size() >= widest)) {
@@ -112,54 +117,90 @@ final class Packing {
 
   /**
    * The lanes in the order in which they are filled. The parent's is first, so that a chain is read
-   * in one place. Then one node of each replica set leads, before a second one of any does: its
-   * followers can then carry all its load if it fails, or a part if it is overloaded. The last to
-   * lead is the one that serves the set's inherited reads.
+   * in one place, and then those that have forks already. Of the rest, one node of each replica set
+   * leads before a second one of any does: its followers can then carry all its load if it fails,
+   * or a part if it is overloaded. The last to lead is the one that serves the set's inherited
+   * reads. Among equals, the lane whose machine has the least work comes first.
    */
-  private List<List<Layers.Room>> lanes(int parent, int count) {
-    List<Layers.Room> rooms =
-        view.shards().stream()
-            .filter(shard -> !shard.getCrowded())
-            .map(shard -> Layers.Room.of(view, shard))
-            .filter(room -> room.fits(count))
-            .sorted(
-                Comparator.comparing(
-                        (Layers.Room room) -> room.shard().getMembers(0).getNode(),
-                        Router.POOLING_ORDER.reversed())
-                    .thenComparingInt(room -> room.shard().getId()))
-            .toList();
-    Map<Leader, List<Layers.Room>> lanes = new LinkedHashMap<>();
-    Map<String, Integer> rounds = new HashMap<>();
-    Map<String, BitSet> roundsTaken = new HashMap<>();
-    for (Layers.Room room : rooms) {
-      Leader leader = leaderOf(room.shard());
-      lanes.computeIfAbsent(leader, unused -> new ArrayList<>()).add(room);
-      rounds.computeIfAbsent(leader.node(), unused -> takeRound(room.shard(), roundsTaken));
-    }
-    boolean chain = count == 1 && parent != Charter.MAIN_ID;
-    Leader home = leaderOf(view.shardAt(Keys.firstPosition(parent)));
-    return lanes.entrySet().stream()
-        .sorted(
-            Comparator.comparingInt(
-                lane ->
-                    chain && lane.getKey().equals(home)
-                        ? -1
-                        : rounds.getOrDefault(lane.getKey().node(), 0)))
-        .map(Map.Entry::getValue)
-        .toList();
-  }
+  private final class Lanes extends AbstractIterator<List<Layers.Room>> {
+    /** A lane's place when it was last looked at. Filling others can only move it back. */
+    private record Rank(int inUse, int round, boolean pooling, int hostLoad, int index) {}
 
-  /** The first round in which none of the shard's members works for another leader. */
-  private static int takeRound(Shard shard, Map<String, BitSet> roundsTaken) {
-    List<BitSet> members =
-        shard.getMembersList().stream()
-            .map(member -> roundsTaken.computeIfAbsent(member.getNode(), unused -> new BitSet()))
-            .toList();
-    BitSet taken = new BitSet();
-    members.forEach(taken::or);
-    int round = taken.nextClearBit(0);
-    members.forEach(member -> member.set(round));
-    return round;
+    private final PriorityQueue<Rank> queue =
+        new PriorityQueue<>(
+            Comparator.comparingInt((Rank rank) -> -rank.inUse())
+                .thenComparingInt(Rank::round)
+                .thenComparing(Rank::pooling)
+                .thenComparingInt(Rank::hostLoad)
+                .thenComparingInt(Rank::index));
+    private final List<List<Layers.Room>> lanes;
+    private final HostLoads hostLoads = new HostLoads(view);
+
+    /** For each node, the nodes whose forks it leads or follows. */
+    private final SetMultimap<String, String> worksFor = HashMultimap.create();
+
+    Lanes(int parent, int count) {
+      Map<Leader, List<Layers.Room>> rooms = new LinkedHashMap<>();
+      view.shards().stream()
+          .filter(shard -> !shard.getCrowded())
+          .map(shard -> Layers.Room.of(view, shard))
+          .filter(room -> room.fits(count))
+          .sorted(
+              Comparator.comparing(
+                      (Layers.Room room) -> room.shard().getMembers(0).getNode(),
+                      Router.POOLING_ORDER.reversed())
+                  .thenComparingInt(room -> room.shard().getId()))
+          .forEach(
+              room ->
+                  rooms.computeIfAbsent(leaderOf(room.shard()), any -> new ArrayList<>()).add(room));
+      Set<Leader> inUse = new HashSet<>();
+      for (Shard shard : view.shards()) {
+        if (view.rows(QUOTAS, shard.getId() + "/").values().stream()
+                .anyMatch(quota -> isHeld(view, quota, now))
+            && inUse.add(leaderOf(shard))) {
+          fill(shard);
+        }
+      }
+      boolean chain = count == 1 && parent != Charter.MAIN_ID;
+      Leader home = leaderOf(view.shardAt(Keys.firstPosition(parent)));
+      lanes = List.copyOf(rooms.values());
+      for (Leader lane : rooms.keySet()) {
+        queue.add(
+            rank(chain && lane.equals(home) ? 2 : inUse.contains(lane) ? 1 : 0, queue.size()));
+      }
+    }
+
+    @Override
+    protected @Nullable List<Layers.Room> computeNext() {
+      while (queue.poll() instanceof Rank first) {
+        Rank current = rank(first.inUse(), first.index());
+        if (current.equals(first)) {
+          List<Layers.Room> lane = lanes.get(first.index());
+          if (first.inUse() == 0) {
+            fill(lane.getFirst().shard());
+          }
+          return lane;
+        }
+        queue.add(current);
+      }
+      return endOfData();
+    }
+
+    private Rank rank(int inUse, int index) {
+      Shard shard = lanes.get(index).getFirst().shard();
+      String leader = shard.getMembers(0).getNode();
+      Set<String> others = new HashSet<>();
+      shard.getMembersList().forEach(member -> others.addAll(worksFor.get(member.getNode())));
+      others.remove(leader);
+      boolean pooling = HostLoads.poolingNodeOf(shard).equals(leader);
+      return new Rank(inUse, others.size(), pooling, hostLoads.atLeaderOf(shard), index);
+    }
+
+    private void fill(Shard shard) {
+      hostLoads.fill(shard);
+      String leader = shard.getMembers(0).getNode();
+      shard.getMembersList().forEach(member -> worksFor.put(member.getNode(), leader));
+    }
   }
 
   private Leader leaderOf(Shard shard) {

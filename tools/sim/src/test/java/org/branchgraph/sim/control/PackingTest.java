@@ -1,5 +1,8 @@
 package org.branchgraph.sim.control;
 
+import org.branchgraph.sim.world.Machine;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.control.Checks.awaitSettled;
 import static org.branchgraph.sim.control.Checks.create;
@@ -116,6 +119,29 @@ class PackingTest {
 
           assertThat(forks).hasSize(count);
           assertPacked(cluster, forks, lanes);
+        });
+  }
+
+  @Test
+  void noMachineGetsASecondFullLaneWhileAnotherHasNone() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.empty(world, SimSpec.of(60).withLanes(2));
+          Map<String, Machine> machines = new HashMap<>();
+          for (int i = 0; i < 12; i++) {
+            Machine machine = new Machine(world, "machine" + i, 4, 1);
+            for (int node = 0; node < 5; node++) {
+              machines.put(cluster.addNodeOn(machine).name(), machine);
+            }
+          }
+          cluster.awaitHealthy();
+          List<SimBranch> forks = new ArrayList<>(fork(cluster, "s", 6 * FORKS_PER_LANE));
+          forks.addAll(fork(cluster, "t", 6 * FORKS_PER_LANE));
+          assertPacked(cluster, forks, 12);
+          assertThat(leaders(cluster.status(), forks).elementSet())
+              .map(machines::get)
+              .doesNotHaveDuplicates();
         });
   }
 

@@ -1,5 +1,8 @@
 package org.branchgraph.core.cluster.placement;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +32,9 @@ import org.branchgraph.core.log.Member;
  * <p>A set has as many nodes as a shard has replicas, on hosts and in zones that may share a shard.
  * Nodes that are left over join a set, which is divided once it is enough for two. A set that loses
  * a node takes a new one, or else merges with another.
+ *
+ * <p>The sets of one machine's nodes lie on as many other machines as they can. When it fails or
+ * slows down, its work is then shared among all of those, and does not fall on the same two.
  */
 public final class Copysets {
   /** The number of each node's set, by peer address. */
@@ -40,6 +46,9 @@ public final class Copysets {
 
   /** The nodes that hold a shard together, the most frequent first. */
   private final List<Set<String>> companies;
+
+  /** How many sets each two hosts have in common. */
+  private final Multiset<List<String>> neighbours = HashMultiset.create();
 
   private Copysets(Collection<NodeRow> staying, int replicas, Collection<Shard> shards) {
     this.replicas = replicas;
@@ -102,6 +111,7 @@ public final class Copysets {
   }
 
   private List<List<NodeRow>> arrange(List<NodeRow> loose) {
+    sets.forEach(this::noteNeighbours);
     List<List<NodeRow>> broken = new ArrayList<>();
     for (List<NodeRow> set : sets) {
       List<NodeRow> chosen = fill(new ArrayList<>(), set);
@@ -166,12 +176,25 @@ public final class Copysets {
     if (set.size() == replicas) {
       nodes.removeAll(set);
       drawn.add(set);
+      noteNeighbours(set);
     }
+  }
+
+  private void noteNeighbours(List<NodeRow> set) {
+    List<String> hosts = set.stream().map(NodeRow::getHost).distinct().toList();
+    neighbours.addAll(Lists.cartesianProduct(hosts, hosts));
+  }
+
+  private int setsInCommon(NodeRow node, List<NodeRow> others) {
+    return others.stream()
+        .mapToInt(other -> neighbours.count(List.of(node.getHost(), other.getHost())))
+        .sum();
   }
 
   /**
    * Adds candidates until a shard would have its replicas. The largest zones and hosts give first,
-   * so that few nodes are left over. Of equals it takes those far apart in the list, since hosts
+   * so that few nodes are left over. Of equals it takes the hosts that share the fewest sets with
+   * those chosen, and then those far apart in the list, since hosts
    * with neighbouring names are often cut off together.
    */
   private List<NodeRow> fill(List<NodeRow> chosen, List<NodeRow> candidates) {
@@ -179,7 +202,8 @@ public final class Copysets {
     Map<String, Long> hosts = count(candidates, NodeRow::getHost);
     Comparator<NodeRow> bySupply =
         Comparator.<NodeRow>comparingLong(node -> zones.getOrDefault(node.getZone(), 0L))
-            .thenComparingLong(node -> hosts.getOrDefault(node.getHost(), 0L));
+            .thenComparingLong(node -> hosts.getOrDefault(node.getHost(), 0L))
+            .thenComparingInt(node -> -setsInCommon(node, chosen));
     for (int place = chosen.size(); place < replicas; place++) {
       int from = place * candidates.size() / replicas;
       IntStream.range(from, from + candidates.size())
