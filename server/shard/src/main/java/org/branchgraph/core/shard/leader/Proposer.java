@@ -44,7 +44,7 @@ public final class Proposer {
   private static final long CEILING_LEAD = 1500 * Stamps.MILLISECOND;
 
   /**
-   * An entry with commands is mostly soon followed by another, and a successor must wait this out.
+   * A busy shard's entry is mostly soon followed by another, and a successor must wait this out.
    */
   private static final long BUSY_CEILING_LEAD = 250 * Stamps.MILLISECOND;
 
@@ -109,6 +109,9 @@ public final class Proposer {
   private long clock;
 
   private long ceiling;
+
+  /** Until then the shard counts as busy, also for entries without commands, such as a fork's. */
+  private long busyUntil;
 
   /** How many handovers and splits are under way. */
   private int yields;
@@ -442,7 +445,8 @@ public final class Proposer {
     // A stamp of its own, so that no two entries share a key in the journal.
     long closed = issue(0);
     long now = wall.now();
-    long lead = open.getCommandsCount() > 0 ? BUSY_CEILING_LEAD : CEILING_LEAD;
+    busyUntil = open.getCommandsCount() > 0 ? now + CEILING_LEAD : busyUntil;
+    long lead = now < busyUntil ? BUSY_CEILING_LEAD : CEILING_LEAD;
     ceiling = Math.max(ceiling, Math.max(now + lead, closed + CEILING_LEAD_MIN));
     ceilingWithdrawn |= yields > 0;
     Entry entry =
