@@ -1,5 +1,6 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.shard.route.Peers;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -84,15 +85,16 @@ public final class Node {
             update -> Tokens.addFirst(update, settings.adminTokenHash(), clock.now()));
     InheritedCache cache = new InheritedCache(settings.inheritedBytes());
     catalog.watch(List.of(RevivalLog.TABLE), cache::forgetPages);
-    exchange.endpoints().forEach(endpoint -> equip(endpoint, cache));
+    Peers peers = new Peers(rpc.self());
+    exchange.endpoints().forEach(endpoint -> equip(endpoint, peers, cache));
     Collector.install(gates, host.store());
   }
 
-  private void equip(Rpc rpc, InheritedCache cache) {
+  private void equip(Rpc rpc, Peers peers, InheritedCache cache) {
     Lane lane = rpc.lane();
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
-    Router router = new Router(rpc, access);
+    Router router = new Router(rpc, access, peers);
     Gateway gateway =
         new Gateway(
             rpc,

@@ -235,7 +235,7 @@ public final class CatalogService {
       question.setAmendment(amendment);
     }
     CatalogAnswer answer =
-        rpc.detours().call(node, Exchange.CONTROL_SLOT, method, question.build(), deadline).await();
+        rpc.relays().call(node, Exchange.CONTROL_SLOT, method, question.build(), deadline).await();
     adopt(answer.getDelta());
     return answer;
   }

@@ -90,7 +90,7 @@ final class LeaderFinder {
     Promise<Done> round = new Promise<>();
     found = round;
     for (String node : candidates(mostTries > 0)) {
-      rpc.detours()
+      rpc.relays()
           .call(
               node,
               Exchange.CONTROL_SLOT,
@@ -111,7 +111,7 @@ final class LeaderFinder {
       } else if (!said.getNode().isEmpty()) {
         hear(said.getNode());
         if (!found.isDone() && searchIsLong) {
-          rpc.detours().consider(said.getNode(), node);
+          rpc.relays().consider(said.getNode(), node);
         }
       }
     }

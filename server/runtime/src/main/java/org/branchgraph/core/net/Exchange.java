@@ -15,8 +15,9 @@ public final class Exchange {
   private final List<Rpc> endpoints = new ArrayList<>();
 
   public Exchange(Network network, List<Lane> lanes) {
+    Relays.Shared relayed = new Relays.Shared();
     for (Lane lane : lanes) {
-      endpoints.add(new Rpc(network, lane, endpoints.size(), this::endpointFor));
+      endpoints.add(new Rpc(network, lane, endpoints.size(), this::endpointFor, relayed));
     }
   }
 

@@ -59,24 +59,24 @@ public final class Rpc {
   private final IntFunction<Rpc> localEndpoints;
   private final Int2ObjectMap<Service<?, ?>> services = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Call<?>> calls = new SteadyMap<>();
-  private final Detours detours;
+  private final Relays relays;
   private long lastCall;
 
   /** When calls are next checked for their deadlines; the maximum for never. */
   private long checkNanos = Long.MAX_VALUE;
 
-  Rpc(Network network, Lane lane, int laneIndex, IntFunction<Rpc> localEndpoints) {
+  Rpc(Network network, Lane lane, int laneIndex, IntFunction<Rpc> localEndpoints, Relays.Shared relayed) {
     this.network = network;
     this.lane = lane;
     this.laneIndex = laneIndex;
     this.localEndpoints = localEndpoints;
     // A late answer to a call made before a restart must match no new call.
     lastCall = lane.random().nextLong();
-    detours = new Detours(this);
+    relays = new Relays(this, relayed);
   }
 
-  public Detours detours() {
-    return detours;
+  public Relays relays() {
+    return relays;
   }
 
   public Lane lane() {

@@ -59,11 +59,15 @@ public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account
 
   /** Pauses before another try, longer for later ones; throws the cause if time has run out. */
   public void backOff(int tries, Failure cause) {
-    long longest = Math.min(LONGEST_PAUSE_MILLIS, 1L << Math.min(tries, 10));
-    long pause = 1 + lane.random().nextLong(longest);
+    long pause = pauseMillis(tries);
     if (pause >= millisLeft()) {
       throw cause;
     }
     lane.sleep(pause);
+  }
+
+  /** The pause of {@link #backOff}, for a caller that has no fiber. */
+  public long pauseMillis(int tries) {
+    return 1 + lane.random().nextLong(Math.min(LONGEST_PAUSE_MILLIS, 1L << Math.min(tries, 10)));
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.shard.route.LeaderReports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -122,7 +123,7 @@ class InheritedReadsTest {
                 tx.set(HUB, Map.of("level", tx.number(HUB, "level") + 1));
                 tx.commit();
               };
-          assertThat(basin.count(ShardCalls.STATUS, raise)).isZero();
+          assertThat(basin.count(LeaderReports.WHO_LEADS, raise)).isZero();
         });
   }
 

@@ -179,7 +179,7 @@ public final class Recovery {
             .build();
     Deadline patience = lane.deadline(GATEWAY_MILLIS);
     Promise<BoolValue> answer =
-        rpc.detours().call(gateway, request.getGatewaySlot(), COORDINATES, question, patience);
+        rpc.relays().call(gateway, request.getGatewaySlot(), COORDINATES, question, patience);
     if (answer.settle() == null) {
       return answer.await().getValue();
     } else if (silentGateways.add(gateway)) {

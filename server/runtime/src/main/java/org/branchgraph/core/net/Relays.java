@@ -1,5 +1,6 @@
 package org.branchgraph.core.net;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -17,14 +18,14 @@ import org.branchgraph.core.runtime.Promise;
  * Takes one lane's calls round a broken link, by way of a node that reaches both of its ends.
  * Without it, a leader that has its majority would serve nobody on the far side of that link.
  */
-public final class Detours {
+public final class Relays {
   private static final Method<Forwarded, BytesValue> FORWARD =
       new Method<>("net.forward", Forwarded.parser(), BytesValue.parser());
   private static final Method<Empty, Empty> PING =
       new Method<>("net.ping", Empty.parser(), Empty.parser());
   private static final long PING_MILLIS = 500;
 
-  /** The direct way is given this much longer than the detour took. */
+  /** The direct way is given this much longer than the relay took. */
   private static final long HEAD_START_MILLIS = 100;
 
   private static final long RECHECK_MILLIS = 1000;
@@ -32,12 +33,20 @@ public final class Detours {
   private final Rpc rpc;
   private final Lane lane;
 
-  /** For each node that only another one reaches: that other. */
-  private final Map<String, String> ways = new HashMap<>();
+  private final Map<String, String> ways;
+  private final Set<String> watched;
 
-  private final Set<String> watched = new HashSet<>();
+  /** What a node's lanes share, so that one of them tests a link for all. */
+  static final class Shared {
+    /** For each node that only another one reaches: that other. */
+    private final Map<String, String> ways = new ConcurrentHashMap<>();
 
-  Detours(Rpc rpc) {
+    private final Set<String> watched = ConcurrentHashMap.newKeySet();
+  }
+
+  Relays(Rpc rpc, Shared shared) {
+    ways = shared.ways;
+    watched = shared.watched;
     this.rpc = rpc;
     lane = rpc.lane();
     rpc.serve(FORWARD, (slot, call) -> forward(slot, rpc.served(call.getMethod()), call));
@@ -51,6 +60,10 @@ public final class Detours {
     return via == null
         ? rpc.call(node, slot, method, request, deadline)
         : callVia(via, node, slot, method, request, deadline);
+  }
+
+  public boolean isRelayed(String node) {
+    return ways.containsKey(node);
   }
 
   /** To be told when a node has not answered, although another has heard from it. Does not wait. */

@@ -1,0 +1,63 @@
+package org.branchgraph.core.shard.route;
+
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+
+/** Says when one of a lane's calls is so late that another node is worth asking. */
+final class Hedging {
+  /** A call is late after two or three of these. Calls made within one share a timer. */
+  private static final long TICK_MILLIS = 8;
+
+  private static final int TICKS_MIN = 3;
+
+  /** When all replies are slow none is late, and hedges would only wake the nodes that rest. */
+  private static final int TIMES_USUAL = 4;
+
+  private static final int REPLIES_AVERAGED = 256;
+
+  /** If the lane itself is slow, calls to all peers are late, and no peer's budget would bind. */
+  private static final int CALLS_PER_HEDGE = 10;
+
+  private static final int CREDIT_MAX = 100 * CALLS_PER_HEDGE;
+
+  private final Lane lane;
+  private Promise<Done> late = new Promise<>();
+  private long lateAtMillis = Long.MIN_VALUE;
+  private long usualNanos;
+  private int credit = CREDIT_MAX;
+
+  Hedging(Lane lane) {
+    this.lane = lane;
+  }
+
+  /** Ends with the reply, or once a healthy node would have given it. */
+  Promise<Done> doneOrLate(Promise<?> reply) {
+    long now = Math.floorDiv(lane.nanos(), 1_000_000);
+    long ticks = Math.max(TICKS_MIN, TIMES_USUAL * usualNanos / 1_000_000 / TICK_MILLIS);
+    long due = (Math.floorDiv(now, TICK_MILLIS) + ticks) * TICK_MILLIS;
+    if (due != lateAtMillis) {
+      Promise<Done> next = new Promise<>();
+      lane.schedule(due - now, () -> next.complete(Done.DONE));
+      late = next;
+      lateAtMillis = due;
+    }
+    Promise<Done> woken = new Promise<>();
+    reply.onDone(unused -> woken.complete(Done.DONE));
+    woken.follow(late);
+    return woken;
+  }
+
+  void noteReply(long tookNanos) {
+    usualNanos += (tookNanos - usualNanos) / REPLIES_AVERAGED;
+    credit = Math.min(CREDIT_MAX, credit + 1);
+  }
+
+  boolean mayHedge() {
+    return credit >= CALLS_PER_HEDGE;
+  }
+
+  void noteHedge() {
+    credit -= CALLS_PER_HEDGE;
+  }
+}
