@@ -77,6 +77,11 @@ final class TestLane implements Lane, AutoCloseable {
   }
 
   @Override
+  public long computedNanos() {
+    return 0;
+  }
+
+  @Override
   public FailingJobs failingJobs() {
     return failingJobs;
   }

@@ -1,7 +1,5 @@
 package org.branchgraph.sim;
 
-import org.branchgraph.sim.world.Machine;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -28,8 +26,10 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.log.SimReplication;
 import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.Machine;
 import org.branchgraph.sim.world.SimNetwork;
 import org.branchgraph.sim.world.World;
+import org.jspecify.annotations.Nullable;
 
 /** A whole cluster of real nodes in a simulated world. Use it from the world's script. */
 public final class SimCluster {

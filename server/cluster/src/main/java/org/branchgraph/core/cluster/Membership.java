@@ -363,9 +363,11 @@ public final class Membership {
         }
       }
     }
-    reports
-        .subList(reports.size() - self.getShardLanes(), reports.size())
-        .forEach(site -> report.addLanesBusy(site.busy()));
+    for (SiteReports site :
+        reports.subList(reports.size() - self.getShardLanes(), reports.size())) {
+      report.addLanesBusy(site.busy());
+      report.setLanesComputing(report.getLanesComputing() + site.computing());
+    }
     vitals.complete(report);
     return report;
   }

@@ -1,11 +1,11 @@
 package org.branchgraph.core.cluster;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +15,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Draft;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.placement.Cooldowns;
 import org.branchgraph.core.cluster.placement.Plan;
 import org.branchgraph.core.cluster.placement.Seat;
 import org.branchgraph.core.cluster.placement.SplitPoints;
@@ -70,7 +71,8 @@ class PlacementTest {
     CatalogView view = found(120, 5, 1);
     Map<String, Set<String>> neighbours = new HashMap<>();
     for (Shard shard : view.shards()) {
-      List<String> hosts = Roster.nodesOf(view, shard, null).stream().map(NodeRow::getHost).toList();
+      List<String> hosts =
+          Roster.nodesOf(view, shard, null).stream().map(NodeRow::getHost).toList();
       hosts.forEach(host -> neighbours.computeIfAbsent(host, any -> new HashSet<>()).addAll(hosts));
     }
     assertThat(neighbours.values()).allSatisfy(hosts -> assertThat(hosts).hasSizeGreaterThan(8));
@@ -93,7 +95,7 @@ class PlacementTest {
     Function<List<NodeReport>, Seat> target =
         reports -> {
           Census census = new Census(view, reports);
-          return new Plan(census, Set.of(), Set.of())
+          return new Plan(census, new Cooldowns())
               .target(Iterables.get(census.groups(), 1), lost, true);
         };
 

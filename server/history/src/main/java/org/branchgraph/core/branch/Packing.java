@@ -1,20 +1,17 @@
 package org.branchgraph.core.branch;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.AbstractIterator;
-import java.util.PriorityQueue;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Branch;
@@ -27,6 +24,7 @@ import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts new forks on few lanes, so that one log entry, one frame and one sync serve many commits.
@@ -152,7 +150,9 @@ final class Packing {
                   .thenComparingInt(room -> room.shard().getId()))
           .forEach(
               room ->
-                  rooms.computeIfAbsent(leaderOf(room.shard()), any -> new ArrayList<>()).add(room));
+                  rooms
+                      .computeIfAbsent(leaderOf(room.shard()), any -> new ArrayList<>())
+                      .add(room));
       Set<Leader> inUse = new HashSet<>();
       for (Shard shard : view.shards()) {
         if (view.rows(QUOTAS, shard.getId() + "/").values().stream()

@@ -65,7 +65,12 @@ public final class Rpc {
   /** When calls are next checked for their deadlines; the maximum for never. */
   private long checkNanos = Long.MAX_VALUE;
 
-  Rpc(Network network, Lane lane, int laneIndex, IntFunction<Rpc> localEndpoints, Relays.Shared relayed) {
+  Rpc(
+      Network network,
+      Lane lane,
+      int laneIndex,
+      IntFunction<Rpc> localEndpoints,
+      Relays.Shared relayed) {
     this.network = network;
     this.lane = lane;
     this.laneIndex = laneIndex;

@@ -37,6 +37,9 @@ public interface Lane extends Executor {
   /** How long it has waited for work, in all. */
   long idleNanos();
 
+  /** The processor time that it has had, in all. */
+  long computedNanos();
+
   Pace pace();
 
   /** Of the jobs of {@link #every}. */

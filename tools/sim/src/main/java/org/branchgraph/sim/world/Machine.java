@@ -28,6 +28,7 @@ public final class Machine {
   private final String name;
   private final long[] coresFreeAt;
   private double slowdown;
+  private double processorShare = 1;
   private long packetNanos;
   private long cardFreeAt;
   private long diskOperationNanos;
@@ -55,6 +56,11 @@ public final class Machine {
   /** Its cores take this many times as long as they did. */
   public void slowDown(double factor) {
     slowdown *= factor;
+  }
+
+  /** Other tenants get the rest of its cores' time. */
+  public void setProcessorShare(double share) {
+    processorShare = share;
   }
 
   /** In and out together. */
@@ -109,10 +115,14 @@ public final class Machine {
     for (int other = 1; other < coresFreeAt.length; other++) {
       core = coresFreeAt[other] < coresFreeAt[core] ? other : core;
     }
-    long cost = (long) (nanos * slowdown);
-    computedNanos += cost;
+    computedNanos += processorNanos(nanos);
+    long cost = (long) (processorNanos(nanos) / processorShare);
     coresFreeAt[core] = Math.max(coresFreeAt[core], world.nanos()) + cost;
     return coresFreeAt[core] - world.nanos();
+  }
+
+  long processorNanos(long realNanos) {
+    return (long) (realNanos * slowdown);
   }
 
   /** Returns how long one operation of the disk takes, behind those that are waiting. */

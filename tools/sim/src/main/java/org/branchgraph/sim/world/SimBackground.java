@@ -35,7 +35,7 @@ final class SimBackground implements Background {
         process.host().diskMillis() * MILLISECOND
             + world.random().nextLong(50 * MICROSECOND, 500 * MICROSECOND)
             + (process.host().machine() instanceof Machine machine ? machine.useDisk() : 0);
-    
+
     long before = world.random().nextLong(nanos);
     Runnable job =
         () -> {

@@ -39,6 +39,7 @@ final class SimLane implements Lane {
   private boolean turnDue;
   private long busyNanos;
   private long owedNanos;
+  private long withoutCoreNanos;
   private long lastTurnNanos;
   private int unpaidTasks;
 
@@ -81,6 +82,11 @@ final class SimLane implements Lane {
   @Override
   public long idleNanos() {
     return nanos() - busyNanos;
+  }
+
+  @Override
+  public long computedNanos() {
+    return busyNanos - withoutCoreNanos;
   }
 
   @Override
@@ -138,7 +144,10 @@ final class SimLane implements Lane {
       if (process.host().machine() instanceof Machine machine && process.isRunning()) {
         // A turn's cost is known only afterwards, so each pays for the tasks of the one before.
         long waking = world.nanos() == lastTurnNanos ? 0 : Machine.WAKE_NANOS;
-        wait += machine.compute(waking + unpaidTasks * Machine.TASK_NANOS);
+        long work = waking + unpaidTasks * Machine.TASK_NANOS;
+        long taken = machine.compute(work);
+        withoutCoreNanos += taken - machine.processorNanos(work);
+        wait += taken;
       }
       unpaidTasks = 0;
       busyNanos += wait;

@@ -1,8 +1,5 @@
 package org.branchgraph.sim.control;
 
-import org.branchgraph.sim.world.Machine;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.control.Checks.awaitSettled;
 import static org.branchgraph.sim.control.Checks.create;
@@ -12,8 +9,10 @@ import static org.branchgraph.sim.control.Checks.node;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +28,7 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.world.Machine;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.shard.route.LeaderReports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.route.LeaderReports;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;

@@ -26,7 +26,9 @@ public final class SiteReports {
   // Written on the site's lane.
   private long sampledNanos;
   private long sampledIdleNanos;
+  private long sampledComputedNanos;
   private volatile float busy;
+  private volatile float computingPart = 1;
 
   public SiteReports(Lane control, Site site) {
     this.control = control;
@@ -52,7 +54,13 @@ public final class SiteReports {
     return asked == null || asked.isDone() ? busy : 1;
   }
 
+  /** As {@link #busy}, without the time in which it waited for a core. */
+  public float computing() {
+    return busy() * computingPart;
+  }
+
   private void beginSample() {
+    sampledComputedNanos = site.lane().computedNanos();
     sampledNanos = site.lane().nanos();
     sampledIdleNanos = site.lane().idleNanos();
   }
@@ -61,6 +69,8 @@ public final class SiteReports {
     long elapsed = site.lane().nanos() - sampledNanos;
     if (elapsed >= SAMPLE_NANOS) {
       busy = Math.clamp(1 - (float) (site.lane().idleNanos() - sampledIdleNanos) / elapsed, 0, 1);
+      float computed = (float) (site.lane().computedNanos() - sampledComputedNanos) / elapsed;
+      computingPart = computed < busy ? computed / busy : 1;
       beginSample();
     }
     return site.report(rules);

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -18,13 +17,9 @@ final class Attendance {
   /** A retired node is expected to go. */
   private static final long RETIRED_SILENCE_MILLIS = 5000;
 
-  /** A node that is back has a backlog, and its shards' figures do not show their load yet. */
-  private static final long RETURN_MILLIS = 15_000;
-
   private static final long FIRST_START_MILLIS = 5000;
 
   private final Lane lane;
-  private final Map<String, Deadline> returning = new HashMap<>();
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private final Set<String> heard = new HashSet<>();
   private Deadline unbrokenUntil;
@@ -40,11 +35,7 @@ final class Attendance {
     }
     unbrokenUntil = lane.deadline(BREAK_MILLIS_MAX);
     for (NodeRow node : census.nodes()) {
-      NodeReport report = census.report(node.getAddress());
-      boolean answered = report != null;
-      if (report == null || report.getOverloaded()) {
-        returning.put(node.getAddress(), lane.deadline(RETURN_MILLIS));
-      }
+      boolean answered = census.report(node.getAddress()) != null;
       if (answered) {
         heard.add(node.getAddress());
         silentSinceNanos.remove(node.getAddress());
@@ -57,12 +48,6 @@ final class Attendance {
         plan.setAbsent(node, !answered);
       }
     }
-  }
-
-  /** The nodes that have missed a survey of late, or were overloaded. */
-  Set<String> returning() {
-    returning.values().removeIf(Deadline::passed);
-    return Set.copyOf(returning.keySet());
   }
 
   /** It has missed two surveys; or more, if it may be starting for the first time. */

@@ -3,7 +3,7 @@ package org.branchgraph.core.cluster.placement;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Predicate;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
@@ -31,18 +31,16 @@ final class Balancer {
     this.plan = plan;
   }
 
-  static void plan(Census census, Plan plan, boolean strained) {
+  static void plan(Census census, Plan plan) {
     Balancer balancer = new Balancer(plan);
     if (plan.isBusy()) {
       census.groups().forEach(balancer::keepStandIn);
     }
     if (!plan.isRepairing() && !plan.awaitsWarming()) {
       census.groups().forEach(balancer::bringHome);
-      if (!strained) {
-        balancer.evenCopysets();
-        plan.working().forEach(balancer::evenReplicas);
-        plan.working().forEach(balancer::evenLeaders);
-      }
+      balancer.evenCopysets();
+      plan.working().forEach(balancer::evenReplicas);
+      plan.working().forEach(balancer::evenLeaders);
     }
   }
 
@@ -92,11 +90,11 @@ final class Balancer {
     return from - to > Math.max(MARGIN * weight, DIFFERENCE_MIN * from);
   }
 
-  /** Whether the node has the time for what the group's leader does for it. */
+  /** Whether the node has the time for what the group's leader does, and that one to pass it on. */
   private boolean hasTime(Seat to, Census.Group group) {
     LaneLoads leader = plan.sender(group).lanes;
     double share = group.isIdle() ? 0 : leader.leading(group) + leader.following(group);
-    return to.lanes.busy(group) + share < BUSY_MAX;
+    return to.lanes.busy(group) + share < BUSY_MAX && leader.busy(group) < Relief.OVERLOADED;
   }
 
   /** Pairs the heaviest sets with the lightest. */
@@ -127,37 +125,29 @@ final class Balancer {
         .anyMatch(each -> plan.rehome(each, to, false, "to even the copysets"));
   }
 
-  /** Within a copyset that has more nodes than a shard has replicas. */
   private void evenReplicas(Seat from) {
     for (Census.Group group : from.groups) {
-      Copyset home = plan.home(group);
-      if (home != null && plan.isCalm(from) && isMovable(group)) {
-        List<Seat> lighter =
-            home.seats.stream()
-                .filter(to -> to.ready && to.hasDiskFor(group.bytes()) && hasTime(to, group))
-                .filter(to -> isWorthMoving(from.weight, to.weight, plan.weight(group)))
-                .toList();
-        Seat to = plan.target(group, from.memberOf(group), false, lighter);
-        if (to != null) {
-          plan.move(group, from.memberOf(group), to, "to even the nodes");
-          return;
-        }
+      Predicate<Seat> isLighter =
+          to -> hasTime(to, group) && isWorthMoving(from.weight, to.weight, plan.weight(group));
+      if (plan.isCalm(from)
+          && isMovable(group)
+          && new Remedies(plan, from, group)
+              .moveWithinCopyset(isLighter, false, "to even the nodes")) {
+        return;
       }
     }
   }
 
   private void evenLeaders(Seat from) {
     for (Census.Group group : from.groups) {
-      if (from.isPreferredBy(group) && plan.isCalm(from) && isMovable(group)) {
-        Optional<Seat> to =
-            plan.successors(group)
-                .filter(seat -> plan.isCalm(seat) && hasTime(seat, group))
-                .filter(seat -> from.leaders > seat.leaders + 1)
-                .min(Comparator.comparingInt(seat -> seat.leaders));
-        if (to.isPresent()) {
-          plan.prefer(group, to.get().memberOf(group));
-          return;
-        }
+      Predicate<Seat> leadsFewer =
+          to -> plan.isCalm(to) && hasTime(to, group) && from.leaders > to.leaders + 1;
+      if (from.isPreferredBy(group)
+          && plan.isCalm(from)
+          && isMovable(group)
+          && new Remedies(plan, from, group)
+              .handOver(leadsFewer, Comparator.comparingInt(seat -> seat.leaders))) {
+        return;
       }
     }
   }

@@ -1,7 +1,7 @@
 package org.branchgraph.core.cluster.placement;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
@@ -194,8 +194,8 @@ public final class Copysets {
   /**
    * Adds candidates until a shard would have its replicas. The largest zones and hosts give first,
    * so that few nodes are left over. Of equals it takes the hosts that share the fewest sets with
-   * those chosen, and then those far apart in the list, since hosts
-   * with neighbouring names are often cut off together.
+   * those chosen, and then those far apart in the list, since hosts with neighbouring names are
+   * often cut off together.
    */
   private List<NodeRow> fill(List<NodeRow> chosen, List<NodeRow> candidates) {
     Map<String, Long> zones = count(candidates, NodeRow::getZone);

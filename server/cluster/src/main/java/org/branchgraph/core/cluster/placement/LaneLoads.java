@@ -13,6 +13,12 @@ import org.branchgraph.core.log.Member;
  * measured time is put down to its shards in proportion to their requests.
  */
 final class LaneLoads {
+  /** Work that joins a busy lane shares its batches, and takes this part of its former time. */
+  static final double JOINING_COST = 0.5;
+
+  /** Load comes and goes, so much data moves only for much load. */
+  private static final long BYTES_PER_LANE_MAX = 32L << 30;
+
   private static final double FOLLOWER_SHARE_OF_COMMIT = 0.3;
   private static final double READ = 0.5;
 
@@ -34,6 +40,10 @@ final class LaneLoads {
       busy[lane] = report.getLanesBusy(lane);
       prices[lane] = busy[lane] / Math.max(1, work[lane]);
     }
+  }
+
+  static boolean isWorthCopying(Census.Group group, double share) {
+    return group.bytes() <= share * BYTES_PER_LANE_MAX;
   }
 
   private static double toFollow(Census.Group group) {

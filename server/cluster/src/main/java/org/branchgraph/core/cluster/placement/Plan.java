@@ -40,8 +40,8 @@ public final class Plan {
       String description, Predicate<CatalogView> holds, Consumer<Catalog.Update> action) {}
 
   private final Census census;
-  private final Set<String> lulled;
-  private final Set<String> stirred = new HashSet<>();
+  private final Cooldowns cooldowns;
+  private final Map<String, Machine> machines = new HashMap<>();
   private final boolean busy;
   private final List<NodeRow> staying;
   private final Map<String, Seat> seats = new LinkedHashMap<>();
@@ -52,15 +52,17 @@ public final class Plan {
   private final List<Step> steps = new ArrayList<>();
   private final ShardIds shardIds;
 
-  public Plan(Census census, Set<String> lulled, Set<String> returning) {
+  public Plan(Census census, Cooldowns cooldowns) {
     this.census = census;
-    this.lulled = lulled;
+    this.cooldowns = cooldowns;
     busy = census.isBusy();
     shardIds = new ShardIds(census.view);
     staying = Roster.staying(census.view);
     for (NodeRow node : census.nodes()) {
       String address = node.getAddress();
-      seats.put(address, new Seat(node, census, busy && returning.contains(address)));
+      Machine machine = machines.computeIfAbsent(node.getHost(), unused -> new Machine());
+      seats.put(
+          address, new Seat(node, census, busy && cooldowns.hasJustReturned(address), machine));
     }
     formCopysets();
     for (Census.Group group : census.groups()) {
@@ -156,17 +158,28 @@ public final class Plan {
 
   /** Whether the node may take part in a change that could wait. */
   boolean isCalm(Seat seat) {
-    String node = seat.node.getAddress();
-    return !busy || !(lulled.contains(node) || stirred.contains(node));
+    return !busy || !(cooldowns.hasJustChanged(seat.node.getAddress()) || seat.machine.isStarved());
   }
 
-  /** The nodes that take part in a change, under way or planned. */
-  Set<String> stirred() {
-    return stirred;
+  /** Whether the group has just regained its majority. */
+  boolean hasBacklog(Census.Group group) {
+    List<Member> members = group.row.getMembersList();
+    return 2 * members.stream().filter(each -> cooldowns.hasJustReturned(each.getNode())).count()
+        > members.size();
   }
 
-  private void stir(Seat... involved) {
-    Stream.of(involved).forEach(seat -> stirred.add(seat.node.getAddress()));
+  /** Of those that have enough work to tell. */
+  boolean haveMostMachinesCores() {
+    return 2 * atWork().filter(Machine::isStarved).count() < atWork().count();
+  }
+
+  boolean areMostOthersStarved(Machine one) {
+    List<Machine> others = atWork().filter(other -> !other.equals(one)).toList();
+    return 2 * others.stream().filter(Machine::isStarved).count() > others.size();
+  }
+
+  private Stream<Machine> atWork() {
+    return machines.values().stream().filter(Machine::hasWork);
   }
 
   /** How many nodes are not being retired. */
@@ -249,7 +262,7 @@ public final class Plan {
   }
 
   private void noteCopy(Census.Group group, @Nullable Member leaving, Seat to) {
-    stir(sender(group), to);
+    cooldowns.noteChange(sender(group), to);
     sender(group).sending++;
     to.receiving++;
     carry(to, group, leaving, 1);
@@ -281,7 +294,7 @@ public final class Plan {
     Seat former = seat(group.row.getMembers(0));
     shift(group, former.lanes, seat(leader).lanes, former.lanes.leading(group));
     former.leaders--;
-    stir(former, seat(leader));
+    cooldowns.noteChange(former, seat(leader));
     seat(leader).leaders++;
     decide(
         group,
@@ -308,7 +321,7 @@ public final class Plan {
     int child = inside ? shardIds.next(id -> group.isIdle() || to.lanes.laneOf(id) == lane) : 0;
     if (child != 0) {
       Member leader = to.memberOf(group);
-      stir(sender(group), to);
+      cooldowns.noteChange(sender(group), to);
       double half = sender(group).lanes.leading(group) / 2;
       sender(group).lanes.add(group.id(), -half);
       to.lanes.add(child, half);

@@ -1,7 +1,9 @@
 package org.branchgraph.core.cluster.placement;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.ReplicaReport;
@@ -34,6 +36,7 @@ public final class Seat {
 
   final List<Census.Group> groups = new ArrayList<>();
   final LaneLoads lanes;
+  final Machine machine;
 
   /** What it holds and what is free, together. */
   private final double diskBytes;
@@ -53,13 +56,15 @@ public final class Seat {
   /** The plan changes its row, which one update can do only once. */
   boolean rowChanged;
 
-  Seat(NodeRow node, Census census, boolean returning) {
+  Seat(NodeRow node, Census census, boolean returning, Machine machine) {
     this.node = node;
+    this.machine = machine;
     NodeReport report = census.report(node.getAddress());
     NodeReport said = report == null ? NodeReport.getDefaultInstance() : report;
     available = report != null && !said.getDraining() && !node.getRetiring() && !node.getAbsent();
     working = available && !said.getWarming();
     ready = working && !returning && !node.getSlow();
+    machine.add(said);
     lanes = new LaneLoads(said, census.groupsOn(node));
     double held = said.getReplicasList().stream().mapToDouble(ReplicaReport::getBytes).sum();
     diskBytes = Math.max(1, held + said.getDiskUse().getFreeBytes());
@@ -67,6 +72,25 @@ public final class Seat {
 
   static double weightOf(Census.Group group, Rules rules) {
     return 1 + FULL_SHARD * group.bytes() / rules.getSplitBytes();
+  }
+
+  /** The busiest first. */
+  List<Census.Group> shardsAtWorkOn(int lane) {
+    return groups.stream()
+        .filter(group -> group.id() != CatalogMachine.GROUP && !group.isIdle())
+        .filter(group -> lanes.laneOf(group.id()) == lane)
+        .sorted(Comparator.comparingDouble(group -> -share(group)))
+        .toList();
+  }
+
+  /** Of its lane's time here. */
+  double share(Census.Group group) {
+    return lanes.following(group) + (isPreferredBy(group) ? lanes.leading(group) : 0);
+  }
+
+  /** The share of a lane's time that leading it would take, if that lane had a core to itself. */
+  double costOfLeading(Census.Group group) {
+    return lanes.leading(group) / machine.stretch();
   }
 
   double diskShare() {

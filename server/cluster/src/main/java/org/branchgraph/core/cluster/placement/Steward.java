@@ -21,9 +21,9 @@ public final class Steward {
   private final Survey survey;
   private final Attendance attendance;
   private final Relief relief;
-  private final Lulls lulls;
+  private final Cooldowns cooldowns = new Cooldowns();
   private final Stragglers stragglers;
-  private final Outages outages;
+  private final Repacking repacking;
   private final Eras eras;
 
   public Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
@@ -33,9 +33,8 @@ public final class Steward {
     this.survey = survey;
     attendance = new Attendance(lane);
     eras = new Eras(lane, clock, survey);
-    outages = new Outages(lane);
+    repacking = new Repacking(lane);
     stragglers = new Stragglers(lane);
-    lulls = new Lulls(lane);
     relief = new Relief(lane);
   }
 
@@ -45,19 +44,19 @@ public final class Steward {
 
   private void round() {
     Census census = survey.census();
-    Plan plan = new Plan(census, lulls.current(), attendance.returning());
+    cooldowns.beginRound(census, lane.nanos());
+    Plan plan = new Plan(census, cooldowns);
     attendance.take(census, plan);
     Absences.plan(census, attendance, plan, clock.now());
     eras.plan(census, plan);
     Repairs.plan(census, attendance, plan);
     stragglers.plan(census, plan);
-    outages.take(census);
-    if (census.rules.getBalance() && !outages.isRecovering()) {
+    if (census.rules.getBalance()) {
       Ranges.plan(census, plan, clock.now());
       relief.plan(census, plan);
-      Balancer.plan(census, plan, relief.isStrained());
+      repacking.plan(census, plan);
+      Balancer.plan(census, plan);
     }
-    lulls.begin(plan.stirred());
     plan.record(catalog, lane.deadline(UPDATE_MILLIS));
   }
 }

@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster.placement;
 
-import java.util.Comparator;
 import java.util.OptionalLong;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.NodeReport;
@@ -47,6 +46,7 @@ final class Stragglers {
           && changed.extend(node) >= (slow ? RECOVERED_AFTER_MILLIS : SLOW_AFTER_MILLIS)
           && !seat.rowChanged) {
         plan.setSlow(seat.node, late);
+        slow = late;
       }
       if (slow) {
         seat.groups.forEach(group -> handOver(plan, seat, group));
@@ -81,10 +81,7 @@ final class Stragglers {
 
   private static void handOver(Plan plan, Seat from, Census.Group group) {
     if (from.isPreferredBy(group) && plan.isFree(group)) {
-      plan.successors(group)
-          .filter(seat -> !seat.equals(from))
-          .min(Comparator.comparingDouble(seat -> seat.lanes.busy(group)))
-          .ifPresent(seat -> plan.prefer(group, seat.memberOf(group)));
+      var unused = new Remedies(plan, from, group).handOver(any -> true);
     }
   }
 }

@@ -18,8 +18,8 @@
  * </ul>
  *
  * <p>{@link org.branchgraph.core.shard.route.Router} is the way in. Each lane has its own, and they
- * share the node's {@link org.branchgraph.core.shard.route.Peers}, so that what one lane has learned
- * or spent holds for all.
+ * share the node's {@link org.branchgraph.core.shard.route.Peers}, so that what one lane has
+ * learned or spent holds for all.
  */
 @NullMarked
 package org.branchgraph.core.shard.route;

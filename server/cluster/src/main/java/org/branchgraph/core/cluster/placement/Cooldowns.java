@@ -1,0 +1,43 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.branchgraph.core.cluster.status.Census;
+
+/**
+ * The nodes whose figures cannot be trusted yet. A handover or a copy delays some requests, and
+ * leaves caches cold. A node that was away has a backlog, which looks like overload. To act on such
+ * figures would only prolong what caused them.
+ */
+public final class Cooldowns {
+  private static final long AFTER_CHANGE_NANOS = 4_000_000_000L;
+  private static final long AFTER_ABSENCE_NANOS = 15_000_000_000L;
+
+  private final Map<String, Long> changedNanos = new HashMap<>();
+  private final Map<String, Long> missedNanos = new HashMap<>();
+  private long nowNanos;
+
+  void beginRound(Census census, long nanos) {
+    nowNanos = nanos;
+    census.nodes().stream()
+        .filter(node -> census.report(node.getAddress()) == null)
+        .forEach(node -> missedNanos.put(node.getAddress(), nanos));
+    changedNanos.values().removeIf(since -> nanos - since > AFTER_CHANGE_NANOS);
+    missedNanos.values().removeIf(since -> nanos - since > AFTER_ABSENCE_NANOS);
+  }
+
+  void noteChange(Seat... involved) {
+    Stream.of(involved).forEach(seat -> changedNanos.put(seat.node.getAddress(), nowNanos));
+  }
+
+  /** If so, changes that can wait do. */
+  boolean hasJustChanged(String node) {
+    return changedNanos.containsKey(node);
+  }
+
+  /** If so, it is given no work that another node can keep. */
+  boolean hasJustReturned(String node) {
+    return missedNanos.containsKey(node);
+  }
+}

@@ -1,0 +1,42 @@
+package org.branchgraph.core.cluster.placement;
+
+import org.branchgraph.core.cluster.NodeReport;
+
+/**
+ * The nodes with one {@code --host}, which share its cores.
+ *
+ * <p>A lane that has work all the time may be doing too much, or may be waiting for a core. The two
+ * need opposite remedies. A split gives the first a second lane, but gives the second only more
+ * threads to wait behind, and smaller batches, so that each commit costs more. They are told apart
+ * by the processor time that the lanes really got.
+ */
+final class Machine {
+  /** Pauses of the JVM and of a virtual machine's host stretch work by up to a quarter. */
+  private static final double STARVED_STRETCH = 1.5;
+
+  /** The times of lanes with less work than this are mostly noise. */
+  private static final double BUSY_MIN = 0.25;
+
+  private double busy;
+  private double computing;
+
+  void add(NodeReport node) {
+    if (node.hasLanesComputing()) {
+      busy += node.getLanesBusyList().stream().mapToDouble(share -> share).sum();
+      computing += node.getLanesComputing();
+    }
+  }
+
+  boolean hasWork() {
+    return busy > BUSY_MIN;
+  }
+
+  /** How many times longer its lanes' work takes than it would with a core for each. */
+  double stretch() {
+    return hasWork() ? Math.max(1, busy / Math.max(computing, BUSY_MIN / 2)) : 1;
+  }
+
+  boolean isStarved() {
+    return stretch() > STARVED_STRETCH;
+  }
+}
