@@ -13,7 +13,6 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Get;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -197,9 +196,6 @@ class ContentionTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "each takes its turn for a few round trips, and only then may the next one read",
-      failsWith = "expected: 0L")
   void transactionsThatComeFasterThanOneEntityServesThemAreNotRefused() {
     Seeds.run(
         1,

@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction.snapshot;
 
-import static org.branchgraph.core.runtime.Failure.Kind.CONTENDED;
 
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +18,7 @@ import org.branchgraph.core.transaction.commit.Participants;
 
 /**
  * One strong transaction's leases on busy entities. A read takes those that are free, and is turned
- * back from one that is not. Unless it is the older or has read under them, the transaction then
+ * back from one that is not. Unless it is the older, or has read under one or queued for it, the transaction then
  * gives its leases back and queues with empty hands: in a long queue they would end unused, and
  * hold up others.
  */
@@ -36,7 +35,7 @@ final class Leases {
   /** Where it may have a lease. */
   private final Set<Span> held = new LinkedHashSet<>(0);
 
-  /** It has read under a lease, and so cannot give that back. */
+  /** It has read under a lease or has queued for it, and so does not give that back. */
   private boolean inUse;
 
   Leases(Router router, int layer, Claim claim) {
@@ -55,7 +54,7 @@ final class Leases {
   /**
    * Waits for the lease that a read of these spans lacked, and returns a stamp to read at. It
    * spends at most half of its time on that, so that no lease goes to a caller who is about to give
-   * up.
+   * up, and then returns 0.
    */
   long queue(Contention contention, List<Span> spans, Deadline deadline) {
     Span contended = Span.of(contention.getSpan());
@@ -78,10 +77,11 @@ final class Leases {
       request.setWaitMillis((int) Math.min(ASK_MILLIS, patience.millisLeft()));
       long stamp = ask(contended.position(layer), request.build(), deadline);
       if (stamp != 0) {
+        inUse = true;
         return stamp;
       }
     }
-    throw CONTENDED.because("many transactions are queuing for the same entity");
+    return 0;
   }
 
   private long ask(long position, TurnRequest request, Deadline deadline) {

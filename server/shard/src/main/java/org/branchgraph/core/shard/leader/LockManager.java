@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.leader;
 
+import java.util.Collections;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * it only for a moment, then readers that hold a lease elsewhere, then the others, each kind oldest
  * first. A request that holds locks and has waited for a while may be in a deadlock, and then the
  * younger side gives way: a lease is revoked, and a prepare aborts.
+ *
+ * <p>A reader normally has an entity to itself, because of two that share it and both write it, one
+ * must run again. That costs more than a short wait, and less than a long one. So those who have
+ * waited long, or who hold up another entity meanwhile, share it, unless its readers all tend to
+ * write it. A commit that writes the entity waits for all of them, so those that only read it pass.
  */
 public final class LockManager {
   /** Several round trips on a busy network: a lease that ends early costs a retry. */
@@ -34,6 +40,9 @@ public final class LockManager {
 
   /** About as long as an ordinary holder keeps its locks. */
   private static final long DEADLOCK_MILLIS = 10;
+
+  /** See journal/design/shared-leases.md for what other values gave. */
+  private static final long SHARE_AFTER_MILLIS = 30;
 
   private enum Kind {
     COMMIT,
@@ -70,6 +79,7 @@ public final class LockManager {
   private final Locks locks;
   private final Proposer proposer;
   private final Long2ObjectMap<NavigableSet<Request>> queues = new Long2ObjectOpenHashMap<>();
+  private final ReaderHabits habits = new ReaderHabits();
   private long requests;
 
   LockManager(Lane lane, Locks locks, Proposer proposer) {
@@ -107,31 +117,48 @@ public final class LockManager {
 
   /** Whether a reader of the one entity could have a lease without waiting. */
   boolean isFree(Footprint read, Claim claim) {
-    return othersLease(read, claim) == null
-        && ahead(new Request(Kind.READER, claim, read, false)) == null;
+    return leaseOf(claim, read.position(0)) != null
+        || (othersLease(read, claim) == null
+            && ahead(new Request(Kind.READER, claim, read, false)) == null);
   }
 
   /** Waits for a lease, and says whether it came in time. */
   boolean awaitLease(Footprint read, Claim claim, boolean holding, Deadline patience) {
     Request request = new Request(holding ? Kind.HOLDING_READER : Kind.READER, claim, read, false);
-    boolean free = await(request, patience, () -> othersLease(read, claim));
+    long position = read.position(0);
+    habits.noteQueue(position);
+    Deadline alone = lane.deadline(holding ? 0 : SHARE_AFTER_MILLIS);
+    boolean free = await(request, patience, () -> leaseInTheWay(position, claim, alone.passed()));
     if (free) {
       lease(read, claim);
     }
     return free;
   }
 
-  /** The entity must be free. Reading it again does not make the lease longer. */
+  /** Two retries never share, since both have probably just tried to write the entity. */
+  private Locks.@Nullable Hold leaseInTheWay(long position, Claim claim, boolean wouldShare) {
+    if (leaseOf(claim, position) != null) {
+      return null;
+    }
+    boolean shares = wouldShare && habits.isWorthSharing(position);
+    return locks.first(
+        position, hold -> hold.isLease && (!shares || (isRetry(claim) && isRetry(hold.claim))));
+  }
+
+  private static boolean isRetry(@Nullable Claim claim) {
+    return claim != null && claim.getRetries() > 0;
+  }
+
+  /** It must be the reader's turn. Reading it again does not make the lease longer. */
   void lease(Footprint read, Claim claim) {
     long position = read.position(0);
     if (locks.first(
             position, hold -> hold.isLeaseOf(claim) && hold.footprint.readsAllOf(read, position))
         == null) {
-      Invariants.check(othersLease(read, claim) == null, "an entity is leased to one reader");
       Locks.Hold lease = locks.lease(read, claim);
       lane.schedule(
           LEASE_MILLIS << Math.min(claim.getRetries(), LEASE_DOUBLINGS_MAX),
-          () -> locks.release(lease));
+          () -> end(lease, false));
     }
   }
 
@@ -139,8 +166,15 @@ public final class LockManager {
     for (int i = 0; i < footprint.size() && locks.hasLeases(); i++) {
       long position = footprint.position(i);
       for (Locks.Hold own = leaseOf(claim, position); own != null; own = leaseOf(claim, position)) {
-        locks.release(own);
+        end(own, own.footprint.readsWritesOf(footprint, position));
       }
+    }
+  }
+
+  private void end(Locks.Hold lease, boolean wrote) {
+    if (!lease.released.isDone()) {
+      habits.noteEnd(lease.footprint.position(0), wrote);
+      locks.release(lease);
     }
   }
 
@@ -163,6 +197,8 @@ public final class LockManager {
           return true;
         } else if (patience.passed()) {
           return false;
+        } else if (hold != null && endsTie(request, hold)) {
+          continue;
         } else if (suspicion == null) {
           suspicion = holdsLocks(request) ? patience.within(DEADLOCK_MILLIS) : patience;
         } else if (suspicion.passed() && revokesOrAborts(request, hold, ahead)) {
@@ -180,6 +216,25 @@ public final class LockManager {
     } finally {
       leave(request);
     }
+  }
+
+  /** Two who share an entity and both write it are in a deadlock for certain. */
+  private boolean endsTie(Request request, Locks.Hold theirs) {
+    if (request.kind != Kind.COMMIT || !theirs.isLease) {
+      return false;
+    }
+    long position = theirs.footprint.position(0);
+    Locks.Hold own = leaseOf(request.claim, position);
+    for (Request other : queues.getOrDefault(position, Collections.emptyNavigableSet())) {
+      if (own == null || other.kind != Kind.COMMIT) {
+        break;
+      } else if (theirs.isLeaseOf(other.claim)
+          && own.footprint.readsWritesOf(other.footprint, position)) {
+        end(Claims.OLDEST_FIRST.compare(request.claim, other.claim) < 0 ? theirs : own, true);
+        return true;
+      }
+    }
+    return false;
   }
 
   private void awaitHolder(Request request, Locks.Hold hold, Deadline patience) {
