@@ -34,6 +34,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.RecentUsers;
 import org.branchgraph.core.shard.index.IndexMemory;
 import org.branchgraph.core.shard.index.IndexService;
 import org.branchgraph.core.shard.route.Peers;
@@ -52,6 +53,7 @@ public final class Node {
   private final ClusterClock clock;
   private final Membership membership;
   private final HeapBudget heap;
+  private final RecentUsers recentUsers = new RecentUsers();
   private final IndexMemory indexMemory;
   private final TokenCopy tokenCopy;
   private final String nodeTokenHash;
@@ -103,6 +105,7 @@ public final class Node {
             router,
             cache,
             heap,
+            recentUsers,
             open -> new Cypher(open, router, heap.heapBytes()));
     Api api = new Api();
     Services services =

@@ -10,6 +10,8 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.LaneShares;
+import org.branchgraph.core.runtime.RecentUsers;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.commit.AddWindows;
@@ -51,6 +53,7 @@ public final class Gateway {
       Router router,
       InheritedCache cache,
       HeapBudget heap,
+      RecentUsers recentUsers,
       QueryEngine.Factory queries) {
     this.rpc = rpc;
     this.heap = heap;
@@ -95,7 +98,8 @@ public final class Gateway {
             new TimeChecks(rpc, catalog, clock, referrals),
             new Resolver(catalog, views, outcomes),
             transactions,
-            new StartQueue(rpc.lane(), shardWindows, addWindows),
+            new StartQueue(
+                rpc.lane(), new LaneShares(rpc.lane(), recentUsers), shardWindows, addWindows),
             heap,
             queries);
   }

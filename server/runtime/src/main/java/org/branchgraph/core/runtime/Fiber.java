@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import com.google.common.base.Throwables;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +57,13 @@ public final class Fiber implements Runnable {
     long recordsBeforeStep;
   }
 
-  private final Lane lane;
   private final Object continuation;
 
+  /** Queues its next step on its lane. */
+  private Executor scheduler;
+
   private Fiber(Lane lane, Runnable body) {
-    this.lane = lane;
+    scheduler = lane;
     try {
       continuation = (Object) CREATE.invokeExact(body);
     } catch (Throwable e) {
@@ -84,6 +87,18 @@ public final class Fiber implements Runnable {
 
   static Fiber current() {
     return Invariants.present(RUNNING.get().fiber, "a fiber to wait in");
+  }
+
+  /** While the work runs, the calling fiber's steps reach its lane by way of the scheduler. */
+  public static <T> T scheduledBy(Executor scheduler, Supplier<T> work) {
+    Fiber fiber = current();
+    Executor before = fiber.scheduler;
+    fiber.scheduler = scheduler;
+    try {
+      return work.get();
+    } finally {
+      fiber.scheduler = before;
+    }
   }
 
   /** Suspends the calling fiber until the tasks that are queued on its lane have run. */
@@ -123,7 +138,7 @@ public final class Fiber implements Runnable {
 
   /** Queued rather than run at once, so that whoever ends a promise is not re-entered. */
   void wake() {
-    lane.execute(this);
+    scheduler.execute(this);
   }
 
   @Override

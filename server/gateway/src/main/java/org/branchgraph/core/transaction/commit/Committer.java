@@ -21,6 +21,7 @@ import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Attempt;
@@ -115,7 +116,7 @@ public final class Committer {
             deadline,
             map -> {
               permit(author, map, whole);
-              return attempt(map, whole.setAttempt(++attempts).build());
+              return attempt(map, whole.setAttempt(++attempts).build(), author.user());
             });
       } catch (Failure failure) {
         if (failure.kind() == UNORDERED) {
@@ -178,16 +179,19 @@ public final class Committer {
             () -> requireSmallEnough(Participants.split(map, whole, coordinator)));
   }
 
-  private long attempt(CatalogView map, CommitRequest whole) {
+  private long attempt(CatalogView map, CommitRequest whole, String user) {
     List<Share> parts = split(map, whole);
     // One that waits for a leader must keep nobody else waiting.
     leadersOf(parts);
-    Window.Applicant applicant = new Window.Applicant(whole.getId().getClient(), retried, deadline);
+    Window.Applicant applicant =
+        new Window.Applicant(user, whole.getId().getClient(), retried, deadline);
     retried = true;
     LongSupplier send =
         () -> {
           shardWindows.pass(parts, applicant);
-          return room.withRoomFor(parts, deadline, () -> send(parts));
+          // Once it holds locks others wait for it, so it no longer waits for its user's turn.
+          return room.withRoomFor(
+              parts, deadline, () -> Fiber.scheduledBy(router.lane(), () -> send(parts)));
         };
     return whole.getOperationsCount() > 0 && map.onlyShardOf(whole.getLayer()) == null
         ? addWindows.during(whole, applicant, send)

@@ -5,16 +5,16 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Queue;
 import java.util.Set;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.LaneShares;
 
 /**
  * Lets new transactions into a lane only as fast as it finishes older work: after every few, all
  * other tasks get a turn. So under overload the queue stands here, where nothing has been spent on
- * it, and heartbeats, replies and transactions under way do not wait in it. Sessions take turns, so
- * one that floods the lane delays only itself.
+ * it, and heartbeats, replies and transactions under way do not wait in it. Users take turns, as do
+ * each user's sessions, so one that floods the lane delays only itself.
  */
 public final class StartQueue {
   /** A commit passes through lanes about ten times, and is overdue after 700 ms. */
@@ -38,19 +38,27 @@ public final class StartQueue {
   private static final Runnable NOTHING = () -> {};
 
   private final Lane lane;
+  private final LaneShares shares;
   private final ShardWindows shardWindows;
   private final AddWindows addWindows;
-  private final Queue<Line> turns = new ArrayDeque<>();
+  private final Turns<Line> turns = new Turns<>();
   private int startsPerRound = STARTS_PER_ROUND_MAX;
   private int startsLeft = startsPerRound;
 
   /** Lines that wait for their clients' commits to get on. */
   private final Set<Line> paused = new HashSet<>();
 
-  public StartQueue(Lane lane, ShardWindows shardWindows, AddWindows addWindows) {
+  public StartQueue(
+      Lane lane, LaneShares shares, ShardWindows shardWindows, AddWindows addWindows) {
     this.shardWindows = shardWindows;
     this.addWindows = addWindows;
     this.lane = lane;
+    this.shares = shares;
+  }
+
+  /** For the requests that have started, and are long. */
+  public LaneShares shares() {
+    return shares;
   }
 
   public boolean isEmpty() {
@@ -76,7 +84,7 @@ public final class StartQueue {
 
   private void startWaiting() {
     while (startsLeft > 0 && !turns.isEmpty()) {
-      Line line = turns.remove();
+      Line line = turns.next();
       if (line.isHeldBack()) {
         line.pause();
       } else {
@@ -87,6 +95,7 @@ public final class StartQueue {
 
   /** One session's requests. */
   public final class Line {
+    private final String user;
     private final Starter starter;
     private final Deque<Waiting> waiting = new ArrayDeque<>(1);
     private final LongSet transactions = new LongOpenHashSet(0);
@@ -94,11 +103,13 @@ public final class StartQueue {
     /** As its last commit has it. */
     private long client;
 
-    public Line(Starter starter) {
+    public Line(String user, Starter starter) {
+      this.user = user;
       this.starter = starter;
     }
 
     public void add(Request request, long travelledMillis) {
+      shares.noteRequest(user);
       client = request.hasCommit() ? request.getCommit().getId().getClient() : client;
       boolean isNewWork = request.hasBegin() || request.hasResolve();
       if (!isNewWork && !transactions.contains(request.getTransaction())) {
@@ -108,7 +119,7 @@ public final class StartQueue {
         starter.start(request, travelledMillis, 0);
       } else {
         if (waiting.isEmpty()) {
-          turns.add(this);
+          turns.add(user, this);
         }
         waiting.add(new Waiting(request, travelledMillis, lane.nanos(), NOTHING));
         transactions.add(request.getTransaction());
@@ -126,7 +137,7 @@ public final class StartQueue {
           PAUSE_MILLIS,
           () -> {
             if (paused.remove(this)) {
-              turns.add(this);
+              turns.add(user, this);
               startWaiting();
             }
           });
@@ -136,7 +147,7 @@ public final class StartQueue {
       Waiting next = waiting.remove();
       transactions.remove(next.request().getTransaction());
       if (!waiting.isEmpty()) {
-        turns.add(this);
+        turns.add(user, this);
       }
       long waitedMillis = (lane.nanos() - next.sinceNanos()) / 1_000_000;
       if (starter.start(next.request(), next.travelledMillis(), waitedMillis)) {
@@ -167,7 +178,7 @@ public final class StartQueue {
     }
 
     public void clear() {
-      turns.remove(this);
+      turns.remove(user, this);
       paused.remove(this);
       transactions.clear();
       while (!waiting.isEmpty()) {

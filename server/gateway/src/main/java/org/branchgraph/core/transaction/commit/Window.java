@@ -4,15 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Promise;
 
 /**
- * Lets only so many commits be on their way at once. The others wait, and their clients take turns,
- * so one that floods it delays mostly itself.
+ * Lets only so many commits be on their way at once. The others wait, and their users take turns,
+ * as do each user's clients. So one that floods it delays mostly itself.
  */
 final class Window {
   /**
@@ -20,9 +19,12 @@ final class Window {
    *
    * @param retried it has had one before, and so goes ahead of its client's others
    */
-  record Applicant(long client, boolean retried, Deadline deadline) {}
+  record Applicant(String user, long client, boolean retried, Deadline deadline) {}
 
-  private final SequencedMap<Long, Deque<Promise<Boolean>>> waiting = new LinkedHashMap<>();
+  private record Client(String user, long id, Deque<Promise<Boolean>> places) {}
+
+  private final Map<Long, Client> waiting = new LinkedHashMap<>();
+  private final Turns<Client> turns = new Turns<>();
   private int size;
   private int taken;
   private int entering;
@@ -56,19 +58,23 @@ final class Window {
       return Promise.of(true);
     }
     Promise<Boolean> place = new Promise<>();
-    Deque<Promise<Boolean>> own =
-        waiting.computeIfAbsent(applicant.client(), unused -> new ArrayDeque<>());
+    Client own = waiting.get(applicant.client());
+    if (own == null) {
+      own = new Client(applicant.user(), applicant.client(), new ArrayDeque<>());
+      waiting.put(own.id(), own);
+      turns.add(own.user(), own);
+    }
     if (applicant.retried()) {
-      own.addFirst(place);
+      own.places().addFirst(place);
     } else {
-      own.addLast(place);
+      own.places().addLast(place);
     }
     return place;
   }
 
   int waitingOf(long client) {
-    Deque<Promise<Boolean>> own = waiting.get(client);
-    return own == null ? 0 : own.size();
+    Client own = waiting.get(client);
+    return own == null ? 0 : own.places().size();
   }
 
   int size() {
@@ -88,10 +94,12 @@ final class Window {
     taken -= places;
     size = newSize;
     while (taken < size && !waiting.isEmpty()) {
-      Map.Entry<Long, Deque<Promise<Boolean>>> next = waiting.pollFirstEntry();
-      Promise<Boolean> place = next.getValue().remove();
-      if (!next.getValue().isEmpty()) {
-        waiting.put(next.getKey(), next.getValue());
+      Client next = turns.next();
+      Promise<Boolean> place = next.places().remove();
+      if (next.places().isEmpty()) {
+        waiting.remove(next.id());
+      } else {
+        turns.add(next.user(), next);
       }
       if (!place.isDone()) {
         taken++;
@@ -101,7 +109,9 @@ final class Window {
   }
 
   void turnAway(Failure reason) {
-    waiting.values().forEach(own -> own.forEach(place -> place.fail(reason)));
+    while (!turns.isEmpty()) {
+      turns.next().places().forEach(place -> place.fail(reason));
+    }
     waiting.clear();
   }
 }

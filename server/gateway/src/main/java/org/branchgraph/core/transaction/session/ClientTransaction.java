@@ -23,6 +23,7 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.LaneShares;
 import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.Transactions;
@@ -43,11 +44,15 @@ final class ClientTransaction {
   private static final int LATE_COMMITS_MAX = 2;
   private static final long RESEND_MILLIS_MAX = 30_000;
 
+  /** In entities read, or in edits. */
+  private static final int SHORT_REQUEST_MAX = 256;
+
   final long beganNanos;
 
   private final Transactions transactions;
   private final Views views;
   private final Admission admission;
+  private final LaneShares shares;
   private final HeapBudget heap;
   private final QueryEngine.Factory queryEngines;
   private final Caller caller;
@@ -74,6 +79,7 @@ final class ClientTransaction {
       Transactions transactions,
       Views views,
       Admission admission,
+      LaneShares shares,
       HeapBudget heap,
       QueryEngine.Factory queryEngines,
       Caller caller,
@@ -82,6 +88,7 @@ final class ClientTransaction {
     this.transactions = transactions;
     this.views = views;
     this.admission = admission;
+    this.shares = shares;
     this.heap = heap;
     this.queryEngines = queryEngines;
     this.caller = caller;
@@ -140,7 +147,7 @@ final class ClientTransaction {
       }
       open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
       // Read afterwards: a rollback may end the transaction while the operation waits.
-      over = operate(open, request, late, reply) || over;
+      over = operateInTurn(open, request, late, reply) || over;
       if (!request.hasCommit() && open.snapshot() != 0) {
         open.layers().requireUnerased();
         Quarantine.requireWhole(open.layers().branch(), open.snapshot());
@@ -230,6 +237,21 @@ final class ClientTransaction {
               : new Plan.UserEdit(edit));
     }
     return new Checked(steps, bytes);
+  }
+
+  private boolean operateInTurn(Transaction open, Request request, boolean late, ReplyDraft reply) {
+    return mayBeLong(request)
+        ? shares.run(caller.user(), () -> operate(open, request, late, reply))
+        : operate(open, request, late, reply);
+  }
+
+  private boolean mayBeLong(Request request) {
+    return switch (request.getOperationCase()) {
+      case SCAN, TRAVERSE, FRAME, QUERY -> true;
+      case GET -> request.getGet().getIdsCount() > SHORT_REQUEST_MAX;
+      case COMMIT -> edits > SHORT_REQUEST_MAX;
+      case LINKS, ROLLBACK, RESOLVE, OPERATION_NOT_SET -> false;
+    };
   }
 
   /** Returns whether that ended the transaction. */

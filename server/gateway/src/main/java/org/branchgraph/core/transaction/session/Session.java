@@ -87,7 +87,7 @@ public final class Session {
     this.caller = caller;
     this.client = client;
 
-    line = starts.new Line(this::start);
+    line = starts.new Line(caller.user(), this::start);
     heardNanos = lane.nanos();
     nodesDueNanos = heardNanos;
   }

@@ -62,6 +62,7 @@ public final class Sessions {
                 transactions,
                 resolver.views(),
                 admission,
+                starts.shares(),
                 heap,
                 queries,
                 caller,

@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction.snapshot;
 
-
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,9 +17,9 @@ import org.branchgraph.core.transaction.commit.Participants;
 
 /**
  * One strong transaction's leases on busy entities. A read takes those that are free, and is turned
- * back from one that is not. Unless it is the older, or has read under one or queued for it, the transaction then
- * gives its leases back and queues with empty hands: in a long queue they would end unused, and
- * hold up others.
+ * back from one that is not. Unless it is the older, or has read under one or queued for it, the
+ * transaction then gives its leases back and queues with empty hands: in a long queue they would
+ * end unused, and hold up others.
  */
 final class Leases {
   private static final long RELEASE_MILLIS = 1000;

@@ -1,10 +1,10 @@
 package org.branchgraph.core.shard.leader;
 
-import java.util.Collections;
 import static org.branchgraph.core.runtime.Failure.Kind.LOCKED;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
