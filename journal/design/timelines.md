@@ -117,9 +117,15 @@ The first version checked only in plans. A test then merged a study before any s
 A plan costs two more small log entries on each shard of its branches and their ancestors, and one more catalog read and update, whatever the size of the data. Those shards need a leader, also the ancestors'.
 A shard that lacks a mark counts as having lost something even if it was idle, and the loss applies to all branches, as after a revival.
 
+A partner had the same fault. With an incoming sync between its snapshots, its mirror lacked records for good, in 8 of 8 seeds. So publishing marks the mirror's shards too, at the same price for each round of up to 1,000 runs.
+So does each call that stores chunks, for the shards that those lie on, since the snapshots may fall within one long sync.
+A loss quarantines their mirrors, as a revival does. Reads cannot afford the check, so the sync janitor makes it for all marked shards once in each era.
+Its first version found nothing in 7 of 8 seeds, because the node's copy of the catalog was still behind. Every check now refreshes that.
+
 ## What it does not cover
 
-The marks are on a source's own branches. A *partner* whose nodes are put back from snapshots with an incoming sync between them has not been examined.
+- A read of such a mirror between the partner's start and the janitor's check, which waits for all marked shards to have leaders.
+- Writable branches are not quarantined, as they are after a revival. They lack what their shards' snapshots lack, and so does a fork of a damaged mirror.
 
 ## Tests
 

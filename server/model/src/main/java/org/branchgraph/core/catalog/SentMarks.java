@@ -6,8 +6,9 @@ import com.google.common.collect.TreeRangeMap;
 import java.util.Collection;
 
 /**
- * The stamp of the last sync, export or backup that each shard has logged. A shard with an earlier
- * one is older than the catalog. They are kept by position, so that they outlast splits.
+ * The stamp of the last sync in either direction, export or backup that each shard has logged. A
+ * shard with an earlier one is older than the catalog. They are kept by position, so that they
+ * outlast splits.
  */
 public final class SentMarks {
   private static final Table<SentRanges> TABLE = new Table<>("sent-marks", SentRanges.parser());
@@ -25,6 +26,10 @@ public final class SentMarks {
   public long expectedOf(Shard shard) {
     return marks.subRangeMap(positions(shard)).asMapOfRanges().values().stream()
         .reduce(0L, Math::max);
+  }
+
+  public long last() {
+    return marks.asMapOfRanges().values().stream().reduce(0L, Math::max);
   }
 
   /** The shards must have logged the stamp. */

@@ -1,6 +1,7 @@
 package org.branchgraph.core.sync;
 
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
@@ -13,9 +14,13 @@ import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.KeptBases;
 import org.branchgraph.core.sync.receive.Arrival;
 import org.branchgraph.core.sync.receive.Bookings;
+import org.branchgraph.core.sync.send.ShardMarker;
 import org.branchgraph.core.transaction.Gateway;
 
-/** Clears away what sync left on a partner and nobody has come back for. */
+/**
+ * Clears away what sync left on a partner and nobody has come back for. After a full stop, it looks
+ * for shards that are older than the catalog.
+ */
 public final class SyncJanitor {
   private static final long PERIOD_MILLIS = 60_000;
   private static final long DAY = 86_400 * Stamps.SECOND;
@@ -27,7 +32,17 @@ public final class SyncJanitor {
   private SyncJanitor() {}
 
   public static void register(Gateway gateway, Duties duties) {
-    duties.every(PERIOD_MILLIS, () -> sweep(gateway));
+    AtomicLong checkedEra = new AtomicLong();
+    duties.every(
+        PERIOD_MILLIS,
+        () -> {
+          sweep(gateway);
+          long era = gateway.clock().era();
+          if (era != 0 && era != checkedEra.get()) {
+            ShardMarker.checkAll(gateway, gateway.lane().deadline(PERIOD_MILLIS));
+            checkedEra.set(era);
+          }
+        });
   }
 
   private static void sweep(Gateway gateway) {

@@ -377,6 +377,64 @@ class RunningCopiesTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100_000})
+  void aPartnerThatIsPutBackWithASyncBetweenItsSnapshotsGetsAWholeMirror(int waits) {
+    Pair.play(
+        2,
+        SPREAD,
+        pair -> {
+          Site lab = pair.target;
+          pair.source.populate("main", "r", 40);
+          pair.sync(0, "main");
+          pair.world.sleep(5000);
+          int catalog = lab.cluster.nodes().indexOf(lab.cluster.leaderOf(CatalogMachine.GROUP));
+          Runnable first = lab.cluster.node(1 - catalog).host().backUp();
+          pair.source.populate("main", "late", 40);
+          pair.sync(0, "main");
+          Runnable second = lab.cluster.node(catalog).host().backUp();
+          lab.cluster.nodes().forEach(SimNode::crash);
+          first.run();
+          second.run();
+          lab.cluster.replication().forgetHistory();
+          lab.cluster.nodes().forEach(SimNode::start);
+          if (waits > 0) {
+            lab.cluster.awaitHealthy();
+            pair.world.sleep(waits);
+            assertThatThrownBy(() -> lab.graph("origin/main")).hasMessageContaining("revival");
+          }
+
+          pair.sync(0, "main");
+
+          assertThat(lab.graph("origin/main"))
+              .as("the mirror")
+              .isEqualTo(pair.source.graph("main"));
+        });
+  }
+
+  @Test
+  void chunksThatCameBetweenAPartnersSnapshotsAreNotTakenForStored() {
+    Pair.play(
+        2,
+        SPREAD,
+        pair -> {
+          Site lab = pair.target;
+          pair.source.populate("main", "r", 40);
+          var chunks = pair.export(0, 10, "main").chunks();
+          pair.apply(chunks.subList(0, 1));
+          pair.world.sleep(5000);
+          int catalog = lab.cluster.nodes().indexOf(lab.cluster.leaderOf(CatalogMachine.GROUP));
+          Runnable first = lab.cluster.node(1 - catalog).host().backUp();
+          pair.apply(chunks.subList(1, chunks.size() - 1));
+          putBack(lab, List.of(first, lab.cluster.node(catalog).host().backUp()));
+          pair.world.sleep(100_000);
+
+          assertThat(pair.apply(chunks)).isEmpty();
+
+          pair.assertMirrored("main");
+        });
+  }
+
   /** One node's snapshot is from before the commit, and the catalog's from after it was sent. */
   private static <T> T loseACommitThatWasSent(Site home, Supplier<T> send) {
     home.populate("main", "r", 40);

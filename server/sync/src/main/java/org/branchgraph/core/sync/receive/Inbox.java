@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.ApplyRequest;
 import org.branchgraph.api.ApplyResult;
 import org.branchgraph.api.Origins;
@@ -20,6 +21,8 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Names;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.SentMarks;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
@@ -39,6 +42,7 @@ import org.branchgraph.core.sync.chunk.Bounds;
 import org.branchgraph.core.sync.chunk.ChunkFormat;
 import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.sync.send.ShardMarker;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
@@ -131,12 +135,35 @@ public final class Inbox {
   void receive(List<Optional<Stored>> results, Deadline deadline) {
     List<Stored> stored = results.stream().flatMap(Optional::stream).toList();
     if (!stored.isEmpty()) {
+      mark(stored, deadline);
       book(
           0,
           deadline,
           bookings -> stored.forEach(each -> bookings.receive(each.arrival(), each.receipt())));
       stored.stream().map(Stored::arrival).forEach(this::considerJoining);
     }
+  }
+
+  /** So that a receipt cannot outlast its chunk unnoticed. A spool notices that by itself. */
+  private void mark(List<Stored> stored, Deadline deadline) {
+    List<Stored> written =
+        stored.stream().filter(each -> each.receipt().getEpoch() != Arrival.SPOOLED).toList();
+    // Above the marks on record, even those of a node whose clock is ahead.
+    long stamp =
+        Math.max(gateway.clock().now(), new SentMarks(gateway.catalog().view()).last() + 1);
+    if (!new ShardMarker(gateway, stamp, deadline)
+        .mark(catalog -> written.stream().flatMap(each -> shardsOf(catalog, each)))) {
+      throw UNAVAILABLE.because("a shard has gone back in time; try again");
+    }
+  }
+
+  private static Stream<Shard> shardsOf(CatalogView catalog, Stored chunk) {
+    int layer = chunk.arrival().delivery().getLayer();
+    Span span = Span.of(chunk.receipt().getSpan());
+    long first = Keys.position(layer, span.getFrom());
+    long last = Keys.firstPosition(layer) | Spans.lastHash(span);
+    return catalog.shardsOf(layer).stream()
+        .filter(shard -> shard.getFrom() <= last && first < shard.getTo());
   }
 
   /** By chance, or all the calls that overlap would do it. If it fails, a later one does. */

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -32,6 +34,7 @@ import org.branchgraph.core.sync.chunk.Cutter;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.Verdict;
+import org.branchgraph.core.sync.send.ShardMarker;
 import org.branchgraph.core.transaction.Gateway;
 
 /**
@@ -111,6 +114,10 @@ public final class Settler {
             .map(each -> Snapshots.branch(catalog, each.delivery().getLayer()))
             .toList();
     long settledAt = new Snapshots(gateway).settle(branches, deadline);
+    Set<Integer> layers = new TreeSet<>(branches.stream().map(Branch::getId).toList());
+    if (!new ShardMarker(gateway, settledAt, deadline).mark(layers)) {
+      return true;
+    }
     return book(complete, (bookings, each) -> bookings.publish(each, settledAt));
   }
 
