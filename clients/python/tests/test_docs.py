@@ -100,6 +100,10 @@ def test_the_page_on_queries(reader: Reader) -> None:
     reader.follow("docs/guide/queries.md")
 
 
+def test_the_page_on_history(reader: Reader) -> None:
+    reader.follow("docs/guide/history.md")
+
+
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 def test_links_lead_somewhere(page: Path) -> None:
     for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):

@@ -34,6 +34,7 @@ from branchgraph._errors import (
     StillLinked,
     Unavailable,
 )
+from branchgraph._log import Commit
 from branchgraph._query import Result
 from branchgraph._transaction import Transaction
 from branchgraph._values import Entity, Link, Value
@@ -43,6 +44,7 @@ __version__ = "0.4.0"
 __all__ = [
     "AlreadyExists",
     "Branch",
+    "Commit",
     "ConditionFailed",
     "Conflict",
     "Database",

@@ -6,7 +6,7 @@ from datetime import datetime, timedelta, timezone
 from time import monotonic
 from typing import Any, Literal, Protocol, TypeVar
 
-from branchgraph import _bulk, _changes, _compare, _query, _values
+from branchgraph import _bulk, _changes, _compare, _log, _query, _values
 from branchgraph._compare import Digest, EntityChange, LinkChange, MergeResult, Revision
 from branchgraph._conversation import Conversation, Route
 from branchgraph._errors import (
@@ -18,17 +18,21 @@ from branchgraph._errors import (
     Unimplemented,
 )
 from branchgraph._inherited import InheritedFrames
+from branchgraph._log import Commit
 from branchgraph._nodes import Nodes, backoff
 from branchgraph._query import Parameters, Result
 from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
+from branchgraph.v1.commits_pb2 import CommitInfo, LogRequest
 from branchgraph.v1.compare_pb2 import Selection, Snapshot
 from branchgraph.v1.frames_pb2 import Frame
+from branchgraph.v1.merge_pb2 import CommitRange, MergeRequest
 from branchgraph.v1.transactions_pb2 import Begin, Request
 
 T = TypeVar("T")
 Isolation = Literal["strong", "weak"]
+Prefer = Literal["source", "target"] | None
 When = int | str | datetime
 """A stamp, a tag's name, or a time: a datetime, or ISO 8601 text with a zone."""
 
@@ -81,21 +85,32 @@ class Branch:
         return f"Branch({self.name!r})"
 
     def transaction(
-        self, isolation: Isolation = "strong", *, at: When | None = None, after: int | None = None
+        self,
+        isolation: Isolation = "strong",
+        *,
+        at: When | None = None,
+        after: int | None = None,
+        message: str | None = None,
     ) -> Transaction:
         """Begins a transaction. Nothing is sent before its first read or its commit.
 
         A strong one is serializable, and may raise Conflict. A weak one reads a recent snapshot
         and never conflicts. `at` reads the past, and cannot write. `after` demands a snapshot that
-        holds that stamp, such as another client's commit.
+        holds that stamp, such as another client's commit. `message` is for the log.
         """
-        begin = self._begin(isolation)
+        begin = self._begin(isolation, message)
         begin.steady = True
         begin.at = self._stamp(at)
         begin.after = 0 if after is None else _values.whole("after", after, 0)
         return self._transaction(begin, rerunnable=False)
 
-    def run(self, work: Callable[[Transaction], T], isolation: Isolation = "strong") -> T:
+    def run(
+        self,
+        work: Callable[[Transaction], T],
+        isolation: Isolation = "strong",
+        *,
+        message: str | None = None,
+    ) -> T:
         """Runs a function in a transaction, commits, and returns the function's result.
 
         After a conflict, an expiry, or the loss of the node before the commit, the function runs
@@ -106,7 +121,7 @@ class Branch:
             with transaction:
                 return work(transaction)
 
-        return self._retrying(self._begin(isolation), committing)
+        return self._retrying(self._begin(isolation, message), committing)
 
     def query(
         self,
@@ -116,18 +131,24 @@ class Branch:
         at: When | None = None,
         isolation: Isolation = "strong",
         timeout: float | None = None,
+        message: str | None = None,
     ) -> Result:
         """Runs a Cypher query as one transaction, and again after a conflict, as `run` does.
 
         One that writes has committed when this returns. The rows of any other are fetched as they
         are consumed. `timeout`, in seconds, replaces the client's for each page of the result.
         """
-        return self._query(_query.request(text, params), at, isolation, timeout)
+        return self._query(_query.request(text, params), at, isolation, timeout, message)
 
     def _query(
-        self, request: Request, at: When | None, isolation: Isolation, timeout: float | None
+        self,
+        request: Request,
+        at: When | None,
+        isolation: Isolation,
+        timeout: float | None,
+        message: str | None = None,
     ) -> Result:
-        begin = self._begin(isolation)
+        begin = self._begin(isolation, message)
         begin.at = self._stamp(at)
         timeout = None if timeout is None else _values.seconds("timeout", timeout)
 
@@ -165,7 +186,7 @@ class Branch:
             if begin.retries > _IMMEDIATE_RETRIES:
                 backoff(begin.retries - _IMMEDIATE_RETRIES - 1)
 
-    def write_frame(self, frame: Any) -> int | None:
+    def write_frame(self, frame: Any, *, message: str | None = None) -> int | None:
         """Sets each row's props, as `Transaction.set_frame` does, in as many commits as it takes.
 
         Returns the highest of their stamps, or None if there are no rows. After an error, some of
@@ -177,7 +198,7 @@ class Branch:
         from branchgraph import _frames
 
         def holding(piece: tuple[Frame, int]) -> Transaction:
-            transaction = self.transaction("weak")
+            transaction = self.transaction("weak", message=message)
             transaction._set_pieces([piece])
             return transaction
 
@@ -266,12 +287,13 @@ class Branch:
         self,
         target: "Branch | str",
         *,
-        prefer: Literal["source", "target"] | None = None,
+        prefer: Prefer = None,
         dry_run: bool = False,
         from_fork_point: bool = False,
         allow_unrelated: bool = False,
         types: Iterable[str] | None = None,
         props: Iterable[str] | None = None,
+        message: str | None = None,
     ) -> MergeResult:
         """Merges this branch's changes into another, in one commit.
 
@@ -280,23 +302,125 @@ class Branch:
         `allow_unrelated` takes an empty base if the two have no common history.
         `types` and `props` limit it as they do a diff; a later merge still brings the rest.
         """
-        into = self._other(target)
-        result = _compare.merge(
-            self._nodes,
-            self._ref,
-            into._ref,
-            prefer,
-            dry_run,
-            from_fork_point,
-            allow_unrelated,
-            self._selection(types, props),
+        request = MergeRequest(
+            dry_run=bool(dry_run),
+            from_fork_point=bool(from_fork_point),
+            allow_unrelated=bool(allow_unrelated),
+            only=self._selection(types, props),
         )
-        into._route.committed(result.stamp or 0)
-        return result
+        return self._merge(self._other(target), request, prefer, message)[0]
+
+    def revert(
+        self,
+        stamp: When,
+        *,
+        until: When | None = None,
+        prefer: Prefer = None,
+        dry_run: bool = False,
+        message: str | None = None,
+    ) -> MergeResult:
+        """Undoes a commit, or all from that one up to `until`, by a new one. Later changes stay.
+
+        Raises MergeConflict as a merge does. To prefer "source" is to undo in any case.
+        """
+        request = MergeRequest(revert=self._range(stamp, until), dry_run=bool(dry_run))
+        return self._merge(self, request, prefer, message)[0]
+
+    def reset(self, to: When, *, dry_run: bool = False, message: str | None = None) -> MergeResult:
+        """Makes one commit, after which the branch is exactly as it was then."""
+        request = MergeRequest(reset_to=self.stamp_of(to), dry_run=bool(dry_run))
+        return self._merge(self, request, None, message)[0]
+
+    def cherry_pick(
+        self,
+        stamp: When,
+        into: "Branch | str",
+        *,
+        until: When | None = None,
+        prefer: Prefer = None,
+        dry_run: bool = False,
+        message: str | None = None,
+    ) -> MergeResult:
+        """Applies a commit, or all from that one up to `until`, to another branch, as one commit.
+
+        Raises MergeConflict as a merge does. A later merge still brings the other commits.
+        """
+        if _changes.is_earlier_release(self._nodes):
+            raise Unimplemented("this cluster would merge all commits; upgrade it first")
+        request = MergeRequest(pick=self._range(stamp, until), dry_run=bool(dry_run))
+        return self._merge(self._other(into), request, prefer, message)[0]
+
+    def rebase(
+        self, at: When | None = None, *, prefer: Prefer = None, message: str | None = None
+    ) -> "Branch":
+        """Moves the branch's own changes onto its parent as that is now, or at one of its stamps.
+
+        Returns a new branch, which has taken this one's name and tags. This one is deleted.
+        Raises MergeConflict as a merge does. To prefer "source" is to keep its own changes.
+        """
+        parent = self if at is None or self.parent is None else self._other(self.parent)
+        _, ref = self._merge(self, MergeRequest(rebase_at=parent._stamp(at)), prefer, message)
+        rebased = self._database.branch(ref)
+        rebased._route.committed(self._route.own_last)
+        return rebased
+
+    def log(
+        self,
+        *,
+        since: When | None = None,
+        until: When | None = None,
+        author: str | None = None,
+        id: str | None = None,
+        limit: int | None = None,
+    ) -> Iterator[Commit]:
+        """The branch's own commits after `since` and up to `until`, newest first.
+
+        `id` leaves those that wrote this entity or its outgoing links. The log reaches back as far
+        as retention, and an earlier `since` raises Expired.
+        """
+        request = LogRequest(
+            branch=self._ref,
+            since=self._stamp(since),
+            until=self._stamp(until),
+            author=None if author is None else text("the author", author),
+            id=None if id is None else text("an id", id),
+        )
+        most = None if limit is None else _values.whole("limit", limit, 0)
+        return self._commits().newest_first(request, most)
+
+    def changes(self, stamp: When) -> Iterator[EntityChange | LinkChange]:
+        """What one commit changed, as `diff` gives it."""
+        return self._commits().changes(self.stamp_of(stamp))
+
+    def watch(self, after: When | None = None) -> Iterator[Commit]:
+        """Each commit after that stamp, by default after now: once, oldest first, and without end.
+
+        It waits out any outage. It raises Expired once it has fallen behind retention, and NotFound
+        once the branch is gone.
+        """
+        return self._commits().follow(self._stamp(after) or self._snapshot(None).stamp)
 
     def history(self, id: str) -> Iterator[Revision]:
         """The stored changes to an entity's type, props and content, newest first."""
         return self._keeping_open(_compare.history(self._nodes, self._ref, text("an id", id)))
+
+    def _commits(self) -> _log.Log:
+        return _log.Log(self._nodes, self._ref, self._changes_of)
+
+    def _changes_of(self, commit: CommitInfo) -> Iterator[EntityChange | LinkChange]:
+        return self._keeping_open(_log.changes_of(self._nodes, self._ref, commit))
+
+    def _range(self, first: When, last: When | None) -> CommitRange:
+        stamp = self.stamp_of(first)
+        return CommitRange(first=stamp, last=self._stamp(last) or stamp)
+
+    def _merge(
+        self, into: "Branch", request: MergeRequest, prefer: Prefer, message: str | None
+    ) -> tuple[MergeResult, str]:
+        request.source, request.target, request.message = self._ref, into._ref, _message(message)
+        result, rebased = _compare.merge(self._nodes, request, prefer)
+        into._route.committed(result.stamp or 0)
+        return result, rebased
 
     def _keeping_open(self, items: Iterator[T]) -> Iterator[T]:
         """Refers to the database, which closes once nothing does."""
@@ -319,11 +443,16 @@ class Branch:
             known.add((name, links))
         return (name, links) in known
 
-    def _begin(self, isolation: Isolation) -> Begin:
+    def _begin(self, isolation: Isolation, message: str | None) -> Begin:
         if isolation not in ("strong", "weak"):
             raise _values.refusal("the isolation", isolation, "'strong' or 'weak'")
         route = self._route
-        return Begin(branch=route.branch, generation=route.generation, strong=isolation == "strong")
+        return Begin(
+            branch=route.branch,
+            generation=route.generation,
+            strong=isolation == "strong",
+            message=_message(message),
+        )
 
     def _selection(self, types: Iterable[str] | None, props: Iterable[str] | None) -> Selection:
         only = _compare.selection(types, props)
@@ -352,6 +481,10 @@ class Branch:
                 f"the branch {self.name!r} is on another cluster; sync it, and use its mirror"
             )
         return self
+
+
+def _message(given: str | None) -> str:
+    return "" if given is None else text("the message", given)
 
 
 def _iso_time(when: datetime) -> str:

@@ -147,12 +147,16 @@ def diff(
     request = compare_pb2.PageRequest(to=after, only=only)
     getattr(request, "from").CopyFrom(before)
     for page in pages(nodes, "Compare/Diff", request, compare_pb2.DiffPage):
-        yield from map(_entity_change, page.entities)
-        for link in page.links:
-            yield LinkChange(
-                decode_link(link.before) if link.HasField("before") else None,
-                decode_link(link.after) if link.HasField("after") else None,
-            )
+        yield from changes_in(page)
+
+
+def changes_in(page: compare_pb2.DiffPage) -> Iterator[EntityChange | LinkChange]:
+    yield from map(_entity_change, page.entities)
+    for link in page.links:
+        yield LinkChange(
+            decode_link(link.before) if link.HasField("before") else None,
+            decode_link(link.after) if link.HasField("after") else None,
+        )
 
 
 def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
@@ -178,27 +182,13 @@ def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
 
 
 def merge(
-    nodes: Nodes,
-    source: str,
-    target: str,
-    prefer: str | None,
-    dry_run: bool,
-    from_fork_point: bool,
-    allow_unrelated: bool,
-    only: compare_pb2.Selection,
-) -> MergeResult:
+    nodes: Nodes, request: merge_pb2.MergeRequest, prefer: str | None
+) -> tuple[MergeResult, str]:
+    """Also returns the ref of the branch that a rebase has made."""
     if prefer not in (None, "source", "target"):
         raise _values.refusal("prefer", prefer, "'source' or 'target'")
-    request = merge_pb2.MergeRequest(
-        source=source,
-        target=target,
-        prefer=_SIDES[prefer],
-        dry_run=bool(dry_run),
-        from_fork_point=bool(from_fork_point),
-        allow_unrelated=bool(allow_unrelated),
-        only=only,
-        request_id=secrets.randbits(64),
-    )
+    request.prefer = _SIDES[prefer]
+    request.request_id = secrets.randbits(64)
     reply = _see_through(nodes, request)
     conflicts = [
         {field.name: getattr(conflict, field.name) for field in conflict.DESCRIPTOR.fields}
@@ -207,9 +197,9 @@ def merge(
     result = MergeResult(
         reply.stamp or None, reply.entities, reply.links, conflicts, reply.conflict_count
     )
-    if result.stamp is None and not dry_run:
+    if result.stamp is None and not request.dry_run:
         raise MergeConflict(result)
-    return result
+    return result, reply.rebased
 
 
 def _see_through(nodes: Nodes, request: merge_pb2.MergeRequest) -> merge_pb2.MergeResult:

@@ -7,6 +7,16 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class CommitRange(_message.Message):
+    __slots__ = ["after", "first", "last"]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    after: int
+    first: int
+    last: int
+    def __init__(self, first: _Optional[int] = ..., after: _Optional[int] = ..., last: _Optional[int] = ...) -> None: ...
+
 class MergeConflict(_message.Message):
     __slots__ = ["base", "id", "kind", "name", "source", "target"]
     BASE_FIELD_NUMBER: _ClassVar[int]
@@ -37,17 +47,22 @@ class MergeProgress(_message.Message):
     def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
 
 class MergeRequest(_message.Message):
-    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "only", "piece_records", "prefer", "request_id", "source", "target"]
+    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "message", "only", "pick", "piece_records", "prefer", "rebase_at", "request_id", "reset_to", "revert", "source", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ALLOW_UNRELATED_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     FROM_FORK_POINT_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
     NEITHER: MergeRequest.Side
     ONLY_FIELD_NUMBER: _ClassVar[int]
+    PICK_FIELD_NUMBER: _ClassVar[int]
     PIECE_RECORDS_FIELD_NUMBER: _ClassVar[int]
     PREFER_FIELD_NUMBER: _ClassVar[int]
+    REBASE_AT_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    RESET_TO_FIELD_NUMBER: _ClassVar[int]
+    REVERT_FIELD_NUMBER: _ClassVar[int]
     SOURCE: MergeRequest.Side
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     TARGET: MergeRequest.Side
@@ -55,26 +70,33 @@ class MergeRequest(_message.Message):
     allow_unrelated: bool
     dry_run: bool
     from_fork_point: bool
+    message: str
     only: _compare_pb2.Selection
+    pick: CommitRange
     piece_records: int
     prefer: MergeRequest.Side
+    rebase_at: int
     request_id: int
+    reset_to: int
+    revert: CommitRange
     source: str
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ..., message: _Optional[str] = ..., pick: _Optional[_Union[CommitRange, _Mapping]] = ..., revert: _Optional[_Union[CommitRange, _Mapping]] = ..., reset_to: _Optional[int] = ..., rebase_at: _Optional[int] = ...) -> None: ...
 
 class MergeResult(_message.Message):
-    __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "stamp"]
+    __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "rebased", "stamp"]
     CONFLICTS_FIELD_NUMBER: _ClassVar[int]
     CONFLICT_COUNT_FIELD_NUMBER: _ClassVar[int]
     ENTITIES_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     PROGRESS_FIELD_NUMBER: _ClassVar[int]
+    REBASED_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     conflict_count: int
     conflicts: _containers.RepeatedCompositeFieldContainer[MergeConflict]
     entities: int
     links: int
     progress: MergeProgress
+    rebased: str
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., conflicts: _Optional[_Iterable[_Union[MergeConflict, _Mapping]]] = ..., conflict_count: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., progress: _Optional[_Union[MergeProgress, _Mapping]] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., conflicts: _Optional[_Iterable[_Union[MergeConflict, _Mapping]]] = ..., conflict_count: _Optional[int] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., progress: _Optional[_Union[MergeProgress, _Mapping]] = ..., rebased: _Optional[str] = ...) -> None: ...

@@ -224,10 +224,18 @@ class Manifest(_message.Message):
         source: SourceBranch
         stamp: int
         def __init__(self, source: _Optional[_Union[SourceBranch, _Mapping]] = ..., stamp: _Optional[int] = ..., merged_at: _Optional[int] = ...) -> None: ...
+    class EarlierTag(_message.Message):
+        __slots__ = ["branch", "pin"]
+        BRANCH_FIELD_NUMBER: _ClassVar[int]
+        PIN_FIELD_NUMBER: _ClassVar[int]
+        branch: SourceBranch
+        pin: Manifest.Pin
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., pin: _Optional[_Union[Manifest.Pin, _Mapping]] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "pins", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "pins", "stamp", "writers"]
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
+        EARLIER_TAGS_FIELD_NUMBER: _ClassVar[int]
         EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
         KEEPS_REMAINS_FIELD_NUMBER: _ClassVar[int]
         MIRROR_OF_FIELD_NUMBER: _ClassVar[int]
@@ -239,6 +247,7 @@ class Manifest(_message.Message):
         WRITERS_FIELD_NUMBER: _ClassVar[int]
         bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
         branch: SourceBranch
+        earlier_tags: _containers.RepeatedCompositeFieldContainer[Manifest.EarlierTag]
         expires_at: int
         keeps_remains: bool
         mirror_of: SourceBranch
@@ -248,7 +257,7 @@ class Manifest(_message.Message):
         pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., keeps_remains: bool = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., keeps_remains: bool = ...) -> None: ...
     class LostStampsEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]

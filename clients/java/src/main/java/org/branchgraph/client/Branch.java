@@ -16,11 +16,14 @@ import org.branchgraph.api.Begin;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.FindStampRequest;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.LogRequest;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
@@ -41,8 +44,14 @@ public final class Branch {
   private final Database database;
   private final BranchInfo info;
   private final Route route;
+  private final String message;
 
   Branch(Database database, BranchInfo info, Route route) {
+    this(database, info, route, "");
+  }
+
+  private Branch(Database database, BranchInfo info, Route route, String message) {
+    this.message = message;
     this.database = database;
     this.info = info;
     this.route = route;
@@ -85,6 +94,13 @@ public final class Branch {
   /** All that was known of the branch when this object was made. */
   public BranchInfo info() {
     return info;
+  }
+
+  /**
+   * A handle on the same branch whose commits have this message, merges from or into it included.
+   */
+  public Branch withMessage(String text) {
+    return new Branch(database, info, route, Values.text("the message", text));
   }
 
   /** Begins a transaction. Nothing is sent before its first read or its commit. */
@@ -271,7 +287,7 @@ public final class Branch {
   /** With any of a request's options, such as {@code only} or {@code dry_run}. */
   public MergeResult mergeInto(Branch target, MergeRequest options) {
     database.requireSameCluster(target.database);
-    var request = options.toBuilder().setSource(ref());
+    var request = MergeRequest.newBuilder().setMessage(message).mergeFrom(options).setSource(ref());
     request.setRequestId(Database.newRequestId());
     return target.takeMerge(request.build(), progress -> {});
   }
@@ -279,9 +295,87 @@ public final class Branch {
   /** Merges into this branch. The merge counts as one of the client's own commits. */
   MergeResult takeMerge(MergeRequest request, Consumer<MergeProgress> progress) {
     MergeResult result =
-        Database.merge(database::call, request.toBuilder().setTarget(ref()).build(), progress);
+        Database.merge(
+            database::call,
+            MergeRequest.newBuilder()
+                .setMessage(message)
+                .mergeFrom(request)
+                .setTarget(ref())
+                .build(),
+            progress);
     route.committed(result.getStamp());
     return result;
+  }
+
+  /**
+   * Undoes the commits from the first stamp up to the last by a new one. Conflicts are as in {@link
+   * #mergeInto}, whose options can say this and the next three calls too.
+   */
+  public MergeResult revert(long first, long last, MergeRequest.Side prefer) {
+    return mergeInto(
+        this, MergeRequest.newBuilder().setRevert(range(first, last)).setPrefer(prefer).build());
+  }
+
+  /** Makes one commit, after which the branch is exactly as it was at the stamp. */
+  public MergeResult reset(long to) {
+    return mergeInto(this, MergeRequest.newBuilder().setResetTo(to).build());
+  }
+
+  /** Applies one commit to another branch. A later merge still brings the others. */
+  public MergeResult cherryPick(long stamp, Branch into, MergeRequest.Side prefer) {
+    return mergeInto(
+        into, MergeRequest.newBuilder().setPick(range(stamp, stamp)).setPrefer(prefer).build());
+  }
+
+  /**
+   * What a rebase did.
+   *
+   * @param branch the one that has the name now: the old one, if conflicts have stopped it
+   */
+  public record Rebased(Branch branch, MergeResult result) {}
+
+  /**
+   * Moves the branch's own changes onto its parent. A new branch takes its name and tags, and this
+   * one is deleted.
+   *
+   * @param at the parent's stamp, or 0 for now
+   */
+  public Rebased rebase(long at, MergeRequest.Side prefer) {
+    MergeResult result =
+        mergeInto(this, MergeRequest.newBuilder().setRebaseAt(at).setPrefer(prefer).build());
+    Branch heir = result.getRebased().isEmpty() ? this : database.branch(result.getRebased());
+    heir.route.committed(result.getStamp());
+    return new Rebased(heir, result);
+  }
+
+  /** The branch's own commits within retention, newest first. */
+  public Stream<CommitInfo> log() {
+    return log(LogRequest.getDefaultInstance());
+  }
+
+  /** With any of a request's filters. Its limit is that of each page. */
+  public Stream<CommitInfo> log(LogRequest filters) {
+    return commits().read(filters);
+  }
+
+  /** Each commit above the stamp: once, oldest first, and without end. It waits out any outage. */
+  public Stream<CommitInfo> watch(long after) {
+    return log(
+        LogRequest.newBuilder()
+            .setSince(checked(after))
+            .setFollow(true)
+            .setLimit(Integer.MAX_VALUE)
+            .build());
+  }
+
+  /** A commit that the branch has made or inherits. */
+  public CommitInfo commit(long stamp) {
+    return commits().commit(stamp);
+  }
+
+  /** Hands over what the commit changed. */
+  public void changes(CommitInfo commit, Consumer<DiffPage> pages) {
+    commits().changes(commit, pages);
   }
 
   /** The stored changes to an entity's type, props and content, newest first. */
@@ -293,6 +387,14 @@ public final class Branch {
   @Override
   public String toString() {
     return name();
+  }
+
+  private CommitLog commits() {
+    return new CommitLog(database, ref());
+  }
+
+  private static CommitRange range(long first, long last) {
+    return CommitRange.newBuilder().setFirst(first).setLast(last).build();
   }
 
   private Snapshot latest() {
@@ -308,7 +410,8 @@ public final class Branch {
   }
 
   private Transaction begin(Begin.Builder begin, boolean rerunnable) {
-    return new Transaction(new Conversation(database, route, begin, rerunnable));
+    return new Transaction(
+        new Conversation(database, route, begin.setMessage(message), rerunnable));
   }
 
   private Runner runner(Isolation isolation) {

@@ -114,6 +114,9 @@ final class RunChains {
     }
     List<Point> kept = new ArrayList<>();
     entry.getPinsList().forEach(pin -> kept.add(new Point(pin.getHolder(), pin.getStamp())));
+    entry.getEarlierTagsList().stream()
+        .map(Manifest.EarlierTag::getPin)
+        .forEach(pin -> kept.add(new Point(pin.getHolder(), pin.getStamp())));
     entry.getBasesList().forEach(base -> kept.add(new Point(base.getSource(), base.getStamp())));
     for (Point point : kept) {
       if (available.contains(point)) {

@@ -22,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.CollectorGrpc;
+import org.branchgraph.api.CommitsGrpc;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
@@ -57,6 +58,7 @@ final class Bridge {
               CompareGrpc.getSnapshotsMethod(),
               CompareGrpc.getDiffMethod(),
               CompareGrpc.getHistoryMethod(),
+              CommitsGrpc.getLogMethod(),
               CollectorGrpc.getGetCollectionMethod(),
               SyncSourceGrpc.getListPartnersMethod(),
               SyncTargetGrpc.getGetSyncProgressMethod()),

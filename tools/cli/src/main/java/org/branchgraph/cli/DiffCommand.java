@@ -1,68 +1,21 @@
 package org.branchgraph.cli;
 
-import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.Comparator;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import org.branchgraph.api.DiffPage;
-import org.branchgraph.api.EntityChange;
-import org.branchgraph.api.Link;
-import org.branchgraph.api.LinkChange;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
-import org.branchgraph.client.Values;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "diff", description = "Show what differs from one branch to another.")
 final class DiffCommand extends BulkCommand {
-  private static final int TEXT_LIMIT = 50;
-  private static final int JSON_LIMIT = 100_000;
   private static final String SIDE = "A branch: NAME, or NAME@STAMP with a stamp, tag or time.";
-
-  private record Counts(long added, long removed, long changed) {
-    Counts plus(boolean before, boolean after) {
-      return new Counts(
-          added + (before ? 0 : 1), removed + (after ? 0 : 1), changed + (before && after ? 1 : 0));
-    }
-
-    long total() {
-      return added + removed + changed;
-    }
-
-    String text() {
-      return "%s added, %s removed, %s changed".formatted(added, removed, changed);
-    }
-  }
 
   private record Side(String branch, long stamp) {}
 
-  private record EntityEntry(
-      String id, EntityChanges.@Nullable State before, EntityChanges.@Nullable State after) {}
-
-  private record LinkEntry(
-      String source,
-      String type,
-      String target,
-      String key,
-      @Nullable RawValue before,
-      @Nullable RawValue after) {}
-
-  private record Document(
-      Side from,
-      Side to,
-      Counts entities,
-      Counts links,
-      List<EntityEntry> entityChanges,
-      List<LinkEntry> linkChanges,
-      boolean truncated) {}
+  private record Document(Side from, Side to, @JsonUnwrapped ChangeListing.Document changes) {}
 
   @Parameters(index = "0", paramLabel = "A", description = SIDE)
   private String from;
@@ -70,52 +23,27 @@ final class DiffCommand extends BulkCommand {
   @Parameters(index = "1", paramLabel = "B", description = SIDE)
   private String to;
 
-  @Option(
-      names = "--limit",
-      paramLabel = "N",
-      description = "List at most N entities and N links. Default: 50, or 100,000 with --json.")
-  private @Nullable Integer limit;
-
   @Mixin private SelectionOptions only;
-
-  private final NavigableSet<EntityChange> entities =
-      new TreeSet<>(Comparator.comparing(EntityChange::getId));
-  private final NavigableSet<LinkChange> links =
-      new TreeSet<>(
-          Comparator.comparing(
-              DiffCommand::either,
-              Comparator.comparing(Link::getSource)
-                  .thenComparing(Link::getType)
-                  .thenComparing(Link::getTarget)
-                  .thenComparing(Link::getKey)));
-  private Counts entityCounts = new Counts(0, 0, 0);
-  private Counts linkCounts = new Counts(0, 0, 0);
+  @Mixin private ChangeListing changes;
 
   @Override
   void checkOptions() {
-    if (limit != null && limit < 0) {
-      throw new Failure("--limit is " + limit + "; give 0 or more");
-    }
+    changes.checkOptions();
   }
 
   @Override
   void run(Database db) {
-    int most = limit != null ? limit : output.isJson() ? JSON_LIMIT : TEXT_LIMIT;
     NamedSnapshot a = snapshot(db, from);
     NamedSnapshot b = snapshot(db, to);
     db.inspector()
-        .diff(a.getSnapshot(), b.getSnapshot(), only.selection(), page -> add(page, most));
-    boolean truncated = entityCounts.total() + linkCounts.total() > entities.size() + links.size();
+        .diff(
+            a.getSnapshot(), b.getSnapshot(), only.selection(), page -> changes.add(page, output));
     output.result(
         new Document(
             new Side(a.getName(), a.getSnapshot().getStamp()),
             new Side(b.getName(), b.getSnapshot().getStamp()),
-            entityCounts,
-            linkCounts,
-            entities.stream().map(DiffCommand::entry).toList(),
-            links.stream().map(DiffCommand::entry).toList(),
-            truncated),
-        text(truncated));
+            changes.document()),
+        changes.text());
   }
 
   private static NamedSnapshot snapshot(Database db, String side) {
@@ -123,74 +51,5 @@ final class DiffCommand extends BulkCommand {
     Branch branch = db.branch(parts[0]);
     long stamp = parts.length == 1 ? 0 : branch.stampOf(parts[1]);
     return db.inspector().snapshots(List.of(branch.ref()), stamp).getFirst();
-  }
-
-  /** Counts everything, and keeps the first by name. */
-  private void add(DiffPage page, int most) {
-    for (EntityChange change : page.getEntitiesList()) {
-      entityCounts = entityCounts.plus(change.hasBefore(), change.hasAfter());
-      if (entities.add(change) && entities.size() > most) {
-        entities.removeLast();
-      }
-    }
-    for (LinkChange change : page.getLinksList()) {
-      linkCounts = linkCounts.plus(change.hasBefore(), change.hasAfter());
-      if (links.add(change) && links.size() > most) {
-        links.removeLast();
-      }
-    }
-  }
-
-  private String text(boolean truncated) {
-    List<String> lines = new ArrayList<>();
-    for (EntityChange change : entities) {
-      String what = change.hasAfter() ? "  " + EntityChanges.describe(change) : "";
-      lines.add(sign(change.hasBefore(), change.hasAfter()) + change.getId() + what);
-    }
-    for (LinkChange change : links) {
-      Link link = either(change);
-      lines.add(
-          "%s%s -[%s]-> %s  key %s%s"
-              .formatted(
-                  sign(change.hasBefore(), change.hasAfter()),
-                  link.getSource(),
-                  link.getType(),
-                  link.getTarget(),
-                  link.getKey(),
-                  link.getPropsCount() == 0 ? "" : "  " + props(link).rawValue()));
-    }
-    if (truncated) {
-      lines.add("... (raise --limit to see more)");
-    }
-    lines.add("Entities: %s. Links: %s.".formatted(entityCounts.text(), linkCounts.text()));
-    return String.join("\n", Lists.transform(lines, Printable::line));
-  }
-
-  private static String sign(boolean before, boolean after) {
-    return before && after ? "~ " : after ? "+ " : "- ";
-  }
-
-  private static EntityEntry entry(EntityChange change) {
-    return new EntityEntry(
-        change.getId(), EntityChanges.before(change), EntityChanges.after(change));
-  }
-
-  private static LinkEntry entry(LinkChange change) {
-    Link link = either(change);
-    return new LinkEntry(
-        link.getSource(),
-        link.getType(),
-        link.getTarget(),
-        link.getKey(),
-        change.hasBefore() ? props(change.getBefore()) : null,
-        change.hasAfter() ? props(change.getAfter()) : null);
-  }
-
-  private static RawValue props(Link link) {
-    return Props.json(Values.decode(link.getPropsList()));
-  }
-
-  private static Link either(LinkChange change) {
-    return change.hasAfter() ? change.getAfter() : change.getBefore();
   }
 }

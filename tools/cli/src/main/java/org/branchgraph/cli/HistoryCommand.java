@@ -1,12 +1,7 @@
 package org.branchgraph.cli;
 
 import com.google.common.base.Strings;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.branchgraph.api.EntityChange;
@@ -21,9 +16,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "List the stored changes to an entity, newest first.")
 final class HistoryCommand extends ClientCommand {
-  private static final DateTimeFormatter TIME =
-      new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
-
   private record Entry(
       long stamp,
       String time,
@@ -64,7 +56,7 @@ final class HistoryCommand extends ClientCommand {
     EntityChange change = revision.getChange();
     return new Entry(
         revision.getStamp(),
-        time(revision),
+        LogEntry.timeOf(revision.getUnixMicros()),
         revision.getBranch(),
         Strings.emptyToNull(revision.getAuthor()),
         revision.getFolded(),
@@ -78,14 +70,10 @@ final class HistoryCommand extends ClientCommand {
     return "%s  %s  %s  %s%s%s"
         .formatted(
             revision.getStamp(),
-            time(revision),
+            LogEntry.timeOf(revision.getUnixMicros()),
             revision.getBranch(),
             what,
             revision.getAuthor().isEmpty() ? "" : "  (by " + revision.getAuthor() + ")",
             revision.getFolded() ? "  (past retention: may fold earlier commits)" : "");
-  }
-
-  private static String time(Revision revision) {
-    return TIME.format(Instant.EPOCH.plus(revision.getUnixMicros(), ChronoUnit.MICROS));
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.files.ImportOptions;
@@ -28,7 +30,11 @@ import picocli.CommandLine.Option;
 final class ImportCommand extends BulkCommand {
   private final ImportOptions options = new ImportOptions();
 
+  /** The import's commits lie above the first stamp, and up to the second. */
+  private record Document(@JsonUnwrapped Importer.Result result, long stampBefore, long stamp) {}
+
   @Mixin private BranchOption branch;
+  @Mixin private MessageOption message;
 
   @Option(
       names = "--entities",
@@ -330,9 +336,11 @@ final class ImportCommand extends BulkCommand {
 
   @Override
   void run(Database db) throws IOException {
-    Importer.Result result = Importer.run(branch.in(db), options, output::progress);
+    Branch target = message.on(branch.in(db));
+    long before = target.latestStamp();
+    Importer.Result result = Importer.run(target, options, output::progress);
     output.result(
-        result,
+        new Document(result, before, target.latestStamp()),
         String.format(
             Locale.ROOT,
             "Imported %s and %s, and attached %,d to root.%s%s%s",

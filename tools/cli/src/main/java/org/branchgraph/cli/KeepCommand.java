@@ -64,6 +64,7 @@ abstract class KeepCommand extends BulkCommand {
   private @Nullable String type;
 
   @Mixin private BranchOption branch;
+  @Mixin private MessageOption message;
 
   @Override
   final void checkOptions() {
@@ -71,7 +72,7 @@ abstract class KeepCommand extends BulkCommand {
   }
 
   final long change(Database db, boolean kept) {
-    return Keeper.run(branch.in(db), selection(), kept, output::progress);
+    return Keeper.run(message.on(branch.in(db)), selection(), kept, output::progress);
   }
 
   private Selection selection() {

@@ -39,6 +39,7 @@ final class LinkCommand extends ClientCommand {
   private boolean remove;
 
   @Mixin private BranchOption branch;
+  @Mixin private MessageOption message;
 
   @Override
   void checkOptions() {
@@ -50,7 +51,7 @@ final class LinkCommand extends ClientCommand {
 
   @Override
   void run(Database db) {
-    Report report = branch.in(db).run(Isolation.STRONG, this::commit);
+    Report report = message.on(branch.in(db)).run(Isolation.STRONG, this::commit);
     output.result(report.document(), report.text());
   }
 

@@ -53,8 +53,14 @@ public final class Main {
           LinkCommand.class,
           TraverseCommand.class,
           HistoryCommand.class,
+          LogCommand.class,
+          ShowCommand.class,
           DiffCommand.class,
           MergeCommand.class,
+          ReplayCommand.Revert.class,
+          ReplayCommand.Reset.class,
+          ReplayCommand.CherryPick.class,
+          RebaseCommand.class,
           DigestCommand.class,
 
           // Keeping and copying them.

@@ -3,8 +3,12 @@ package org.branchgraph.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.google.common.base.Suppliers;
 import java.io.PrintWriter;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -13,6 +17,11 @@ import picocli.CommandLine.Spec;
  * Every command's {@code @Mixin}: the result goes to standard output, progress to standard error.
  */
 public final class Output {
+  /** It takes long to make, and most commands print no JSON. */
+  private static final Supplier<ObjectMapper> MAPPER =
+      Suppliers.memoize(
+          () -> new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE));
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -49,11 +58,19 @@ public final class Output {
   }
 
   static String toJson(Object document) {
-    var mapper = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+    return toJson(document, ObjectMapper::writerWithDefaultPrettyPrinter);
+  }
+
+  static String toJsonLine(Object document) {
+    return Printable.lines(toJson(document, ObjectMapper::writer));
+  }
+
+  private static String toJson(Object document, Function<ObjectMapper, ObjectWriter> writer) {
+    ObjectMapper mapper = MAPPER.get();
     JsonNode tree = mapper.valueToTree(document);
     StampTexts.addTo(tree);
     try {
-      return mapper.writerWithDefaultPrettyPrinter().writeValueAsString(tree);
+      return writer.apply(mapper).writeValueAsString(tree);
     } catch (JsonProcessingException e) {
       throw new IllegalStateException("cannot write " + document.getClass() + " as JSON", e);
     }

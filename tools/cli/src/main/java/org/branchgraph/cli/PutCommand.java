@@ -36,6 +36,7 @@ final class PutCommand extends ClientCommand {
   private @Nullable Path contentFile;
 
   @Mixin private BranchOption branch;
+  @Mixin private MessageOption message;
 
   @Override
   void checkOptions() {
@@ -45,7 +46,7 @@ final class PutCommand extends ClientCommand {
   @Override
   void run(Database db) throws IOException {
     ByteString content = contentFile == null ? null : content(contentFile);
-    Document result = branch.in(db).run(Isolation.STRONG, tx -> put(tx, content));
+    Document result = message.on(branch.in(db)).run(Isolation.STRONG, tx -> put(tx, content));
     output.result(
         result,
         (result.created() ? "Created " : "Changed ")

@@ -10,6 +10,7 @@ import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Query;
 import org.branchgraph.client.QueryResult;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code @Mixin} of {@code query} and {@code shell}: where and how a query runs. */
@@ -43,6 +44,8 @@ final class QueryOptions {
       description = "The time for each page of the result, as in 30s or 5m. Default: 1m.")
   private Duration timeout = Duration.ofMinutes(1);
 
+  @Mixin private MessageOption message;
+
   Map<String, @Nullable Object> parameters() {
     return Props.parse(parameters);
   }
@@ -59,6 +62,8 @@ final class QueryOptions {
   QueryResult run(Database db, String text, Map<String, @Nullable Object> values) {
     Query query = Query.of(text, values).isolation(isolation).timeout(timeout);
     query = when == null ? query : query.at(when);
-    return isGlob(branch) ? db.query(List.of(branch), query) : db.branch(branch).query(query);
+    return isGlob(branch)
+        ? db.query(List.of(branch), query)
+        : message.on(db.branch(branch)).query(query);
   }
 }

@@ -9,12 +9,14 @@ import org.branchgraph.core.cluster.ClusterApi;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.collector.CollectorApi;
+import org.branchgraph.core.commits.CommitsApi;
 import org.branchgraph.core.compare.ChangeService;
 import org.branchgraph.core.compare.CompareApi;
 import org.branchgraph.core.merge.MergeApi;
 import org.branchgraph.core.merge.MergeJanitor;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.shard.ActivityService;
+import org.branchgraph.core.shard.CommitService;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.sync.SyncApi;
 import org.branchgraph.core.sync.SyncJanitor;
@@ -44,6 +46,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     replicas.typeLists().allow(lanesHeap / TYPE_LISTS_SHARE);
     ChangeService.serve(
         gateway.rpc(), host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
+    CommitService.serve(gateway.rpc(), host.store(), replicas);
+    new CommitsApi(gateway).register(api);
     Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
     CompareApi.register(api, gateway, longJobs);
     SyncApi.register(api, gateway, longJobs, membership.vitals()::noteSyncSent);

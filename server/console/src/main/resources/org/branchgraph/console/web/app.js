@@ -6,6 +6,7 @@ import { diff } from './pages/diff.js';
 import { entity } from './pages/entity.js';
 import { jobs } from './pages/jobs.js';
 import { nodes, shards, usage } from './pages/lists.js';
+import { log } from './pages/log.js';
 import { overview } from './pages/overview.js';
 import { signIn } from './pages/signin.js';
 
@@ -16,6 +17,7 @@ const PAGES = new Map([
   ['branches', ['Branches', branches]],
   ['usage', ['Usage', usage]],
   ['entity', ['Entity', entity]],
+  ['log', ['Log', log]],
   ['diff', ['Diff', diff]],
   ['jobs', ['Collection and sync', jobs]],
 ]);

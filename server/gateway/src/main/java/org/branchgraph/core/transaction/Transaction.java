@@ -14,6 +14,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -74,6 +75,7 @@ public final class Transaction extends Bag.Member {
   private int spansRead;
   private long committedAt;
   private Caller author = Caller.SYSTEM;
+  private String message;
   private long mirrorAgeMillis;
   private long ownLastAtCommit;
   private final Work work;
@@ -92,6 +94,7 @@ public final class Transaction extends Bag.Member {
     this.snapshots = snapshots;
     this.layers = layers;
     this.begin = begin;
+    message = Limits.checkMessage(begin.getMessage());
     this.kind = kind;
     work = new Work(deadline);
     beganAt = kind == Kind.READER && !begin.getStrong() ? 0 : snapshots.clock().now();
@@ -257,6 +260,7 @@ public final class Transaction extends Bag.Member {
             .setLayer(layers.id())
             .setId(id)
             .setAfter(after())
+            .setMessage(message)
             .setClaim(claim());
     if (checksId) {
       shell.setIdPosition(Attempt.positionOf(id, layers.id()));
@@ -271,6 +275,11 @@ public final class Transaction extends Bag.Member {
   /** Names the commit's author, who must still have the right to it when it reaches the shards. */
   public void actFor(Caller caller) {
     author = caller;
+  }
+
+  /** For the log. */
+  public void setMessage(String text) {
+    message = text;
   }
 
   /** Has the commit refused if another has its id. */

@@ -14,6 +14,7 @@ import org.branchgraph.api.Inheritance;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Bag;
@@ -198,6 +199,7 @@ public final class Transactions {
       branch = views.branch(ref, deadline);
     } else if (kind != Transaction.Kind.SYSTEM && begin.getAt() != 0) {
       views.requireLive(branch, deadline);
+      branch = Pins.holderOf(catalog.view(), branch, begin.getAt());
     }
     if (!SnapshotFactory.isFixed(branch, begin)) {
       views.requireIssued(branch, begin.getAfter(), deadline);

@@ -7,6 +7,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.GetRequest;
@@ -57,7 +58,8 @@ public final class BranchReader {
   public void requireUnerased() {
     CatalogView map = catalog.view();
     Branch row = BranchRef.of(opened).in(map);
-    if (row == null || mayBeErased(row, map)) {
+    // A rebased branch stays for its tags. Any other loses them once its shards refuse it.
+    if (row == null || (mayBeErased(row, map) && Pins.tags(map, row.getId()).isEmpty())) {
       throw EXPIRED.because("the branch was deleted, and its records are gone");
     }
   }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
@@ -32,7 +33,7 @@ import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.Views;
 
 /** Makes forks. A fork is a row that points at a stamp which its parent's shards have closed. */
-record Forks(Gateway gateway) {
+public record Forks(Gateway gateway) {
   private static final int FORKS_MAX = 20_000;
 
   /** An erased branch keeps its id for five minutes. The fifth is for clocks that differ. */
@@ -44,18 +45,36 @@ record Forks(Gateway gateway) {
     Receipt receipt =
         gateway
             .change(caller, request, deadline)
-            .prepareAndMake(() -> prepare(caller, request, deadline));
+            .prepareAndMake(
+                () -> {
+                  check(request);
+                  return prepare(caller, request, deadline);
+                });
     return new Lifecycle(gateway).awaitShards(receipt, deadline);
   }
 
+  /** Returns what adds a fork without a name to the catalog, and gives its id. */
+  public ToIntFunction<Catalog.Update> prepareDraft(
+      Caller caller, Branch parent, long at, Deadline deadline) {
+    ForkRequest request =
+        ForkRequest.newBuilder()
+            .setParent(parent.getId())
+            .setParentGeneration(BranchRef.of(parent).generation())
+            .setAt(at)
+            .addNames("")
+            .build();
+    ClientChange.Body fork = prepare(caller, request, deadline);
+    return update -> fork.apply(update).getBranches(0);
+  }
+
   private ClientChange.Body prepare(Caller caller, ForkRequest request, Deadline deadline) {
-    check(request);
     long ttl = Lifecycle.ttl(request.getTtlMillis());
-    Branch parent =
+    Branch asked =
         gateway
             .views()
             .branch(
                 BranchRef.requested(request.getParent(), request.getParentGeneration()), deadline);
+    Branch parent = Pins.holderOf(gateway.catalog().view(), asked, request.getAt());
     Layer point = closedAt(parent, request.getAt(), deadline);
     if (parent.getMirror()) {
       overtake(caller, request, parent, point.stamp(), deadline);
@@ -77,6 +96,7 @@ record Forks(Gateway gateway) {
 
       Branch mortal =
           ttl == 0 ? fork : ages(update, request).expireIn(ttl, fork.toBuilder()).build();
+      requireKept(update, asked.getId(), parent.getId(), point.stamp());
       return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
     };
   }
@@ -141,7 +161,6 @@ record Forks(Gateway gateway) {
 
   private Receipt.Builder add(
       Catalog.Update update, Branch fork, List<String> names, int conflicts) {
-    requireKept(update, fork.getParent(), fork.getForkedAt());
     List<Integer> ids =
         new Packing(update, gateway.lane().random(), gateway.clock().now())
             .choose(fork.getParent(), names.size(), conflicts);
@@ -152,17 +171,21 @@ record Forks(Gateway gateway) {
     return Receipt.newBuilder().addAllBranches(ids).setStamp(fork.getForkedAt());
   }
 
-  /** Guards that the branch lives, and that nothing it showed at the stamp can have been pruned. */
-  static void requireKept(Catalog.Update update, int id, long stamp) {
-    Branch branch = update.branch(id);
-    if (branch == null || branch.getDeletedAt() != 0) {
+  /**
+   * Guards that the branch lives, and that nothing it showed at the stamp can have been pruned. For
+   * the holder, see {@link Pins#holderOf}.
+   */
+  static void requireKept(Catalog.Update update, int id, int holder, long stamp) {
+    Branch asked = update.branch(id);
+    Branch branch = update.branch(holder);
+    if (asked == null || branch == null || asked.getDeletedAt() != 0) {
       throw NoBranch.anyMore();
     }
     Quarantine.requireWhole(branch, stamp);
     boolean kept =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : stamp >= update.horizon() || Pins.hold(update, id, stamp);
+            : stamp >= update.horizon() || Pins.hold(update, holder, stamp);
     if (!kept && stamp != branch.getForkedAt()) {
       throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");
     }

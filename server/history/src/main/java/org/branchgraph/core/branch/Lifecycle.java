@@ -169,7 +169,7 @@ public record Lifecycle(Gateway gateway) {
     }
   }
 
-  private static void requireMayDelete(Caller caller, Branch branch) {
+  public static void requireMayDelete(Caller caller, Branch branch) {
     caller.requireWriterOf(branch);
     if (!branch.getOwner().isEmpty()) {
       caller.requireOwnerOf(branch);

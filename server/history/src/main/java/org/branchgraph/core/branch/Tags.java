@@ -10,14 +10,19 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
-import java.util.Map;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.branchgraph.api.FindStampRequest;
 import org.branchgraph.api.Tag;
 import org.branchgraph.api.TagList;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
@@ -52,17 +57,18 @@ record Tags(Gateway gateway) {
     String name = request.getName();
     Branch branch = gateway.views().branch(request.getBranch(), change.deadline());
     caller.requireWriterOf(branch);
-    long stamp = new Forks(gateway).closedAt(branch, request.getStamp(), change.deadline()).stamp();
-    Pin pin = Pins.tag(branch.getId(), stamp, caller.user());
+    Branch holder = Pins.holderOf(gateway.catalog().view(), branch, request.getStamp());
+    long stamp = new Forks(gateway).closedAt(holder, request.getStamp(), change.deadline()).stamp();
+    Pin pin = Pins.tag(holder.getId(), stamp, caller.user());
     return update -> {
       change.requireUnchanged(update, branch);
-      Forks.requireKept(update, branch.getId(), stamp);
+      Forks.requireKept(update, branch.getId(), holder.getId(), stamp);
       caller.requireWriterOf(Names.require(update, BranchRef.of(branch).text()));
-      if (update.get(Table.PINS, key(branch, name)) != null) {
+      if (find(update, branch, name) != null) {
         throw ALREADY_EXISTS.because(
             "'%s' has a tag '%s' already; delete it first".formatted(branch.getName(), name));
       }
-      update.put(Table.PINS, key(branch, name), pin);
+      update.put(Table.PINS, key(pin.getBranch(), name), pin);
       return Receipt.newBuilder().setStamp(stamp);
     };
   }
@@ -76,15 +82,25 @@ record Tags(Gateway gateway) {
               Branch branch =
                   change.requireUnchanged(update, Names.require(update, request.getBranch()));
               Pin pin = require(update, branch, name);
-              change.requireUnchanged(update, Table.PINS, key(branch, name));
+              change.requireUnchanged(update, Table.PINS, key(pin.getBranch(), name));
               requireMayDelete(caller, branch, pin);
-              update.remove(Table.PINS, key(branch, name));
+              releaseIfLast(update, branch, pin.getBranch());
+              update.remove(Table.PINS, key(pin.getBranch(), name));
               Pins.letLinger(update, pin, gateway.clock().now());
               return Receipt.newBuilder().setStamp(pin.getStamp());
             });
     String branch = gateway.catalog().view().nameOf(request.getBranch());
     LOG.info("User '{}' deleted tag '{}' of branch '{}'", caller.user(), name, branch);
     return reply(request, receipt);
+  }
+
+  /** A branch that a rebase has replaced is kept only for its tags. */
+  private static void releaseIfLast(Catalog.Update update, Branch branch, int holder) {
+    if (holder != branch.getId() && Pins.tags(update, holder).size() == 1) {
+      List<Integer> others =
+          branch.getTagHoldersList().stream().filter(id -> id != holder).toList();
+      update.put(branch.toBuilder().clearTagHolders().addAllTagHolders(others));
+    }
   }
 
   private static void requireMayDelete(Caller caller, Branch branch, Pin tag) {
@@ -102,14 +118,19 @@ record Tags(Gateway gateway) {
   TagList list(String branchName, Deadline deadline) {
     CatalogView current = gateway.catalog().refresh(deadline);
     Branch branch = Names.require(current, branchName);
-    String prefix = key(branch, "");
+    SortedMap<String, Pin> byName = new TreeMap<>();
+    holders(branch)
+        .forEach(
+            id ->
+                Pins.tags(current, id)
+                    .forEach((key, pin) -> byName.put(key.substring(key(id, "").length()), pin)));
     TagList.Builder tags = TagList.newBuilder();
-    for (Map.Entry<String, Pin> pin : current.rows(Table.PINS, prefix).entrySet()) {
-      tags.addTagsBuilder()
-          .setBranch(branch.getName())
-          .setName(pin.getKey().substring(prefix.length()))
-          .setStamp(pin.getValue().getStamp());
-    }
+    byName.forEach(
+        (name, pin) ->
+            tags.addTagsBuilder()
+                .setBranch(branch.getName())
+                .setName(name)
+                .setStamp(pin.getStamp()));
     return tags.build();
   }
 
@@ -172,7 +193,7 @@ record Tags(Gateway gateway) {
   }
 
   private static Pin require(CatalogView view, Branch branch, String name) {
-    Pin pin = view.get(Table.PINS, key(branch, name));
+    Pin pin = find(view, branch, name);
     if (pin == null) {
       throw NOT_FOUND.because(
           "'%s' has no tag '%s'; give a tag, a stamp, or a time such as 2030-06-01T12:00:00Z"
@@ -181,7 +202,19 @@ record Tags(Gateway gateway) {
     return pin;
   }
 
-  private static String key(Branch branch, String name) {
-    return branch.getId() + Pins.TAG + name;
+  private static @Nullable Pin find(CatalogView view, Branch branch, String name) {
+    return holders(branch)
+        .map(id -> view.get(Table.PINS, key(id, name)))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Stream<Integer> holders(Branch branch) {
+    return Stream.concat(Stream.of(branch.getId()), branch.getTagHoldersList().stream());
+  }
+
+  private static String key(int branch, String name) {
+    return branch + Pins.TAG + name;
   }
 }

@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.stream.Collectors;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.store.Cursor;
@@ -111,11 +114,7 @@ sealed interface ChangeIndex {
       for (int i = found < 0 ? -found - 1 : found;
           i < hashes.length && hashes[i] <= Spans.lastHash(span) && spans.size() < limit;
           i++) {
-        Span entity = Spans.hashes(hashes[i], hashes[i] + 1);
-        spans.add(
-            Spans.between(
-                Comparators.max(entity.getFrom(), span.getFrom(), Spans.ORDER),
-                Comparators.min(entity.getTo(), span.getTo(), Spans.ORDER)));
+        spans.add(overlap(Spans.hashes(hashes[i], hashes[i] + 1), span));
       }
       return spans;
     }
@@ -124,6 +123,35 @@ sealed interface ChangeIndex {
     public long weight() {
       return (long) hashes.length * Long.BYTES;
     }
+  }
+
+  /** The headers of the bodies that a commit wrote, and the outgoing keys of its links. */
+  record Written(SortedSet<ByteString> keys) implements ChangeIndex {
+    @Override
+    public List<Span> spans(Span span, long since, long until, int limit) {
+      return keys.stream()
+          .map(
+              key ->
+                  Keys.part(key) == Part.OUT
+                      ? Spans.of(key)
+                      : Spans.entity(Keys.entity(key), Part.HEADER, Part.CONTENT))
+          .filter(each -> Spans.ORDER.compare(each.getTo(), span.getFrom()) > 0)
+          .filter(each -> Spans.ORDER.compare(each.getFrom(), span.getTo()) < 0)
+          .map(each -> overlap(each, span))
+          .limit(limit)
+          .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    @Override
+    public long weight() {
+      return keys.stream().mapToLong(ByteString::size).sum();
+    }
+  }
+
+  private static Span overlap(Span one, Span other) {
+    return Spans.between(
+        Comparators.max(one.getFrom(), other.getFrom(), Spans.ORDER),
+        Comparators.min(one.getTo(), other.getTo(), Spans.ORDER));
   }
 
   /** So much has changed that a scan is as good as any index. */

@@ -2,6 +2,8 @@ package org.branchgraph.core.compare;
 
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +24,10 @@ import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.CommitService;
+import org.branchgraph.core.shard.CommitsQuery;
+import org.branchgraph.core.shard.IndexedCommit;
+import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.shard.ScanSpec;
@@ -117,7 +123,8 @@ public final class ChangeService {
     if (layerBytes(replica, read.getLayer()) <= SMALL_LAYER_BYTES) {
       return read(shard, read, List.of(span));
     }
-    ChangeIndex index = index(replica, request);
+    ChangeIndex index = ofOneCommit(replica, request);
+    index = index == null ? index(replica, request) : index;
     if (index == null) {
       return Pages.unread(span);
     }
@@ -141,6 +148,31 @@ public final class ChangeService {
       }
     }
     return joined.build();
+  }
+
+  /** However long ago it was, the log has its keys, unless they are many. */
+  private @Nullable ChangeIndex ofOneCommit(Replica replica, ChangesRequest request) {
+    ScanSpec read = request.getRead();
+    long since = read.getSince();
+    if (!request.getOwnedOnly()
+        || read.getStamp() != since + 1
+        || since < Math.max(request.getJournaledSince(), replica.shard().getBornAt())) {
+      return null;
+    }
+    CommitsQuery query =
+        CommitsQuery.newBuilder()
+            .setLayer(read.getLayer())
+            .setSince(since)
+            .setUntil(read.getStamp())
+            .setLimit(1)
+            .setKeyBytes(1)
+            .build();
+    IndexedCommits found = CommitService.read(replica, store, query, lane);
+    IndexedCommit commit =
+        Iterables.getFirst(found.getCommitsList(), IndexedCommit.getDefaultInstance());
+    return since < found.getForgottenUntil() || commit.getMoreKeys()
+        ? null
+        : new ChangeIndex.Written(ImmutableSortedSet.copyOf(Spans.ORDER, commit.getKeysList()));
   }
 
   /** A layer has one build under way at a time, since that may well serve the others too. */

@@ -168,8 +168,7 @@ public final class CompareApi {
   }
 
   private static DiffPage diff(Difference.Slice slice, PageRequest request) {
-    DiffPage.Builder page = DiffPage.newBuilder().addAllEntities(slice.entities());
-    slice.visibleLinks().forEach(link -> page.addLinks(Difference.link(link)));
+    DiffPage.Builder page = slice.toPage();
     rest(slice, request).ifPresent(page::setRest);
     return page.build();
   }

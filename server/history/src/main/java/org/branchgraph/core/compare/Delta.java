@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -157,6 +158,11 @@ public final class Delta {
 
   /** The first page of a span of one layer. */
   public static Page read(Gateway gateway, ScanSpec read, Span span, Deadline deadline) {
+    return read(gateway, read, span, false, deadline);
+  }
+
+  private static Page read(
+      Gateway gateway, ScanSpec read, Span span, boolean ownedOnly, Deadline deadline) {
     if (read.getSince() == 0) {
       return gateway.reader().layers().scan(read, span, deadline);
     }
@@ -170,6 +176,7 @@ public final class Delta {
           var request =
               ChangesRequest.newBuilder()
                   .setRead(read)
+                  .setOwnedOnly(ownedOnly)
                   .setSpan(span.toMessage())
                   .setJournaledSince(journaled);
           int shard = map.shardAt(span.position(read.getLayer())).getId();
@@ -273,7 +280,8 @@ public final class Delta {
 
     long since = stretch.since();
     ScanSpec asked = stretch.layer().spec(limit, false).setSince(since).setSuperseded(true).build();
-    Page page = lookups.inTurn(() -> read(gateway, asked, span, deadline));
+    boolean ownedOnly = Stream.of(Part.values()).filter(wanted).allMatch(Part::isOwned);
+    Page page = lookups.inTurn(() -> read(gateway, asked, span, ownedOnly, deadline));
     PageWriter own = new PageWriter();
     List<Version> superseded = new ArrayList<>();
     boolean inherits = shared.layers().size() > 1;
@@ -317,7 +325,7 @@ public final class Delta {
   }
 
   /** Whether a scan of the history with these limits may have left out older ones of the record. */
-  static boolean mayBeCut(Collection<Version> record, int versionsMax, int historyBytes) {
+  public static boolean mayBeCut(Collection<Version> record, int versionsMax, int historyBytes) {
     return record.size() >= versionsMax
         || (record.size() > 1
             && record.stream().mapToLong(NewestCommits::weight).sum() >= historyBytes);

@@ -1,12 +1,16 @@
 package org.branchgraph.core.compare;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkChange;
@@ -37,6 +41,12 @@ public final class Difference {
                       link.key(), Origins.without(link.before()), Origins.without(link.after())))
           .filter(Change::differs)
           .toList();
+    }
+
+    public DiffPage.Builder toPage() {
+      return DiffPage.newBuilder()
+          .addAllEntities(entities)
+          .addAllLinks(Lists.transform(visibleLinks(), Difference::link));
     }
   }
 
@@ -72,6 +82,36 @@ public final class Difference {
 
   public Slice page(Span span, int limit, Deadline deadline) {
     return of(delta.page(span, limit, deadline), deadline);
+  }
+
+  /** Only of the entities with these headers, and of the links with these outgoing keys. */
+  public Slice at(List<ByteString> keys, Deadline deadline) {
+    Map<String, List<Change>> bodies = new LinkedHashMap<>();
+    List<ByteString> linkKeys = new ArrayList<>();
+    for (ByteString key : ImmutableSortedSet.copyOf(Spans.ORDER, keys)) {
+      if (Keys.part(key) == Part.OUT) {
+        linkKeys.add(key);
+      } else {
+        bodies.put(Keys.entity(key), List.of());
+      }
+    }
+    Lookups lookups = new Lookups(gateway);
+    Iterator<Version> before = lookups.newest(from, linkKeys, deadline);
+    Iterator<Version> after = lookups.newest(to, linkKeys, deadline);
+    List<Change> links = new ArrayList<>();
+    long bytes = 0;
+    for (ByteString key : linkKeys) {
+      if (bytes >= SLICE_BYTES) {
+        return new Slice(List.of(), List.of(), Spans.all().getFrom());
+      }
+      links.add(Change.between(key, before.next(), after.next()));
+      bytes += links.getLast().bytes();
+    }
+    return slice(
+        bodies,
+        links(new ChangePage(links, ByteString.EMPTY, 0), deadline),
+        ByteString.EMPTY,
+        deadline);
   }
 
   private Slice of(ChangePage changes, Deadline deadline) {

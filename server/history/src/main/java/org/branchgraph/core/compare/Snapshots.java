@@ -13,6 +13,7 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.runtime.Deadline;
@@ -138,12 +139,15 @@ public final class Snapshots {
 
   /** At a stamp that a user gave. */
   public List<NamedSnapshot> at(List<Branch> branches, long stamp, Deadline deadline) {
+    List<NamedSnapshot> found = new ArrayList<>();
     for (Branch branch : branches) {
       // Each walks down all its ancestors.
       deadline.giveWay("looking up the branches");
-      gateway.views().at(branch, stamp, deadline);
+      Branch holder = Pins.holderOf(gateway.catalog().view(), branch, stamp);
+      gateway.views().at(holder, stamp, deadline);
+      found.add(named(holder, stamp).toBuilder().setName(branch.getName()).build());
     }
-    return branches.stream().map(branch -> named(branch, stamp)).toList();
+    return found;
   }
 
   /** A stamp by which a replica has applied all that the branches' shards have logged so far. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the places where the two sides disagree, in words. */
 final class Conflicts {
-  private static final int LISTED_MAX = 1000;
+  static final int LISTED_MAX = 1000;
   private static final int CHARACTERS_MAX = 200;
   private static final String ABSENT = "(none)";
   private static final String UNCLEAR = "(bases differ)";

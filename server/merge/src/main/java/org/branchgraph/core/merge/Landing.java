@@ -2,10 +2,12 @@ package org.branchgraph.core.merge;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
@@ -17,6 +19,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.route.LayerStates;
 import org.branchgraph.core.sync.receive.LayerWriter;
 import org.branchgraph.core.transaction.Gateway;
@@ -130,6 +133,13 @@ final class Landing {
     if (stamp != 0 && !driver.job().getCopied()) {
       copy(stamp);
     }
+    Lifecycle lifecycle = new Lifecycle(gateway);
+    if (!driver.job().getEnding().getResult().getRebased().isEmpty()) {
+      // Before the thaw, or a node with an old catalog could commit to the branch that is replaced.
+      Branch replaced = gateway.catalog().view().branch(target);
+      lifecycle.awaitShards(
+          replaced == null ? Set.of() : Set.of(replaced.getName()), driver.step());
+    }
     if (driver.job().getEpoch() != 0) {
       tell(LayerHold.Phase.RELEASED);
     }
@@ -137,6 +147,9 @@ final class Landing {
     driver.finish(
         update -> {
           Spool.discard(update, job.getSpool());
+          if (job.getDraft() != 0 && update.branch(job.getDraft()) instanceof Branch draft) {
+            lifecycle.markDeleted(update, draft);
+          }
           if (job.hasEnding()) {
             Ending ending = job.getEnding().toBuilder().setAt(gateway.clock().now()).build();
             update.put(ENDINGS, Long.toHexString(job.getRequestId()), ending);
@@ -149,8 +162,15 @@ final class Landing {
     // A target that was deleted meanwhile is finished too, since it may have forks or come back.
     if (gateway.catalog().view().branch(target) != null) {
       announce(gateway, driver.job(), driver.step());
-      LayerWriter pieces =
-          new LayerWriter(gateway.router(), target, driver.job().getEpoch(), stamp);
+      Rewrite shell =
+          Rewrite.newBuilder()
+              .setLayer(target)
+              .setEpoch(driver.job().getEpoch())
+              .setPieceOf(stamp)
+              .setAuthor(driver.job().getAuthor())
+              .setMessage(driver.job().getMessage())
+              .build();
+      LayerWriter pieces = new LayerWriter(gateway.router(), shell);
       long stage = driver.job().getStage();
       if (stage == 0 || !pieces.adopt(stage, driver.step())) {
         copy(new Spool(driver, pieceRecords), records -> pieces.put(records, driver.step()));

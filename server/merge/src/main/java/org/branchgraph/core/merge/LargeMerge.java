@@ -142,7 +142,7 @@ final class LargeMerge {
         new Merge(
             gateway,
             request,
-            source.snapshot(),
+            source,
             Side.of(gateway, target, driver::step),
             () -> target,
             side -> side,
@@ -246,7 +246,8 @@ final class LargeMerge {
     Delta delta = new Delta(gateway, targetAt(checked), later, Part::isMerged).withRemains();
     Predicate<ChangePage> bears =
         page ->
-            touches(page, later, merge, spool)
+            (request.hasResetTo() && !page.list().isEmpty())
+                || touches(page, later, merge, spool)
                 || overfills(page, later, merge, spool)
                 || merge.cutsOffWith(page, later, spool);
     boolean holds = readingTarget(() -> Merge.pages(delta, driver::step).noneMatch(bears));

@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -29,6 +31,7 @@ import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -60,6 +63,7 @@ final class Merge {
   private final Gateway gateway;
   private final MergeRequest request;
   private final Snapshot from;
+  private final @Nullable Replay replay;
   private final Supplier<Deadline> deadline;
   private final Side target;
   private final Supplier<View> targetRead;
@@ -85,14 +89,15 @@ final class Merge {
   Merge(
       Gateway gateway,
       MergeRequest request,
-      Snapshot from,
+      SourcePin source,
       Side target,
       Supplier<View> targetRead,
       UnaryOperator<Side> checked,
       Supplier<Deadline> deadline) {
     this.gateway = gateway;
     this.request = request;
-    this.from = from;
+    from = source.snapshot();
+    replay = source.replay();
     this.target = target;
     this.targetRead = targetRead;
     this.checked = checked;
@@ -116,7 +121,7 @@ final class Merge {
 
   /** Whether committing makes the source's snapshot the base of later merges. */
   boolean marks() {
-    return writes() && !isLimited();
+    return writes() && !isPartial();
   }
 
   boolean writes() {
@@ -125,6 +130,11 @@ final class Merge {
 
   private boolean isLimited() {
     return !Selector.takesAll(request.getOnly());
+  }
+
+  /** Whether the source has changes that the target lacks and is not given. */
+  private boolean isPartial() {
+    return isLimited() || replay != null;
   }
 
   float shareDone() {
@@ -144,7 +154,23 @@ final class Merge {
     if (earlier != null) {
       return earlier;
     }
-    View into = targetView.get();
+    Edits edits =
+        replay == null
+            ? mergeAll(source, targetView.get(), fibers, outcome)
+            : replay(source, replay.base(), fibers, outcome);
+    MergeResult.Builder result = conflicts.result();
+    if (!isStopped()) {
+      result.setEntities(edits.entities()).setLinks(edits.links());
+    }
+    if (writes()) {
+      receipts
+          .issue(request.getRequestId(), result.build(), gateway.ages())
+          .forEach(outcome::write);
+    }
+    return result.build();
+  }
+
+  private Edits mergeAll(View source, View into, int fibers, Outcome outcome) {
     ShardMarker.checkAncestors(gateway, source, deadline.get());
     ShardMarker.checkAncestors(gateway, into, deadline.get());
     Ancestry ancestry = new Ancestry(gateway, deadline);
@@ -165,16 +191,7 @@ final class Merge {
     Edits edits = compare(source, bases, exchangedUntil, fibers, outcome);
     // Commits that cancel out count too, since another branch may have taken only the first.
     sourceHasCommits = sourceHasCommits || (isWanted() && ancestry.addsCommits(source, held));
-    List<Snapshot> read = new ArrayList<>(List.of(from));
-    bases.stream()
-        .filter(base -> !base.layers().isEmpty())
-        .forEach(base -> read.add(Snapshots.of(base.top().id(), base.stamp())));
-    new Snapshots(gateway).reading(read, deadline.get(), catalog -> catalog);
-
-    MergeResult.Builder result = conflicts.result();
-    if (!isStopped()) {
-      result.setEntities(edits.entities()).setLinks(edits.links());
-    }
+    requireRetained(bases);
     if (marks()) {
       offered.forEach(
           (branch, stamp) -> {
@@ -183,12 +200,39 @@ final class Merge {
             }
           });
     }
-    if (writes()) {
-      receipts
-          .issue(request.getRequestId(), result.build(), gateway.ages())
-          .forEach(outcome::write);
+    return edits;
+  }
+
+  private Edits replay(View source, @Nullable Snapshot base, int fibers, Outcome outcome) {
+    // The log shows it even if it changes nothing.
+    sourceHasCommits = true;
+    List<View> bases =
+        base == null ? List.of() : List.of(Snapshots.view(gateway.catalog().view(), base));
+    for (View view : Iterables.concat(bases, List.of(source))) {
+      if (!Side.of(gateway, view, deadline).missing(List.of(Keys.ROOT)).isEmpty()) {
+        throw EXPIRED.because(
+            "the stamp is from before the cluster was founded; choose a later one");
+      }
     }
-    return result.build();
+    Edits edits =
+        base == null ? reset(source, outcome) : compare(source, bases, 0, fibers, outcome);
+    requireRetained(bases);
+    return edits;
+  }
+
+  private Edits reset(View source, Outcome outcome) {
+    Edits edits = new Edits(outcome);
+    Delta back = new Delta(gateway, targetRead.get(), source, Part::isOwned);
+    new Reset(Side.of(gateway, source, deadline), edits).write(pages(back, deadline).iterator());
+    return edits;
+  }
+
+  private void requireRetained(List<View> bases) {
+    List<Snapshot> read = new ArrayList<>(List.of(from));
+    bases.stream()
+        .filter(base -> !base.layers().isEmpty())
+        .forEach(base -> read.add(Snapshots.of(base.top().id(), base.stamp())));
+    new Snapshots(gateway).reading(read, deadline.get(), catalog -> catalog);
   }
 
   /** Whether the target's later changes, together with the outcome, cut off what both reach. */
@@ -333,10 +377,10 @@ final class Merge {
       }
       boolean filled = inSource.hasFilled() || inTarget.hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
-      if (!isStopped() && (uncollected.metRemains() || filled || isLimited())) {
+      if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
         Revival revival = new Revival(sides, live, stored(() -> source), target, edits, memory);
         revival.settle(outcome);
-        revival.handOn(isLimited() ? List.of() : formerLinks, outcome.written());
+        revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
       }
     }
     return edits;

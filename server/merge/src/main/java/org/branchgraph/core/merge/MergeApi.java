@@ -7,6 +7,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Iterables;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
@@ -14,9 +15,12 @@ import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.cluster.hosting.RoomCheck;
+import org.branchgraph.core.compare.Selector;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
@@ -56,8 +60,15 @@ public final class MergeApi {
     if (result.getStamp() != 0) {
       CatalogView catalog = gateway.catalog().view();
       LOG.info(
-          "User '{}' merged '{}' into '{}' at {}: {} entities and {} links",
+          "User '{}' {} '{}' into '{}' at {}: {} entities and {} links",
           caller.user(),
+          switch (request.getKindCase()) {
+            case KIND_NOT_SET -> "merged";
+            case PICK -> "picked commits of";
+            case REVERT -> "reverted commits of";
+            case RESET_TO -> "reset";
+            case REBASE_AT -> "rebased";
+          },
           catalog.nameOf(request.getSource()),
           catalog.nameOf(request.getTarget()),
           result.getStamp(),
@@ -107,10 +118,13 @@ public final class MergeApi {
       caller.requireWriterOf(target);
     }
     if (!begun && !held && !ended) {
+      Limits.checkMessage(request.getMessage());
       Branch source = gateway.views().branch(request.getSource(), deadline);
       check(request, source, target);
       Optional<MergeResult> result =
-          smallMerges.pass(deadline, () -> begin(caller, request, source, target, deadline));
+          request.hasRebaseAt()
+              ? beginRebase(caller, request, target, deadline)
+              : smallMerges.pass(deadline, () -> begin(caller, request, source, target, deadline));
       if (result.isPresent()) {
         return result.get();
       }
@@ -152,9 +166,18 @@ public final class MergeApi {
   }
 
   private static void check(MergeRequest request, Branch source, Branch target) {
+    boolean plain = request.getKindCase() == MergeRequest.KindCase.KIND_NOT_SET;
     if (request.getPrefer() == MergeRequest.Side.UNRECOGNIZED) {
       throw INVALID_ARGUMENT.because("prefer the source, the target or neither");
-    } else if (source.getId() == target.getId()) {
+    } else if (!plain && (request.getFromForkPoint() || request.getAllowUnrelated())) {
+      throw INVALID_ARGUMENT.because("only a plain merge can be given another base");
+    } else if (!plain && !request.hasPick() && source.getId() != target.getId()) {
+      throw INVALID_ARGUMENT.because("give the branch as the source and as the target");
+    } else if ((request.hasResetTo() || request.hasRebaseAt())
+        && !Selector.takesAll(request.getOnly())) {
+      throw INVALID_ARGUMENT.because(
+          "a reset or a rebase cannot be limited to some types or props");
+    } else if (plain && source.getId() == target.getId()) {
       throw INVALID_ARGUMENT.because("a branch cannot be merged into itself");
     } else if (target.getMirror()) {
       throw INVALID_ARGUMENT.because(
@@ -165,17 +188,24 @@ public final class MergeApi {
 
   /** Empty if the merge is large and has been begun, or if it has to wait for another. */
   private Optional<MergeResult> begin(
-      Caller caller, MergeRequest request, Branch source, Branch target, Deadline deadline) {
-    SourcePin from = new SourcePin(gateway, source, target, deadline);
+      Caller caller, MergeRequest asked, Branch source, Branch target, Deadline deadline) {
+    Replay replay = Replay.of(gateway, asked, source, deadline);
+    String message = replay == null ? "Merge " + source.getName() : replay.message();
+    MergeRequest request =
+        asked.getMessage().isEmpty() ? asked.toBuilder().setMessage(message).build() : asked;
+    SourcePin from = new SourcePin(gateway, source, target, replay, deadline);
     // The caller may have had its answer from another node, and changed the source since.
     if (deadline.abandoned().getAsBoolean()) {
       throw UNAVAILABLE.because("the caller left before the merge began");
     }
-    if (!request.getDryRun() && !from.pin(deadline)) {
+    if (replay == null && !request.getDryRun() && !from.pin(deadline)) {
       return Optional.empty();
     }
+    // A reset depends on all of its target, which only a large merge can hold still.
     Optional<MergeResult> result =
-        new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller);
+        request.hasResetTo()
+            ? Optional.empty()
+            : new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller);
     if (result.isEmpty()) {
       Driver.claim(
               gateway,
@@ -187,6 +217,24 @@ public final class MergeApi {
     }
     return result.filter(
         each -> !isStopped(request, each) || recordStop(request, target, each, deadline));
+  }
+
+  /** It is a job however small, so there is no result yet. */
+  private Optional<MergeResult> beginRebase(
+      Caller caller, MergeRequest request, Branch old, Deadline deadline) {
+    ToIntFunction<Catalog.Update> draft =
+        Rebase.prepare(gateway, caller, old, request.getRebaseAt(), deadline);
+    Driver.claim(
+            gateway,
+            deadline,
+            update ->
+                newJob(update, caller, request, old)
+                    .map(job -> job.setDraft(draft.applyAsInt(update))))
+        .map(
+            driver ->
+                new Rebase(driver, caller, request, (merge, step) -> advance(caller, merge, step)))
+        .ifPresent(rebase -> gateway.lane().start(rebase::run));
+    return Optional.empty();
   }
 
   private static boolean isStopped(MergeRequest request, MergeResult result) {
@@ -230,6 +278,7 @@ public final class MergeApi {
             Job.newBuilder()
                 .setTarget(target.getId())
                 .setRequestId(request.getRequestId())
+                .setMessage(request.getMessage())
                 .setAuthor((int) caller.token()))
         : Optional.empty();
   }

@@ -75,6 +75,7 @@ final class SmallMerge implements Outcome {
 
   private MergeResult attempt(Transaction tx, Caller caller) {
     tx.actFor(caller);
+    tx.setMessage(request.getMessage());
     writes.clear();
     records = 0;
     bytes = 0;
@@ -82,13 +83,7 @@ final class SmallMerge implements Outcome {
         () -> Snapshots.view(gateway.catalog().view(), tx.branch(), tx.snapshot());
     Merge merge =
         new Merge(
-            gateway,
-            request,
-            source.snapshot(),
-            Side.of(tx),
-            read,
-            side -> side.after(tx),
-            this::nextRead);
+            gateway, request, source, Side.of(tx), read, side -> side.after(tx), this::nextRead);
     // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
     // commits above that stamp would pass for changes of the source.
     MergeResult result =

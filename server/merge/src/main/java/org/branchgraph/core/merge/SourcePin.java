@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -21,6 +22,7 @@ import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot that is merged, pinned so that it can be the base of the next merge. It must hold
@@ -39,6 +41,7 @@ final class SourcePin {
   private final Gateway gateway;
   private final Branch source;
   private final Snapshot snapshot;
+  private final @Nullable Replay replay;
   private final int target;
   private final String key;
   private final String opposite;
@@ -46,8 +49,10 @@ final class SourcePin {
   private final long revivals;
   private boolean pinned;
 
-  /** With every commit acknowledged so far. */
-  SourcePin(Gateway gateway, Branch source, Branch target, Deadline deadline) {
+  /** With every commit acknowledged so far, unless it is a replay's, which needs no pin. */
+  SourcePin(
+      Gateway gateway, Branch source, Branch target, @Nullable Replay replay, Deadline deadline) {
+    this.replay = replay;
     this.gateway = gateway;
     this.source = source;
     opposite = BasePin.pair(target.getId(), source.getId());
@@ -56,7 +61,10 @@ final class SourcePin {
     oppositeEndedBefore =
         Sets.difference(
             before.rows(Table.PINS, opposite).keySet(), before.rows(TRIALS, opposite).keySet());
-    snapshot = new Snapshots(gateway).latest(List.of(source), deadline).getFirst().getSnapshot();
+    snapshot =
+        replay != null
+            ? replay.source()
+            : new Snapshots(gateway).latest(List.of(source), deadline).getFirst().getSnapshot();
     this.target = target.getId();
     key = new BasePin(source.getId(), snapshot.getStamp(), target.getId(), 0).key();
   }
@@ -112,6 +120,10 @@ final class SourcePin {
 
   Snapshot snapshot() {
     return snapshot;
+  }
+
+  @Nullable Replay replay() {
+    return replay;
   }
 
   /** False if the merge has to wait for another, and then take a new snapshot. */
@@ -201,7 +213,9 @@ final class SourcePin {
   /** Keeps a snapshot that is not pinned for a little longer. */
   void lease() {
     if (!source.getMirror()) {
-      gateway.transactions().lease(snapshot.getStamp());
+      Stream.of(snapshot, replay == null ? null : replay.base())
+          .filter(each -> each != null && each.getStamp() >= gateway.catalog().view().horizon())
+          .forEach(each -> gateway.transactions().lease(each.getStamp()));
     }
   }
 

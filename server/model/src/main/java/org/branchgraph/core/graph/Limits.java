@@ -38,6 +38,8 @@ public final class Limits {
   /** Not counted against the limit, which is on users' bytes. */
   public static final int FRAMING_BYTES_PER_EDIT = 32;
 
+  private static final int MESSAGE_BYTES_MAX = 4096;
+
   private Limits() {}
 
   public static void checkId(String id) {
@@ -58,6 +60,13 @@ public final class Limits {
               .formatted(
                   what, Ascii.truncate(name, 40, "..."), Utf8.encodedLength(name), NAME_BYTES_MAX));
     }
+  }
+
+  public static String checkMessage(String message) {
+    if (Utf8.encodedLength(message) > MESSAGE_BYTES_MAX) {
+      throw INVALID_ARGUMENT.because("a commit's message may have 4,096 bytes; shorten it");
+    }
+    return message;
   }
 
   public static void checkTransaction(int edits, long encodedBytes) {

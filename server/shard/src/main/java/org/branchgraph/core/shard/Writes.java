@@ -84,6 +84,7 @@ public record Writes(ByteString records, List<Version> contents) {
             .setAttempt(request.getAttempt())
             .setStamp(stamp)
             .setStage(request.getStage())
+            .setMessage(request.getMessage())
             .setAuthor((int) request.getToken());
     return of(request).and(sums).addTo(commit).build();
   }

@@ -22,9 +22,9 @@ import org.branchgraph.core.transaction.Gateway;
 
 /**
  * Removes deleted branches, in two steps. A layer is erased once the horizon has passed its
- * deletion, nothing descends from it and it is no merge base. For a while its shards then refuse to
- * read it, so that a node with an old catalog does not take it for empty; after that its row goes
- * and its id is free.
+ * deletion, nothing descends from it or has its tags, and it is no merge base. For a while its
+ * shards then refuse to read it, so that a node with an old catalog does not take it for empty;
+ * after that its row goes and its id is free.
  */
 public final class Burials {
   /** Keyed by decimal branch id: when the layer was erased. */
@@ -87,6 +87,7 @@ public final class Burials {
     Collection<Branch> all = catalog.branches().toList();
     List<Branch> standing = all.stream().filter(branch -> !isErased(catalog, branch)).toList();
     Multiset<Integer> forks = HashMultiset.create(Lists.transform(standing, Branch::getParent));
+    standing.forEach(heir -> forks.addAll(heir.getTagHoldersList()));
     List<Integer> erasable = new ArrayList<>();
     for (Branch leaf : standing.stream().filter(each -> !forks.contains(each.getId())).toList()) {
       Branch branch = leaf;

@@ -71,6 +71,7 @@ function row({ name, parent, forkedAt, mirror, writers, expiresUnixMillis }, tog
     parent && [
       h('span.muted.push', { title: `stamp ${forkedAt}` }, `forked from ${parent}, ${stampTime(forkedAt)}`),
       link('Changes', 'diff', { to: name }),
+      link('Log', 'log', { branch: name }),
     ],
   );
 }

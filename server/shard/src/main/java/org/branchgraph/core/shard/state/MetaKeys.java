@@ -13,6 +13,7 @@ import org.branchgraph.core.store.KeyRange;
 /** The keys of a shard's own state: {@code shard(4) kind(1) rest}. */
 public record MetaKeys(int shard) {
   static final char ACTIVITY = 'a';
+  static final char COMMITS = 'i';
   static final char JOURNAL = 'j';
   static final char LAYER = 'l';
   static final char PREPARED = 'p';
@@ -35,6 +36,29 @@ public record MetaKeys(int shard) {
   /** The stamp in a key of the journal. */
   static long closedOf(byte[] journalKey) {
     return ByteBuffer.wrap(journalKey).getLong(journalKey.length - Long.BYTES);
+  }
+
+  /** A row of the {@link CommitIndex}. */
+  byte[] commitsIn(int layer, int stampedIn, int journaledIn) {
+    return start(COMMITS, 16)
+        .putInt(stampedIn / CommitIndex.PERIODS_PER_BLOCK)
+        .putInt(layer)
+        .putInt(stampedIn)
+        .putInt(journaledIn)
+        .array();
+  }
+
+  /** Sorts before all such rows of the period's block. */
+  byte[] commitsIn(int period) {
+    return start(COMMITS, 4).putInt(period / CommitIndex.PERIODS_PER_BLOCK).array();
+  }
+
+  static int stampedIn(byte[] commitsKey) {
+    return ByteBuffer.wrap(commitsKey).getInt(commitsKey.length - 2 * Integer.BYTES);
+  }
+
+  static int journaledIn(byte[] commitsKey) {
+    return ByteBuffer.wrap(commitsKey).getInt(commitsKey.length - Integer.BYTES);
   }
 
   byte[] layer(int layer) {

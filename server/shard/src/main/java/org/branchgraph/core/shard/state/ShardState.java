@@ -47,6 +47,7 @@ public final class ShardState {
 
   private final Store store;
   private final MetaKeys keys;
+  private final CommitIndexer indexer;
   private final LongSupplier closedAtRest;
   private final Map<CommitId, Integer> refusals = new LinkedHashMap<>();
   private final Int2ObjectMap<LayerState> layers = new Int2ObjectOpenHashMap<>();
@@ -61,13 +62,14 @@ public final class ShardState {
     this.closedAtRest = closedAtRest;
     this.store = store;
     this.keys = keys;
+    indexer = new CommitIndexer(keys);
     prepares = new Prepares(locks);
     stages = new Stages(store, keys, prepares);
     activity = new Activity(store, keys);
   }
 
   public static void found(Batch batch, Progress.Builder start) {
-    start.setAppliedIndex(Replication.FOUNDING_INDEX);
+    start.setAppliedIndex(Replication.FOUNDING_INDEX).setIndexedSince(start.getIndexedSince());
     byte[] key = new MetaKeys(start.getShard().getId()).progress();
     batch.put(Column.META, key, start.build().toByteArray());
   }
@@ -180,6 +182,9 @@ public final class ShardState {
               .setClosed(entry.getClosed())
               .setCeiling(entry.getCeiling())
               .setMayRest(entry.getMayRest());
+      if (!next.hasIndexedSince()) {
+        next.setIndexedSince(progress.getClosed());
+      }
       if (Journal.isAhead(entry)) {
         journal.setAhead(entry.getAhead());
       }
@@ -232,6 +237,7 @@ public final class ShardState {
           .addAttempts(commit.getAttempt())
           .addAuthors(commit.getAuthor())
           .addStamps(stamp);
+      indexer.add(commit, journal, next.getClosed(), batch);
       activity.committed(layer, stamp, batch);
       commitsApplied++;
       long noted = -1;
@@ -352,7 +358,10 @@ public final class ShardState {
       if (admits(rewrite) && rewrite.getPieceOf() != 0) {
         noteStamp(layer, rewrite.getPieceOf());
         Commit.Builder piece =
-            piece(layer, rewrite.getEpoch(), rewrite.getPieceOf()).setStage(rewrite.getStage());
+            piece(layer, rewrite.getEpoch(), rewrite.getPieceOf())
+                .setStage(rewrite.getStage())
+                .setAuthor(rewrite.getAuthor())
+                .setMessage(rewrite.getMessage());
         commit(Writes.of(rewrite.getPutsList()).addTo(piece).build());
       } else if (admits(rewrite)) {
         freedBytes += rewrite.getFreedBytes();
@@ -407,6 +416,7 @@ public final class ShardState {
       if (horizon.getJournal() > raised.getJournal()) {
         byte[] from = keys.journal(raised.getJournal());
         batch.clear(new KeyRange(Column.META, from, keys.journal(horizon.getJournal())));
+        indexer.forget(raised.getJournal(), horizon.getJournal(), batch);
         raised.setJournal(horizon.getJournal());
       }
     }

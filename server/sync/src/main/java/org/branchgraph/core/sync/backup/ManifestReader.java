@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
@@ -78,16 +79,49 @@ final class ManifestReader {
     List<String> lost = new ArrayList<>();
     for (Manifest.Pin pin : entryOf(copy).getPinsList()) {
       String key = copy.layer() + "/" + pin.getKey();
-      int holder = ownerOf(copy.branch(), pin.getStamp());
-      if (ManifestWriter.isRestorable(key)
-          && copies.get(pin.getHolder()).stream()
-              .anyMatch(each -> each.layer() == holder && each.has(pin.getStamp()))) {
-        update.put(Table.PINS, key, Pins.tag(copy.layer(), pin.getStamp(), pin.getTagger()));
-      } else if (Pins.isOwnedBy(key, Pins.TAG)) {
+      if (!pin(update, copy, pin) && Pins.isOwnedBy(key, Pins.TAG)) {
         lost.add(key.substring((copy.layer() + Pins.TAG).length()));
       }
     }
     return lost;
+  }
+
+  /** False if the copy does not have the snapshot. */
+  private boolean pin(Catalog.Update update, Copies.Held copy, Manifest.Pin pin) {
+    String key = copy.layer() + "/" + pin.getKey();
+    int holder = ownerOf(copy.branch(), pin.getStamp());
+    boolean stored =
+        ManifestWriter.isRestorable(key)
+            && copies.get(pin.getHolder()).stream()
+                .anyMatch(each -> each.layer() == holder && each.has(pin.getStamp()));
+    if (stored) {
+      update.put(Table.PINS, key, Pins.tag(copy.layer(), pin.getStamp(), pin.getTagger()));
+    }
+    return stored;
+  }
+
+  /** The layers of the copies that have the branch's tags from before a rebase. */
+  List<Integer> tagHolders(Manifest.Entry entry) {
+    return entry.getEarlierTagsList().stream()
+        .flatMap(this::holders)
+        .map(Copies.Held::layer)
+        .distinct()
+        .toList();
+  }
+
+  /** As {@link #pin}, for those tags. */
+  List<String> pinEarlierTags(Catalog.Update update, Manifest.Entry entry) {
+    List<String> lost = new ArrayList<>();
+    for (Manifest.EarlierTag tag : entry.getEarlierTagsList()) {
+      if (holders(tag).noneMatch(copy -> pin(update, copy, tag.getPin()))) {
+        lost.add(("/" + tag.getPin().getKey()).substring(Pins.TAG.length()));
+      }
+    }
+    return lost;
+  }
+
+  private Stream<Copies.Held> holders(Manifest.EarlierTag tag) {
+    return copies.get(tag.getBranch()).stream().filter(copy -> isStored(copy.branch()));
   }
 
   /** Before it was forked, a branch is its parent, whose copy may lack the stamp. */

@@ -93,6 +93,15 @@ public final class ManifestWriter {
             .setExpiresAt(ages.expiry(branch));
     goal.getAncestorsList().forEach(ancestor -> entry(ancestor.getBranch()));
     addPins(branch.getId(), (key, pin) -> isRestorable(key) && pin.getStamp() <= entry.getStamp());
+    for (int holder : branch.getTagHoldersList()) {
+      Pins.tags(catalog, holder)
+          .forEach(
+              (key, pin) ->
+                  entry
+                      .addEarlierTagsBuilder()
+                      .setBranch(entry(holder).getBranch())
+                      .setPin(kept(key, pin)));
+    }
   }
 
   private void addPins(int branch, BiPredicate<String, Pin> wanted) {
@@ -106,8 +115,11 @@ public final class ManifestWriter {
   }
 
   private void addPin(String key, Pin pin) {
-    entry(pin.getBranch())
-        .addPinsBuilder()
+    entry(pin.getBranch()).addPins(kept(key, pin));
+  }
+
+  private Manifest.Pin.Builder kept(String key, Pin pin) {
+    return Manifest.Pin.newBuilder()
         .setKey(key.substring(key.indexOf('/') + 1))
         .setStamp(pin.getStamp())
         .setTagger(pin.getTagger())

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -155,11 +156,13 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
             writable(update, copy, entry, settledAt)
                 .setName(name)
                 .setOwner(entry.getOwner())
+                .addAllTagHolders(backup.tagHolders(entry))
                 .clearWriters()
                 .addAllWriters(entry.getWritersList());
         update.put(Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
         SyncPins.pinRestored(update, copy.layer(), copy.last());
-        backup.pin(update, copy).forEach(tag -> restored.addLostTags(name + "@" + tag));
+        Iterables.concat(backup.pin(update, copy), backup.pinEarlierTags(update, entry))
+            .forEach(tag -> restored.addLostTags(name + "@" + tag));
         restored
             .addBranchesBuilder()
             .setName(name)

@@ -35,19 +35,17 @@ public final class LayerWriter {
 
   private final Router router;
   private final int layer;
-  private final long epoch;
-  private final long pieceOf;
+  private final Rewrite shell;
 
   public LayerWriter(Router router, int layer, long epoch) {
-    this(router, layer, epoch, 0);
+    this(router, Rewrite.newBuilder().setLayer(layer).setEpoch(epoch).build());
   }
 
-  /** Writes the pieces of the commit with that stamp, into a layer that is held for it. */
-  public LayerWriter(Router router, int layer, long epoch, long pieceOf) {
-    this.pieceOf = pieceOf;
+  /** Fills copies of the shell, which may make them the pieces of one commit. */
+  public LayerWriter(Router router, Rewrite shell) {
     this.router = router;
-    this.layer = layer;
-    this.epoch = epoch;
+    this.shell = shell;
+    layer = shell.getLayer();
   }
 
   /** Returns a stamp that a replica has closed only if it has the versions. */
@@ -82,7 +80,7 @@ public final class LayerWriter {
   }
 
   private Rewrite.Builder rewrite() {
-    return Rewrite.newBuilder().setLayer(layer).setEpoch(epoch).setPieceOf(pieceOf);
+    return shell.toBuilder();
   }
 
   void remove(List<Version> versions, Deadline deadline) {
@@ -91,7 +89,7 @@ public final class LayerWriter {
 
   /** Makes every shard of the layer refuse lower epochs. Returns a stamp as {@link #put} does. */
   long fence(Deadline deadline) {
-    LayerState state = LayerState.newBuilder().setLayer(layer).setEpoch(epoch).build();
+    LayerState state = LayerState.newBuilder().setLayer(layer).setEpoch(shell.getEpoch()).build();
     return LayerStates.tell(router, state, deadline).stream()
         .mapToLong(ReplicaStatus::getClock)
         .max()

@@ -1,0 +1,85 @@
+"""The commits of a branch: listing them, following them, and reading what they changed."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta, timezone
+from functools import cached_property, partial
+from time import sleep
+from typing import NamedTuple
+
+from branchgraph import _compare
+from branchgraph._compare import EntityChange, LinkChange
+from branchgraph._errors import Unavailable
+from branchgraph._nodes import Nodes
+from branchgraph.v1 import commits_pb2 as pb
+from branchgraph.v1.compare_pb2 import Selection
+
+Changes = Iterator[EntityChange | LinkChange]
+
+_PAGE_FIRST = 100
+_PAGE_MAX = 1000
+_OUTAGE_PAUSE_SECONDS = 0.5
+_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+
+@dataclass(frozen=True)
+class Commit:
+    """One entry of a branch's log."""
+
+    stamp: int
+    time: datetime
+    author: str | None
+    """None for the cluster's own jobs."""
+    message: str
+    _read_changes: Callable[[], Changes] = field(repr=False, compare=False)
+
+    @cached_property
+    def changes(self) -> list[EntityChange | LinkChange]:
+        """What it changed. For one that is too large to hold, use `Branch.changes`."""
+        return list(self._read_changes())
+
+
+class Log(NamedTuple):
+    """One branch's. `changes_of` reads the changes that did not come with their commit."""
+
+    nodes: Nodes
+    branch: str
+    changes_of: Callable[[pb.CommitInfo], Changes]
+
+    def newest_first(self, request: pb.LogRequest, limit: int | None) -> Iterator[Commit]:
+        size = _PAGE_FIRST
+        while limit != 0:
+            request.limit = size if limit is None else min(limit, _PAGE_MAX)
+            page = self.nodes.call("Commits/Log", request, pb.LogPage)
+            yield from map(self._commit, page.commits)
+            if not page.HasField("rest"):
+                return
+            request, size = page.rest, _PAGE_MAX
+            limit = None if limit is None else limit - len(page.commits)
+
+    def follow(self, after: int) -> Iterator[Commit]:
+        request = pb.LogRequest(branch=self.branch, since=after, follow=True, limit=_PAGE_MAX)
+        while True:
+            try:
+                page = self.nodes.call("Commits/Log", request, pb.LogPage)
+            except Unavailable:
+                sleep(_OUTAGE_PAUSE_SECONDS)
+            else:
+                yield from map(self._commit, page.commits)
+                request = page.rest
+
+    def changes(self, stamp: int) -> Changes:
+        request = pb.GetCommitRequest(branch=self.branch, stamp=stamp)
+        return self.changes_of(self.nodes.call("Commits/GetCommit", request, pb.CommitInfo))
+
+    def _commit(self, info: pb.CommitInfo) -> Commit:
+        time = _EPOCH + timedelta(microseconds=info.unix_micros)
+        changes = partial(self.changes_of, info)
+        return Commit(info.stamp, time, info.author or None, info.message, changes)
+
+
+def changes_of(nodes: Nodes, branch: str, commit: pb.CommitInfo) -> Changes:
+    if commit.HasField("changes"):
+        return _compare.changes_in(commit.changes)
+    before = _compare.snapshot(nodes, branch, commit.stamp_before)
+    return _compare.diff(nodes, before, _compare.snapshot(nodes, branch, commit.stamp), Selection())

@@ -1,0 +1,57 @@
+from branchgraph.v1 import compare_pb2 as _compare_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class CommitInfo(_message.Message):
+    __slots__ = ["author", "changes", "message", "stamp", "stamp_before", "unix_micros"]
+    AUTHOR_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    STAMP_BEFORE_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    UNIX_MICROS_FIELD_NUMBER: _ClassVar[int]
+    author: str
+    changes: _compare_pb2.DiffPage
+    message: str
+    stamp: int
+    stamp_before: int
+    unix_micros: int
+    def __init__(self, stamp: _Optional[int] = ..., unix_micros: _Optional[int] = ..., author: _Optional[str] = ..., message: _Optional[str] = ..., stamp_before: _Optional[int] = ..., changes: _Optional[_Union[_compare_pb2.DiffPage, _Mapping]] = ...) -> None: ...
+
+class GetCommitRequest(_message.Message):
+    __slots__ = ["branch", "stamp"]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    branch: str
+    stamp: int
+    def __init__(self, branch: _Optional[str] = ..., stamp: _Optional[int] = ...) -> None: ...
+
+class LogPage(_message.Message):
+    __slots__ = ["commits", "rest"]
+    COMMITS_FIELD_NUMBER: _ClassVar[int]
+    REST_FIELD_NUMBER: _ClassVar[int]
+    commits: _containers.RepeatedCompositeFieldContainer[CommitInfo]
+    rest: LogRequest
+    def __init__(self, commits: _Optional[_Iterable[_Union[CommitInfo, _Mapping]]] = ..., rest: _Optional[_Union[LogRequest, _Mapping]] = ...) -> None: ...
+
+class LogRequest(_message.Message):
+    __slots__ = ["author", "branch", "follow", "id", "limit", "since", "until"]
+    AUTHOR_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_FIELD_NUMBER: _ClassVar[int]
+    FOLLOW_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    SINCE_FIELD_NUMBER: _ClassVar[int]
+    UNTIL_FIELD_NUMBER: _ClassVar[int]
+    author: str
+    branch: str
+    follow: bool
+    id: str
+    limit: int
+    since: int
+    until: int
+    def __init__(self, branch: _Optional[str] = ..., since: _Optional[int] = ..., until: _Optional[int] = ..., author: _Optional[str] = ..., id: _Optional[str] = ..., limit: _Optional[int] = ..., follow: bool = ...) -> None: ...

@@ -1,0 +1,51 @@
+// A branch's commits, newest first, fetched a part at a time.
+import { call } from '../lib/api.js';
+import { fill, h, link } from '../lib/dom.js';
+import { orNone, time } from '../lib/format.js';
+import { Table, textColumn } from '../lib/table.js';
+import { card, failure, later, paramsForm } from '../lib/widgets.js';
+
+const COMMITS_AT_ONCE = 100;
+
+export function log(params, signal) {
+  const form = paramsForm('log', params, 'Show', [
+    ['branch', 'Branch', 'main'],
+    ['author', 'By', 'anyone'],
+    ['id', 'Entity', 'any'],
+  ]);
+  return [form, later(() => commits(params, signal))];
+}
+
+async function commits({ branch = 'main', author, id }, signal) {
+  const changes = ({ stamp, stampBefore }) =>
+    link(stamp, 'diff', { from: branch, fromAt: stampBefore, to: branch, toAt: stamp });
+  const columns = [
+    textColumn('Commit', (commit) => commit.stamp, changes),
+    textColumn('When', (commit) => time(commit.unixMicros / 1000)),
+    textColumn('By', (commit) => orNone(commit.author)),
+    textColumn('Message', (commit) => orNone(commit.message)),
+  ];
+  const table = new Table(columns, 'There is none within retention.');
+  const tools = h('div.tools');
+  const found = [];
+  let rest = { branch, author, id, limit: COMMITS_AT_ONCE };
+
+  async function extend() {
+    const enough = found.length + COMMITS_AT_ONCE;
+    while (rest && found.length < enough && !signal.aborted) {
+      const page = await call('Log', rest);
+      found.push(...page.commits);
+      rest = page.rest;
+    }
+    table.show(found, Boolean(rest));
+    fill(tools, rest && h('button', { onclick }, 'Load more'));
+  }
+
+  function onclick({ target: button }) {
+    fill(tools);
+    extend().catch((error) => fill(tools, button, failure(error.message)));
+  }
+
+  await extend();
+  return [card(`Commits of ${branch}`, null, table.element), tools];
+}

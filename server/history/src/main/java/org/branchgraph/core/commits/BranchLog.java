@@ -1,0 +1,235 @@
+package org.branchgraph.core.commits;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.LogPage;
+import org.branchgraph.api.LogRequest;
+import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.CommitsQuery;
+import org.branchgraph.core.shard.IndexedCommit;
+import org.branchgraph.core.shard.IndexedCommits;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** Answers one call about a branch's own commits. */
+public final class BranchLog {
+  static final int LIMIT_MAX = 1000;
+
+  private static final int LIMIT_DEFAULT = 100;
+  private static final int KEY_BYTES = 256 << 10;
+
+  /** Less than a client waits before it asks another node too. */
+  private static final long FOLLOW_MILLIS = 500;
+
+  private static final long POLL_MILLIS = 50;
+  private static final long POLL_MILLIS_PER_SHARD = 2;
+
+  private final Gateway gateway;
+  private final Branch branch;
+  private final Deadline deadline;
+
+  BranchLog(Gateway gateway, Branch branch, Deadline deadline) {
+    this.gateway = gateway;
+    this.branch = branch;
+    this.deadline = deadline;
+  }
+
+  /** The commit with this stamp that the branch has made or inherits, without its changes. */
+  public static CommitInfo commit(Gateway gateway, Branch branch, long stamp, Deadline deadline) {
+    return ofMaker(gateway, branch, stamp, deadline).commit(stamp, false);
+  }
+
+  static BranchLog ofMaker(Gateway gateway, Branch heir, long stamp, Deadline deadline) {
+    gateway.views().at(heir, stamp, deadline);
+    CatalogView catalog = gateway.catalog().view();
+    Branch maker = Snapshots.branch(catalog, heir.getId());
+    while (maker.getParent() != 0 && stamp <= maker.getForkedAt()) {
+      maker = Snapshots.branch(catalog, maker.getParent());
+    }
+    return new BranchLog(gateway, maker, deadline);
+  }
+
+  CommitInfo commit(long stamp, boolean withChanges) {
+    LogRequest request = LogRequest.newBuilder().setSince(stamp - 1).setFollow(withChanges).build();
+    List<CommitInfo> found = read(request, stamp).getCommitsList();
+    if (found.isEmpty()) {
+      throw NOT_FOUND.because(
+          "the branch has no commit with the stamp " + stamp + "; its log lists them");
+    }
+    return found.getFirst();
+  }
+
+  LogPage list(LogRequest request) {
+    long until =
+        request.getUntil() == 0
+            ? gateway.views().latest(branch, deadline).stamp()
+            : gateway.views().at(branch, request.getUntil(), deadline).stamp();
+    return read(request, until);
+  }
+
+  LogPage follow(LogRequest request) {
+    if (request.getSince() == 0 || request.getUntil() != 0 || !request.getId().isEmpty()) {
+      throw INVALID_ARGUMENT.because(
+          "to follow a log, give a start, and neither an end nor an entity");
+    } else if (!branch.getMirror()) {
+      gateway.views().requirePast(request.getSince());
+    }
+    Deadline enough = deadline.halfWithin(FOLLOW_MILLIS);
+    long pause =
+        POLL_MILLIS
+            + POLL_MILLIS_PER_SHARD * gateway.catalog().view().shardsOf(branch.getId()).size();
+    for (LogRequest rest = request; ; ) {
+      // Unlike a barrier, a read at the clock adds nothing to the shards' logs.
+      long until =
+          branch.getMirror() ? gateway.views().published(row()).stamp() : gateway.clock().now();
+      LogPage page = read(rest, until);
+      if (page.getCommitsCount() > 0) {
+        return page;
+      }
+      rest = page.getRest();
+      gateway.lane().sleep(Math.clamp(enough.millisLeft(), 1, pause));
+      if (enough.passed()) {
+        return page;
+      }
+    }
+  }
+
+  private LogPage read(LogRequest request, long until) {
+    gateway.views().requireWhole(branch, until, deadline);
+    long asked = Longs.max(request.getSince(), branch.getForkedAt(), branch.getIdFreeSince());
+    long since = Math.max(asked, keptSince());
+    long limit = Integer.toUnsignedLong(request.getLimit());
+    CommitsQuery.Builder query =
+        CommitsQuery.newBuilder()
+            .setLayer(branch.getId())
+            .setSince(since)
+            .setUntil(until)
+            .setOldestFirst(request.getFollow())
+            .setKeyBytes(request.getFollow() ? KEY_BYTES : 0)
+            .setLimit(limit == 0 ? LIMIT_DEFAULT : (int) Math.min(limit, LIMIT_MAX));
+    IndexedCommits found = since >= until ? none(since) : find(request, query);
+    long forgotten = Math.max(found.getForgottenUntil(), keptSince());
+    if (request.getSince() != 0 && asked < forgotten) {
+      throw EXPIRED.because(
+          "the log is kept only above stamp %s, and may lack commits since %s; `diff` compares with a tag"
+              .formatted(forgotten, request.getSince()));
+    }
+    List<IndexedCommit> commits =
+        found.getCommitsList().stream().filter(each -> each.getStamp() > forgotten).toList();
+    List<CommitInfo> described = describe(commits);
+    LogPage.Builder page = LogPage.newBuilder();
+    if (request.getFollow()) {
+      page.addAllCommits(new CommitChanges(gateway, branch, deadline).addTo(described, commits));
+      boolean cut = page.getCommitsCount() < commits.size();
+      long reached = cut ? page.getCommitsList().getLast().getStamp() : found.getReached();
+      return page.setRest(request.toBuilder().setSince(reached)).build();
+    } else if (found.getReached() > Math.max(since, forgotten)) {
+      page.setRest(request.toBuilder().setUntil(found.getReached()));
+    }
+    return page.addAllCommits(described).build();
+  }
+
+  /** A backup has no log, and pruning folds the commits that are past retention. */
+  private long keptSince() {
+    CatalogView catalog = gateway.catalog().view();
+    return branch.getMirror()
+        ? published().getFirst()
+        : Longs.max(
+            branch.getRestoredAt(), catalog.horizon(), gateway.ages().ago(catalog.retention()));
+  }
+
+  private IndexedCommits find(LogRequest request, CommitsQuery.Builder query) {
+    if (!request.getAuthor().isEmpty()) {
+      Map<Integer, String> users = Tokens.usersByAuthor(gateway.catalog().refresh(deadline));
+      query.addAllAuthors(Maps.filterValues(users, request.getAuthor()::equals).keySet());
+      if (query.getAuthorsCount() == 0 || branch.getMirror()) {
+        return none(request.getFollow() ? query.getUntil() : query.getSince());
+      }
+    }
+    if (branch.getMirror()) {
+      return syncs(request, query.build());
+    }
+    return request.getId().isEmpty()
+        ? new LayerLog(gateway.router()).read(query.build(), deadline)
+        : new EntityLog(gateway, request.getId())
+            .read(View.layer(branch, query.getUntil(), true), query.build(), deadline);
+  }
+
+  private static IndexedCommits none(long reached) {
+    return IndexedCommits.newBuilder().setReached(reached).build();
+  }
+
+  private IndexedCommits syncs(LogRequest request, CommitsQuery query) {
+    if (!request.getId().isEmpty()) {
+      throw INVALID_ARGUMENT.because(
+          "the log of a mirror lists whole syncs; `history` follows one entity");
+    }
+    NavigableSet<Long> stamps = published().subSet(query.getSince(), false, query.getUntil(), true);
+    IndexedCommits.Builder found = none(query.getSince()).toBuilder();
+    for (long stamp :
+        Iterables.limit(request.getFollow() ? stamps : stamps.descendingSet(), query.getLimit())) {
+      found.addCommitsBuilder().setStamp(stamp).setMoreKeys(true);
+      found.setReached(request.getFollow() ? stamp : stampBefore(stamp));
+    }
+    return found.build();
+  }
+
+  private NavigableSet<Long> published() {
+    NavigableSet<Long> stamps =
+        new TreeSet<>(Lists.transform(row().getPublishedList(), Published::getStamp));
+    stamps.add(gateway.views().published(row()).stamp());
+    return stamps;
+  }
+
+  private Branch row() {
+    return Snapshots.branch(gateway.catalog().view(), branch.getId());
+  }
+
+  private long stampBefore(long stamp) {
+    return branch.getMirror() ? requireNonNullElse(published().lower(stamp), stamp - 1) : stamp - 1;
+  }
+
+  private List<CommitInfo> describe(List<IndexedCommit> commits) {
+    if (commits.isEmpty()) {
+      return List.of();
+    }
+    // A token may be newer than this node's copy of the catalog.
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    Map<Integer, String> users = Tokens.usersByAuthor(catalog);
+    LongUnaryOperator time =
+        branch.getMirror()
+            ? Stamps::firstUnixMicrosWith
+            : new WallTimes(catalog)::firstUnixMicrosWith;
+    return commits.stream()
+        .map(
+            commit ->
+                CommitInfo.newBuilder()
+                    .setStamp(commit.getStamp())
+                    .setStampBefore(stampBefore(commit.getStamp()))
+                    .setUnixMicros(time.applyAsLong(commit.getStamp()))
+                    .setAuthor(users.getOrDefault(commit.getAuthor(), ""))
+                    .setMessage(commit.getMessage())
+                    .build())
+        .toList();
+  }
+}

@@ -1,0 +1,80 @@
+package org.branchgraph.core.commits;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.DiffPage;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.IndexedCommit;
+import org.branchgraph.core.transaction.Gateway;
+
+/** Looks up what small commits changed, by the keys that the log has of them. */
+record CommitChanges(Gateway gateway, Branch branch, Deadline deadline) {
+  private static final int COMMITS_AT_ONCE = 16;
+  private static final int COMMIT_BYTES_MAX = 512 << 10;
+  private static final int PAGE_BYTES = 2 << 20;
+  private static final long PAGE_MILLIS = 500;
+
+  /** The first of the commits, as many as fit in a page. The two lists lie side by side. */
+  List<CommitInfo> addTo(List<CommitInfo> commits, List<IndexedCommit> indexed) {
+    if (commits.isEmpty()) {
+      return commits;
+    }
+    Snapshot oldest = Snapshots.of(branch.getId(), commits.getFirst().getStampBefore());
+    return new Snapshots(gateway)
+        .reading(List.of(oldest), deadline, catalog -> page(catalog, commits, indexed));
+  }
+
+  private List<CommitInfo> page(
+      CatalogView catalog, List<CommitInfo> commits, List<IndexedCommit> indexed) {
+    Deadline enough = deadline.halfWithin(PAGE_MILLIS);
+    List<CommitInfo> page = new ArrayList<>();
+    long bytes = 0;
+    for (List<Integer> some :
+        Lists.partition(IntStream.range(0, commits.size()).boxed().toList(), COMMITS_AT_ONCE)) {
+      for (CommitInfo commit :
+          Parallel.map(
+              gateway.lane(),
+              some,
+              COMMITS_AT_ONCE,
+              i -> withChanges(catalog, commits.get(i), indexed.get(i)))) {
+        page.add(commit);
+        bytes += commit.getSerializedSize();
+        if (bytes > PAGE_BYTES) {
+          return page;
+        }
+      }
+      if (enough.passed()) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  private CommitInfo withChanges(CatalogView catalog, CommitInfo commit, IndexedCommit indexed) {
+    if (indexed.getMoreKeys() || indexed.getSerializedSize() > COMMIT_BYTES_MAX) {
+      return commit;
+    }
+    try (Account account = gateway.heap().open()) {
+      Difference.Slice slice =
+          new Difference(
+                  gateway,
+                  Snapshots.view(catalog, branch, commit.getStampBefore()),
+                  Snapshots.view(catalog, branch, commit.getStamp()))
+              .at(indexed.getKeysList(), deadline.chargedTo(account));
+      DiffPage changes = slice.toPage().build();
+      return slice.resume().isEmpty() && changes.getSerializedSize() <= COMMIT_BYTES_MAX
+          ? commit.toBuilder().setChanges(changes).build()
+          : commit;
+    }
+  }
+}

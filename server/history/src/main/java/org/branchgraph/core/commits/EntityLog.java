@@ -1,0 +1,64 @@
+package org.branchgraph.core.commits;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.CommitsQuery;
+import org.branchgraph.core.shard.IndexedCommits;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+
+/**
+ * The commits that wrote one entity or its outgoing links, newest first. Its own versions give
+ * their stamps, so the branch's other commits cost nothing.
+ */
+record EntityLog(Gateway gateway, String id) {
+  private static final int RECORD_BYTES = 1 << 20;
+
+  IndexedCommits read(Layer layer, CommitsQuery query, Deadline deadline) {
+    NavigableSet<Long> stamps = new TreeSet<>();
+    long reached = query.getSince();
+    int versionsMax = Math.max(query.getLimit(), BranchLog.LIMIT_MAX);
+    ScanSpec spec =
+        layer
+            .spec(versionsMax, false)
+            .setHistory(true)
+            .setHistoryBytes(RECORD_BYTES)
+            .setSince(query.getSince())
+            .build();
+    for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
+      Page page = gateway.reader().layers().scan(spec, span, deadline);
+      for (Collection<Version> record :
+          Multimaps.index(Pages.versions(page), Version::getKey).asMap().values()) {
+        Version oldest = Iterables.getLast(record);
+        if (Keys.part(oldest.getKey()).isOwned()) {
+          record.forEach(version -> stamps.add(version.getStamp()));
+          if (Delta.mayBeCut(record, versionsMax, RECORD_BYTES)) {
+            reached = Math.max(reached, oldest.getStamp() - 1);
+          }
+        }
+      }
+      while (stamps.size() > query.getLimit()) {
+        reached = Math.max(reached, stamps.removeFirst());
+      }
+      span = Spans.after(span, page);
+    }
+    // With no stamp at all, the query would ask for every commit.
+    CommitsQuery these =
+        query.toBuilder().setSince(reached).addStamps(0).addAllStamps(stamps).build();
+    return new LayerLog(gateway.router())
+        .readAt(Keys.position(layer.id(), Keys.header(id)), these, deadline);
+  }
+}

@@ -1,0 +1,222 @@
+package org.branchgraph.core.merge;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Iterables;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.branchgraph.api.MergeProgress;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.Forks;
+import org.branchgraph.core.branch.Lifecycle;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.commits.LayerLog;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.CommitsQuery;
+import org.branchgraph.core.shard.IndexedCommits;
+import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.transaction.Gateway;
+
+/**
+ * Moves a fork onto a later snapshot of its parent. What a branch inherits never changes, so this
+ * makes a <em>draft</em>, a fork without a name, merges the old branch into it, and swaps the two.
+ *
+ * <p>It is a {@link Job} on the old branch, which it freezes for the swap as a large merge does. If
+ * commits came in before the freeze, they are merged too. The shards hear of the deletion before
+ * they thaw, so none follows. If the node dies, the janitor thaws them and drops the draft.
+ */
+final class Rebase {
+  private final Driver driver;
+  private final Gateway gateway;
+  private final Caller caller;
+  private final MergeRequest request;
+  private final Landing landing;
+
+  /** One step of a merge, as a client's call would make it. */
+  private final BiFunction<MergeRequest, Deadline, MergeResult> merges;
+
+  Rebase(
+      Driver driver,
+      Caller caller,
+      MergeRequest request,
+      BiFunction<MergeRequest, Deadline, MergeResult> merges) {
+    this.driver = driver;
+    this.caller = caller;
+    this.request = request;
+    this.merges = merges;
+    gateway = driver.gateway();
+    landing = new Landing(driver, 0);
+  }
+
+  /** Returns what adds the draft to the catalog, and gives its id. */
+  static ToIntFunction<Catalog.Update> prepare(
+      Gateway gateway, Caller caller, Branch old, long at, Deadline deadline) {
+    if (old.getParent() == 0) {
+      throw INVALID_ARGUMENT.because(
+          "'" + old.getName() + "' is no fork, so it has no parent to be rebased onto");
+    } else if (at != 0 && at < old.getForkedAt()) {
+      throw INVALID_ARGUMENT.because(
+          "'%s' was forked after stamp %s; fork that, and cherry-pick into it"
+              .formatted(old.getName(), at));
+    }
+    Lifecycle.requireMayDelete(caller, old);
+    return new Forks(gateway)
+        .prepareDraft(caller, parent(gateway.catalog().refresh(deadline), old), at, deadline);
+  }
+
+  /** If that has been rebased itself, the branch that has taken its place. */
+  private static Branch parent(CatalogView catalog, Branch child) {
+    Branch parent = Snapshots.branch(catalog, child.getParent());
+    Branch named = catalog.branchNamed(parent.getName());
+    if (named == null || !firstOfLine(named).equals(firstOfLine(parent))) {
+      throw NOT_FOUND.because(
+          "the parent of '%s' has been deleted; fork another branch, and merge into that"
+              .formatted(child.getName()));
+    }
+    return named;
+  }
+
+  private static String firstOfLine(Branch branch) {
+    return branch.getRebasedFrom().isEmpty()
+        ? BranchRef.of(branch).text()
+        : branch.getRebasedFrom();
+  }
+
+  void run() {
+    try {
+      try {
+        decide();
+      } catch (Failure failure) {
+        // Without an ending, the request will begin anew.
+        driver.change(
+            (update, job) -> {
+              if (!job.hasEnding() && !failure.isTransient() && failure.kind() != OUTCOME_UNKNOWN) {
+                job.getEndingBuilder()
+                    .setFailure(failure.kind().name())
+                    .setReason(failure.getMessage());
+              }
+            });
+      }
+      landing.finish();
+    } finally {
+      driver.stop();
+    }
+  }
+
+  private void decide() {
+    driver.report(MergeProgress.Phase.COMPARING, () -> 0f);
+    long revivals = Figure.REVIVALS.in(gateway.catalog().view());
+    long merged = landing.latest();
+    MergeResult result = merge();
+    if (result.getStamp() != 0) {
+      landing.freeze();
+      if (mayHaveCommitsAbove(merged)) {
+        result = followedBy(result, merge());
+      }
+    }
+    MergeResult.Builder ending = result.toBuilder();
+    driver.change(
+        (update, job) -> {
+          if (Figure.REVIVALS.in(update) != revivals) {
+            throw UNAVAILABLE.because("a shard was revived during the rebase; try again");
+          } else if (ending.getStamp() != 0) {
+            ending.setRebased(swap(update, job));
+            job.clearDraft();
+          }
+          job.setCopied(true).getEndingBuilder().setResult(ending);
+        });
+  }
+
+  private MergeResult merge() {
+    CatalogView catalog = gateway.catalog().view();
+    Branch old = Snapshots.branch(catalog, driver.job().getTarget());
+    MergeRequest merge =
+        request.toBuilder()
+            .clearKind()
+            .setSource(BranchRef.of(old).text())
+            .setTarget(BranchRef.of(Snapshots.branch(catalog, driver.job().getDraft())).text())
+            .setMessage(
+                request.getMessage().isEmpty() ? "Rebase " + old.getName() : request.getMessage())
+            .setRequestId(gateway.lane().random().nextLong())
+            .build();
+    while (true) {
+      MergeResult result = merges.apply(merge, driver.step());
+      if (!result.hasProgress()) {
+        return result;
+      }
+      driver.report(result.getProgress().getPhase(), result.getProgress()::getShare);
+    }
+  }
+
+  private boolean mayHaveCommitsAbove(long stamp) {
+    CommitsQuery query =
+        CommitsQuery.newBuilder()
+            .setLayer(driver.job().getTarget())
+            .setSince(stamp)
+            .setUntil(landing.latest())
+            .setLimit(1)
+            .build();
+    IndexedCommits found = new LayerLog(gateway.router()).read(query, driver.step());
+    return found.getCommitsCount() > 0
+        || Math.max(found.getReached(), found.getForgottenUntil()) > stamp;
+  }
+
+  private static MergeResult followedBy(MergeResult first, MergeResult second) {
+    return second.getStamp() == 0
+        ? second
+        : first.toBuilder()
+            .setStamp(second.getStamp())
+            .setEntities(first.getEntities() + second.getEntities())
+            .setLinks(first.getLinks() + second.getLinks())
+            .setConflictCount(first.getConflictCount() + second.getConflictCount())
+            .addAllConflicts(
+                Iterables.limit(
+                    second.getConflictsList(), Conflicts.LISTED_MAX - first.getConflictsCount()))
+            .build();
+  }
+
+  /** Returns the ref of the branch that has the name from now on. */
+  private String swap(Catalog.Update update, Job.Builder job) {
+    Branch old = Snapshots.branch(update, job.getTarget());
+    Branch draft = Snapshots.branch(update, job.getDraft());
+    if (old.getDeletedAt() != 0 || draft.getDeletedAt() != 0) {
+      throw NoBranch.anyMore();
+    }
+    Revoked.guardAgainst(update, caller.token());
+    Lifecycle.requireMayDelete(caller, old);
+    Branch.Builder heir =
+        draft.toBuilder()
+            .setName(old.getName())
+            .setOwner(old.getOwner())
+            .addAllWriters(old.getWritersList())
+            .setExpiresAt(old.getExpiresAt())
+            .setUnseenBeforeExpiry(old.getUnseenBeforeExpiry())
+            .setRebasedFrom(firstOfLine(old));
+    Stream.concat(old.getTagHoldersList().stream(), Stream.of(old.getId()))
+        .filter(id -> !Pins.tags(update, id).isEmpty())
+        .forEach(heir::addTagHolders);
+    Lifecycle lifecycle = new Lifecycle(gateway);
+    lifecycle.markDeleted(update, old);
+    if (old.getWritersCount() > 0) {
+      lifecycle.setLife(update, heir, LayerState.Life.LIVE);
+    } else {
+      update.put(heir);
+    }
+    return BranchRef.of(draft).text();
+  }
+}

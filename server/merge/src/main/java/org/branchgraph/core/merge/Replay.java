@@ -1,0 +1,65 @@
+package org.branchgraph.core.merge;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.List;
+import java.util.function.LongFunction;
+import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.CommitRange;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.commits.BranchLog;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A merge whose snapshots the user has named. It makes no base for later merges, to which it is a
+ * commit like any other.
+ *
+ * <pre>
+ *               base                   source
+ * cherry-pick   before the commits     after them
+ * revert        after the commits      before them
+ * reset         none: see {@link Reset}      the state to return to
+ * </pre>
+ *
+ * @param message for a request that has none
+ */
+record Replay(Snapshot source, @Nullable Snapshot base, String message) {
+  /** Null for an ordinary merge. */
+  static @Nullable Replay of(
+      Gateway gateway, MergeRequest request, Branch branch, Deadline deadline) {
+    LongFunction<Snapshot> at =
+        stamp ->
+            new Snapshots(gateway).at(List.of(branch), stamp, deadline).getFirst().getSnapshot();
+    if (request.hasResetTo()) {
+      return new Replay(at.apply(request.getResetTo()), null, "Reset to " + request.getResetTo());
+    } else if (!request.hasRevert() && !request.hasPick()) {
+      return null;
+    }
+    CommitRange range = request.hasRevert() ? request.getRevert() : request.getPick();
+    long before = range.getAfter();
+    String name = before + ".." + range.getLast();
+    String message = "";
+    if (range.hasFirst()) {
+      CommitInfo first = BranchLog.commit(gateway, branch, range.getFirst(), deadline);
+      before = first.getStampBefore();
+      boolean alone = range.getFirst() == range.getLast();
+      name = (alone ? "" : before + "..") + range.getLast();
+      message = alone ? first.getMessage() : "";
+    }
+    if (range.getLast() < Math.max(before, range.getFirst())) {
+      throw INVALID_ARGUMENT.because(
+          "the commits end before they begin; give the earlier stamp first");
+    }
+    Snapshot start = at.apply(before);
+    Snapshot end = at.apply(range.getLast());
+    return request.hasRevert()
+        ? new Replay(start, end, "Revert " + name)
+        : new Replay(
+            end, start, message.isEmpty() ? "Pick " + branch.getName() + "@" + name : message);
+  }
+}

@@ -1,0 +1,34 @@
+package org.branchgraph.cli;
+
+import com.google.common.base.Strings;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import org.branchgraph.api.CommitInfo;
+import org.jspecify.annotations.Nullable;
+
+/** A commit, as a document and for people. */
+record LogEntry(long stamp, String time, @Nullable String author, String message) {
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
+
+  static LogEntry of(CommitInfo commit) {
+    return new LogEntry(
+        commit.getStamp(),
+        timeOf(commit.getUnixMicros()),
+        Strings.emptyToNull(commit.getAuthor()),
+        commit.getMessage());
+  }
+
+  static String timeOf(long unixMicros) {
+    return TIME.format(Instant.EPOCH.plus(unixMicros, ChronoUnit.MICROS));
+  }
+
+  String line() {
+    return Printable.line(
+            "%s  %s  %s  %s".formatted(stamp, time, author == null ? "-" : author, message))
+        .stripTrailing();
+  }
+}

@@ -1,0 +1,224 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Tag;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph;
+import org.junit.jupiter.api.Test;
+
+/** A fork moves onto its parent's present, and takes along all that is its own. */
+class RebaseTest {
+  @Test
+  void itGivesWhatAMergeIntoTheParentWouldAndChangesNothingIfThatStops() {
+    Site.play(
+        20,
+        site -> {
+          site.scramble("main", 20, true);
+          site.branch("main").fork("wet");
+          for (int round = 0; round < 3; round++) {
+            site.scramble("main", 4);
+            site.scramble("wet", 4);
+            Graph before = site.graph("wet");
+            SimBranch old = site.branch("wet");
+            String twin = site.branch("main").fork("twin" + round).name();
+            Side prefer = site.world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
+            MergeResult merged = new Merges(site).merge("wet", twin, prefer);
+
+            assertThat(new Commits(site).rebase("wet", prefer).getConflictsList())
+                .containsExactlyInAnyOrderElementsOf(merged.getConflictsList());
+            boolean stopped = merged.getStamp() == 0;
+            assertThat(site.graph("wet")).isEqualTo(stopped ? before : site.graph(twin));
+            assertThat(ClientError.codeOf(() -> old.write(tx -> tx.set("root", Map.of("old", 1)))))
+                .isEqualTo(stopped ? null : ErrorCode.NOT_FOUND);
+          }
+          assertNoDraft(site);
+          site.assertSound();
+        });
+  }
+
+  @Test
+  void noAcknowledgedCommitIsLeftBehindUnderFaults() {
+    Site.play(
+        10,
+        site -> {
+          site.branch("main").fork("wet");
+          Nemesis nemesis = Nemesis.start(site.cluster, Nemesis.someFaults(site.world), 2500);
+          long end = site.world.millis() + 15_000;
+          Set<String> acknowledged = new TreeSet<>();
+          var writers =
+              Stream.generate(() -> site.world.start(() -> write(site, end, acknowledged)))
+                  .limit(2)
+                  .toList();
+          var rebaser =
+              site.world.start(
+                  () -> {
+                    while (site.world.millis() < end) {
+                      ClientError.codeOf(
+                          () ->
+                              new Commits(site)
+                                  .run(
+                                      "wet",
+                                      "wet",
+                                      request -> request.setRebaseAt(0).setPieceRecords(100)));
+                      site.world.sleep(500);
+                    }
+                  });
+          site.world.sleep(15_000);
+          nemesis.stop();
+          Promise.awaitAll(writers);
+          rebaser.await();
+
+          assertThat(new Commits(site).rebase("wet", Side.NEITHER).getRebased()).isNotEmpty();
+          assertThat(site.graph("wet").entities().keySet())
+              .containsAll(acknowledged)
+              .hasSizeGreaterThan(1);
+          assertNoDraft(site);
+        });
+  }
+
+  @Test
+  void theNextSyncSendsOnlyTheForksOwnChanges() {
+    Pair.play(
+        2,
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          pair.source.populate("wet", "dam", 2);
+          pair.sync(0, "*");
+          pair.source.populate("main", "r", 300);
+          pair.sync(0, "*");
+          new Commits(pair.source).rebase("wet", Side.NEITHER);
+
+          assertThat(pair.sync(0, "*").records()).isLessThan(20);
+          pair.assertMirrored("main", "wet");
+          assertThat(pair.target.graph("origin/wet").entities()).containsKeys("dam1", "r299");
+        });
+  }
+
+  @Test
+  void tagsOutliveRebasesRetentionAndARestore() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withRetention(5000));
+          int first = site.branch("main").fork("wet").id();
+          Map<String, Graph> tagged = new TreeMap<>();
+          for (String tag : List.of("one", "two")) {
+            site.populate("wet", tag, 2);
+            site.populate("main", "main " + tag, 2);
+            site.tag("wet", tag, 0);
+            tagged.put(tag, site.graph("wet"));
+            site.remove("wet", tag + 0);
+            new Commits(site).rebase("wet", Side.NEITHER);
+          }
+          world.sleep(200_000);
+          site.age();
+          Site heir = site.restoredAs("heir");
+          heir.age();
+
+          for (Site each : List.of(site, heir)) {
+            List<Tag> tags =
+                each.client
+                    .call(
+                        BranchesGrpc.getListTagsMethod(),
+                        BranchName.newBuilder().setName("wet").build())
+                    .getTagsList();
+            assertThat(tags).extracting(Tag::getName).containsExactly("one", "two");
+            for (Tag tag : tags) {
+              SimTransaction past = each.branch("wet").at(tag.getStamp());
+              assertThat(Site.graph(past)).isEqualTo(tagged.get(tag.getName()));
+              past.rollback();
+              each.branch("wet").forkAt("copy", tag.getStamp());
+              assertThat(each.graph("copy")).isEqualTo(tagged.get(tag.getName()));
+              assertThat(each.digest("wet", tag.getStamp())).isEqualTo(each.digest("copy"));
+              new Commits(each).reset("wet", tag.getStamp());
+              assertThat(each.digest("wet")).isEqualTo(each.digest("copy"));
+              each.client.deleteBranch("copy");
+              each.client.call(BranchesGrpc.getDeleteTagMethod(), tag);
+            }
+          }
+          for (int i = 0; i < 2; i++) {
+            site.age();
+            world.sleep(330_000);
+          }
+          site.age();
+          assertThat(site.cluster.node(0).gateway().catalog().view().branch(first)).isNull();
+        });
+  }
+
+  @Test
+  void itKeepsProtectionAndTimeToLiveAndAForkFollowsItsRebasedParent() {
+    Site.play(
+        2,
+        site -> {
+          site.client.call(
+              BranchesGrpc.getForkMethod(),
+              site.branch("main").forkRequest().addNames("wet").setTtlMillis(3_600_000).build());
+          site.client.protect("wet", site.branch("wet").info().getOwner());
+          site.populate("wet", "dam", 2);
+          site.branch("wet").fork("wetter");
+          site.remove("wetter", "dam0");
+          BranchInfo old = site.branch("wet").info();
+          for (String prefix : List.of("a", "b")) {
+            site.populate("main", prefix, 1);
+            new Commits(site).rebase("wet", Side.NEITHER);
+          }
+          new Commits(site).rebase("wetter", Side.NEITHER);
+
+          assertThat(site.branch("wet").info())
+              .returns(old.getWritersList(), BranchInfo::getWritersList)
+              .returns(old.getOwner(), BranchInfo::getOwner)
+              .returns(old.getExpiresUnixMillis(), BranchInfo::getExpiresUnixMillis);
+          assertThat(site.graph("wetter").entities()).containsOnlyKeys("root", "a0", "b0", "dam1");
+          site.client.deleteBranch("wet");
+          site.branch("main").fork("wet");
+          assertThat(ClientError.codeOf(() -> new Commits(site).rebase("wetter", Side.NEITHER)))
+              .isEqualTo(ErrorCode.NOT_FOUND);
+        });
+  }
+
+  /** Keeps each handle until it is refused, as a program would. */
+  private static void write(Site site, long untilMillis, Set<String> acknowledged) {
+    SimClient client = site.cluster.client();
+    while (site.world.millis() < untilMillis) {
+      ClientError.codeOf(
+          () -> {
+            SimBranch wet = client.branch("wet");
+            while (site.world.millis() < untilMillis) {
+              String id = "e" + site.world.random().nextLong();
+              SimTransaction tx = wet.weak();
+              tx.create(id, "", Map.of());
+              tx.commit();
+              acknowledged.add(id);
+              site.world.sleep(site.world.random().nextInt(100));
+            }
+          });
+    }
+  }
+
+  private static void assertNoDraft(Site site) {
+    site.world.sleep(10_000);
+    assertThat(site.cluster.leaderOf(CatalogMachine.GROUP).gateway().catalog().view().branches())
+        .noneMatch(branch -> branch.getName().isEmpty() && branch.getDeletedAt() == 0);
+  }
+}
