@@ -6,7 +6,6 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.shard.route.Router;
 
@@ -26,7 +25,7 @@ final class HostLoads {
 
   HostLoads(CatalogView view) {
     this.view = view;
-    view.shardsOf(Charter.MAIN_ID).stream()
+    view.shards().stream()
         .map(HostLoads::poolingNodeOf)
         .distinct()
         .forEach(node -> add(node, SERVING_INHERITED_READS));
