@@ -75,7 +75,7 @@ class DenialTest {
           READER,
           "GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
               + " History Table GetStatus GetCollection CutChunks GetSyncProgress ListPartners"
-              + " BeginChange ListUsage",
+              + " BeginChange ListUsage Match Log GetCommit",
           WRITER,
           "Fork DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
               + " Release ResolveChange",
@@ -83,7 +83,7 @@ class DenialTest {
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
               + " PurgeBranch DeclareLost ReviveShards AcceptBranches",
           PARTNER,
-          "GetHoldings ApplyChunks Settle");
+          "GetHoldings ApplyChunks Settle Prune MirrorSnapshots MirrorDigest");
 
   private record User(String name, Map<String, String> headers, Set<TokenRole> rights) {
     static User with(String name, String secret, TokenRole... rights) {
