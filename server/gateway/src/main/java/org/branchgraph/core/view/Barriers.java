@@ -29,6 +29,8 @@ import org.branchgraph.core.shard.route.Router;
  * that promise, a later write could be stamped below a fork and leak into it.
  */
 final class Barriers {
+  /** A shard may keep a fork waiting, so transactions do not share its barrier. */
+  private record Kind(int layer, boolean forFork) {}
 
   private final Router router;
   private final Bundles bundles;
@@ -37,7 +39,7 @@ final class Barriers {
   private final Lane lane;
 
   /** Only for branches on several shards, where concurrent callers save much by sharing. */
-  private final Map<Integer, Batcher<Deadline, Long>> shared = new HashMap<>();
+  private final Map<Kind, Batcher<Deadline, Long>> shared = new HashMap<>();
 
   Barriers(Router router, Catalog catalog, Clock clock) {
     this.router = router;
@@ -47,15 +49,15 @@ final class Barriers {
     bundles = new Bundles(router);
   }
 
-  long pass(Branch branch, Deadline deadline) {
+  long pass(Branch branch, boolean forFork, Deadline deadline) {
     if (catalog.view().onlyShardOf(branch.getId()) != null) {
-      return close(List.of(branch), 0, deadline);
+      return close(List.of(branch), 0, forFork, deadline);
     }
-    shared.keySet().removeIf(layer -> catalog.view().branch(layer) == null);
+    shared.keySet().removeIf(kind -> catalog.view().branch(kind.layer()) == null);
     return shared
         .computeIfAbsent(
-            branch.getId(),
-            unused -> new Batcher<>(lane, all -> close(List.of(branch), 0, longest(all))))
+            new Kind(branch.getId(), forFork),
+            unused -> new Batcher<>(lane, all -> close(List.of(branch), 0, forFork, longest(all))))
         .submit(deadline)
         .await(deadline, "a majority of the shards of '" + branch.getName() + "'");
   }
@@ -65,7 +67,7 @@ final class Barriers {
   }
 
   /** One stamp for all the branches, at least so far above what their shards have issued. */
-  long close(List<Branch> branches, long margin, Deadline deadline) {
+  long close(List<Branch> branches, long margin, boolean forFork, Deadline deadline) {
 
     // A mirror's fork point is another cluster's stamp, and nothing commits on a mirror.
     long floor =
@@ -84,7 +86,7 @@ final class Barriers {
 
       List<ReplicaStatus> after =
           onShards(
-              branches, ShardCalls.UPKEEP, Upkeep.newBuilder().setClose(stamp).build(), deadline);
+              branches, ShardCalls.UPKEEP, Upkeep.newBuilder().setClose(stamp).setForFork(forFork).build(), deadline);
       // A majority in the same term proves that whoever gave the clock was no deposed leader.
       if (reigns(before).equals(reigns(after))) {
         return stamp;

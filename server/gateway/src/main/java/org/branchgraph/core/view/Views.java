@@ -124,7 +124,16 @@ public final class Views {
       return current.getMirror() ? published(current) : latest(current, deadline);
     }
     clock.requireAgreed();
-    return View.of(catalog.view(), branch, barriers.pass(branch, deadline));
+    return View.of(catalog.view(), branch, barriers.pass(branch, false, deadline));
+  }
+
+  /** As {@link #latest}, but gives way to the branch's commits when many ask. */
+  public View latestToFork(Branch branch, Deadline deadline) {
+    if (branch.getMirror()) {
+      return latest(branch, deadline);
+    }
+    clock.requireAgreed();
+    return View.of(catalog.view(), branch, barriers.pass(branch, true, deadline));
   }
 
   /**
@@ -133,7 +142,7 @@ public final class Views {
    */
   public long barrier(List<Branch> branches, Deadline deadline) {
     clock.requireAgreed();
-    return barriers.close(branches, 1, deadline);
+    return barriers.close(branches, 1, false, deadline);
   }
 
   /** A mirror at the newest stamp that the given row has. */

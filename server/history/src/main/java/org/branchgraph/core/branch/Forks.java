@@ -145,10 +145,10 @@ public record Forks(Gateway gateway) {
   Layer closedAt(Branch branch, long stamp, Deadline deadline) {
     Views views = gateway.views();
     if (stamp == 0) {
-      return views.latest(branch, deadline).top();
+      return views.latestToFork(branch, deadline).top();
     }
     View asked = views.at(branch, stamp, deadline);
-    if (!branch.getMirror() && stamp > views.latest(branch, deadline).stamp()) {
+    if (!branch.getMirror() && stamp > views.latestToFork(branch, deadline).stamp()) {
       throw INVALID_ARGUMENT.because("stamp " + stamp + " lies in the future");
     }
     List<Span> root = List.of(Spans.of(Keys.header(Keys.ROOT)));

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.shard.StatusRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.core.shard.ShardCalls.COMMIT;
 import static org.branchgraph.core.shard.ShardCalls.DECIDE;
@@ -266,6 +267,47 @@ class WideCommitTest {
 
           assertThat(clocks.getCount() + closings.getCount()).isBetween(1L, 2L * WideStage.HOLDERS);
         });
+  }
+
+  @Test
+  void aFloodOfForksAddsFewEntriesToTheLogsOfAParentThatTakesCommits() {
+    Seeds.run(
+        1,
+        world -> {
+          WideStage stage = new WideStage(world, 12);
+          long before = entriesOfFirstShard(world, stage);
+          List<Promise<Done>> forks = new ArrayList<>();
+          for (int i = 0; i < 400; i++) {
+            long level = 1 + i / 100;
+            if (i % 100 == 0) {
+              stage.main.write(tx -> stage.setAll(tx, level));
+            }
+            SimBranch main = stage.cluster.client().branch(stage.main);
+            String name = "fork" + i;
+            String gauge = world.pick(stage.gauges);
+            forks.add(
+                world.start(
+                    () ->
+                        assertThat(main.fork(name).weak().number(gauge, "level"))
+                            .isGreaterThanOrEqualTo(level)));
+            world.sleep(5);
+          }
+          Promise.awaitAll(forks);
+
+          assertThat(entriesOfFirstShard(world, stage) - before).isLessThan(80);
+        });
+  }
+
+  private static long entriesOfFirstShard(World world, WideStage stage) {
+    Router router = stage.gateway.gateway().router();
+    Lane lane = router.lane();
+    int shard = stage.shard(0);
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    return world
+        .lane()
+        .on(lane, () -> router.leaderCall(shard, LEADER_STATUS, request, lane.deadline(1000)))
+        .await()
+        .getAppliedIndex();
   }
 
   private static void assertRecovered(World world, WideStage stage, long level) {

@@ -77,6 +77,7 @@ public final class Leader {
 
   private final SumLine sumLine;
   private final Fates fates;
+  private final ForkClosings forkClosings;
   private @Nullable Promise<Done> splitEnded;
   private boolean draining;
 
@@ -88,6 +89,7 @@ public final class Leader {
     lockManager = new LockManager(replica.lane, locks, proposer);
     sumLine = new SumLine(replica, this);
     fates = new Fates(replica, this);
+    forkClosings = new ForkClosings(replica, this);
   }
 
   /**
@@ -380,7 +382,13 @@ public final class Leader {
   public void upkeep(Upkeep upkeep) {
     awaitSplit();
     switch (upkeep.getKindCase()) {
-      case CLOSE -> proposer.close(upkeep.getClose()).await();
+      case CLOSE -> {
+        if (upkeep.getForFork()) {
+          forkClosings.close(upkeep.getClose());
+        } else {
+          proposer.close(upkeep.getClose()).await();
+        }
+      }
       case SENT -> {
         proposer.close(upkeep.getSent().getStamp()).await();
         log(upkeep.toBuilder());
@@ -490,7 +498,7 @@ public final class Leader {
     proposer.append(Command.newBuilder().setUpkeep(upkeep).build()).await();
   }
 
-  private void awaitSplit() {
+  void awaitSplit() {
     while (splitEnded != null) {
       splitEnded.await();
     }

@@ -1,0 +1,62 @@
+package org.branchgraph.core.shard.leader;
+
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.Replica;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what forks cost a shard that is taking commits. Each needs a log entry that all replicas
+ * apply at once. Beyond a burst, the forks of a period share one, from however many gateways.
+ */
+final class ForkClosings {
+  private static final long PERIOD_MILLIS = 50;
+  private static final long PERIOD_NANOS = PERIOD_MILLIS * 1_000_000;
+  private static final long BURST_NANOS = 10 * PERIOD_NANOS;
+
+  private final Replica replica;
+  private final Leader leader;
+
+  /** When the closings so far would have ended, had each taken a period. */
+  private long spentUntilNanos;
+
+  private @Nullable Promise<Done> nextTurn;
+
+  ForkClosings(Replica replica, Leader leader) {
+    this.replica = replica;
+    this.leader = leader;
+    spentUntilNanos = replica.lane.nanos();
+  }
+
+  /** Waits until the stamp is closed. */
+  void close(long stamp) {
+    if (replica.lastCommit() > leader.proposer.now() - Stamps.SECOND) {
+      turn().await();
+      leader.awaitSplit();
+    }
+    leader.proposer.close(stamp).await();
+  }
+
+  /** All of a node's shards take theirs at the same moment, and so share a sync. */
+  private Promise<Done> turn() {
+    if (nextTurn != null) {
+      return nextTurn;
+    }
+    long now = replica.lane.nanos();
+    boolean withinBurst = spentUntilNanos - now < BURST_NANOS;
+    spentUntilNanos = Math.max(spentUntilNanos, now) + PERIOD_NANOS;
+    if (withinBurst) {
+      return Promise.of(Done.DONE);
+    }
+    Promise<Done> turn = new Promise<>();
+    nextTurn = turn;
+    replica.lane.onMultipleOf(
+        PERIOD_MILLIS,
+        () -> {
+          nextTurn = null;
+          turn.complete(Done.DONE);
+        });
+    return turn;
+  }
+}
