@@ -33,8 +33,8 @@ Weak edits pay nothing at 20 ms (p99 48), and at 40 ms their p99 rose from 94 to
 
 **Counters.** Where every reader writes, sharing only makes conflicts. A leader remembers, for up to 256 entities that have had a queue, which of the last 16 readers wrote, and shares if two did not.
 
-**No refusal.** A read that had queued for half of its time was refused, even if it would never write. It now reads without a lease. That adds no capacity:
-where writers of one entity come faster than it serves them, they now get `Conflict` instead of `Unavailable`.
+**Refusals.** None was refused under this load. Where writers of one entity come faster than it serves them, some still are. For one commit I let such a read go ahead without a lease,
+and took that back: it only renames the failure to `Conflict`, and it had [been tried](../bugs/overload/crowd-at-one-entity.md), when its retries piled up and slowed the weak edits.
 
 **Wrong guess: the queue was all of it.** Even with one reader at a time, 2% were retried. A reader of two hot entities gave back the lease that it had just queued for, in order to queue for the other.
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.snapshot;
 
+import static org.branchgraph.core.runtime.Failure.Kind.CONTENDED;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,7 +54,7 @@ final class Leases {
   /**
    * Waits for the lease that a read of these spans lacked, and returns a stamp to read at. It
    * spends at most half of its time on that, so that no lease goes to a caller who is about to give
-   * up, and then returns 0.
+   * up.
    */
   long queue(Contention contention, List<Span> spans, Deadline deadline) {
     Span contended = Span.of(contention.getSpan());
@@ -80,7 +81,7 @@ final class Leases {
         return stamp;
       }
     }
-    return 0;
+    throw CONTENDED.because("many transactions are queuing for the same entity");
   }
 
   private long ask(long position, TurnRequest request, Deadline deadline) {

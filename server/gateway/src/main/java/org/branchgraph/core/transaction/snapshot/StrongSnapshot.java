@@ -188,9 +188,8 @@ public final class StrongSnapshot implements Snapshot {
         return reply;
       }
       strong.setTurnedBack(contention);
-      long leasedAt = leases.queue(contention, spans, deadline);
-      least = Math.max(least, leasedAt);
-      if (leasedAt == 0 || queueings == QUEUEINGS_MAX) {
+      least = Math.max(least, leases.queue(contention, spans, deadline));
+      if (queueings == QUEUEINGS_MAX) {
         strong.clearClaim();
       }
     }
