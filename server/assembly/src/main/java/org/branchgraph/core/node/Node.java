@@ -114,7 +114,13 @@ public final class Node {
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
     Revocations revocations = new Revocations(access);
     catalog.watch(List.of(Table.TOKENS), revocations::forget);
-    services.replicas().checkTokensWith(revocations::requireGood);
+    services
+        .replicas()
+        .checkTokensWith(
+            token -> {
+              revocations.requireGood(token);
+              recentUsers.note(token, lane.nanos());
+            });
     gates.add(new Gatekeeper.Gate(gateway, services.replicas()));
     if (lane.equals(control)) {
       services.registerOnControlLane();

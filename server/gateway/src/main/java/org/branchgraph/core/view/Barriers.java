@@ -86,7 +86,10 @@ final class Barriers {
 
       List<ReplicaStatus> after =
           onShards(
-              branches, ShardCalls.UPKEEP, Upkeep.newBuilder().setClose(stamp).setForFork(forFork).build(), deadline);
+              branches,
+              ShardCalls.UPKEEP,
+              Upkeep.newBuilder().setClose(stamp).setForFork(forFork).build(),
+              deadline);
       // A majority in the same term proves that whoever gave the clock was no deposed leader.
       if (reigns(before).equals(reigns(after))) {
         return stamp;

@@ -40,15 +40,15 @@ public final class LaneShares {
   }
 
   /** Notes any request. Users who both have long ones under way need not rest for each other. */
-  public void noteRequest(String user) {
+  public void noteRequest(String user, long token) {
     if (!shares.containsKey(user)) {
-      recentUsers.note(user, lane.nanos());
+      recentUsers.note(token, lane.nanos());
     }
   }
 
   /** Runs the work in the calling fiber, on the user's share. Fibers that it starts are not. */
-  public <T> T run(String user, Supplier<T> work) {
-    Share share = shares.computeIfAbsent(user, Share::new);
+  public <T> T run(String user, long token, Supplier<T> work) {
+    Share share = shares.computeIfAbsent(user, unused -> new Share(token));
     share.requests++;
     try {
       return Fiber.scheduledBy(
@@ -67,14 +67,14 @@ public final class LaneShares {
   }
 
   private final class Share implements Executor {
-    private final String user;
+    private final long token;
     private final Queue<Runnable> ready = new ArrayDeque<>();
     private int requests;
     private boolean queued;
     private long owedNanos;
 
-    Share(String user) {
-      this.user = user;
+    Share(long token) {
+      this.token = token;
     }
 
     @Override
@@ -96,7 +96,7 @@ public final class LaneShares {
       long counted = Fiber.recordsCounted();
       step.run();
       long now = lane.nanos();
-      if (requests > 1 && recentUsers.hasOtherThan(user, now)) {
+      if (requests > 1 && recentUsers.hasOtherThan(token, now)) {
         long worked = Math.max(now - began, (Fiber.recordsCounted() - counted) * RECORD_NANOS);
         owedNanos += REST_PER_WORK * Math.min(STEP_NANOS_MAX, worked);
       }

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.sim.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Get;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.shard.StatusRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.core.shard.ShardCalls.COMMIT;
 import static org.branchgraph.core.shard.ShardCalls.DECIDE;
@@ -24,6 +23,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;

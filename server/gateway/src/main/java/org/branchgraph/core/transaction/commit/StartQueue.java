@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import org.branchgraph.api.Request;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.LaneShares;
 
@@ -96,6 +97,7 @@ public final class StartQueue {
   /** One session's requests. */
   public final class Line {
     private final String user;
+    private final long token;
     private final Starter starter;
     private final Deque<Waiting> waiting = new ArrayDeque<>(1);
     private final LongSet transactions = new LongOpenHashSet(0);
@@ -103,13 +105,14 @@ public final class StartQueue {
     /** As its last commit has it. */
     private long client;
 
-    public Line(String user, Starter starter) {
-      this.user = user;
+    public Line(Caller caller, Starter starter) {
+      user = caller.user();
+      token = caller.token();
       this.starter = starter;
     }
 
     public void add(Request request, long travelledMillis) {
-      shares.noteRequest(user);
+      shares.noteRequest(user, token);
       client = request.hasCommit() ? request.getCommit().getId().getClient() : client;
       boolean isNewWork = request.hasBegin() || request.hasResolve();
       if (!isNewWork && !transactions.contains(request.getTransaction())) {

@@ -241,7 +241,7 @@ final class ClientTransaction {
 
   private boolean operateInTurn(Transaction open, Request request, boolean late, ReplyDraft reply) {
     return mayBeLong(request)
-        ? shares.run(caller.user(), () -> operate(open, request, late, reply))
+        ? shares.run(caller.user(), caller.token(), () -> operate(open, request, late, reply))
         : operate(open, request, late, reply);
   }
 

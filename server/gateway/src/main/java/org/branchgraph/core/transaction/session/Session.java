@@ -87,7 +87,7 @@ public final class Session {
     this.caller = caller;
     this.client = client;
 
-    line = starts.new Line(caller.user(), this::start);
+    line = starts.new Line(caller, this::start);
     heardNanos = lane.nanos();
     nodesDueNanos = heardNanos;
   }

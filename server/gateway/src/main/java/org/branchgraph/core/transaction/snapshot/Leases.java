@@ -1,6 +1,7 @@
 package org.branchgraph.core.transaction.snapshot;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONTENDED;
+
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
