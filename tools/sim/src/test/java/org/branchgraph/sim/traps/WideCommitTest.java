@@ -216,6 +216,23 @@ class WideCommitTest {
   }
 
   @Test
+  void aShardThatWasSlowlyToldOfNoDecisionLearnsItWhenItAsksAgain() {
+    Seeds.run(
+        3,
+        world -> {
+          WideStage stage = new WideStage(world, 12);
+          stage.cluster.nodes().forEach(node -> node.host().setDiskMillis(150));
+          stage.cluster.nodes().forEach(node -> drop(world, node, DECIDE, to -> true));
+          stage.main.write(tx -> stage.setAll(tx, 1));
+          world.sleep(5000);
+
+          for (String gauge : stage.gauges) {
+            assertThat(stage.elsewhere(2000).strong().number(gauge, "level")).isEqualTo(1);
+          }
+        });
+  }
+
+  @Test
   void aSlowOneIsLeftToItsGateway() {
     Seeds.run(
         2,

@@ -52,7 +52,7 @@ final class Fates {
   /** Closes the door on a commit, and then says how far it had come. */
   Promise<Fate> after(Refusal refusal) {
     Promise<Fate> answer = answers.get(refusal);
-    if (answer == null) {
+    if (answer == null || (answer.isDone() && isOutdated(answer.await()))) {
       long askedNanos = replica.lane.nanos();
       answer = replica.lane.spawn(() -> Invariants.guard(() -> find(refusal)));
       answers.put(refusal, answer);
@@ -60,13 +60,19 @@ final class Fates {
           done -> {
             boolean slow = replica.lane.nanos() - askedNanos > SLOW_NANOS;
             if (done.failure() == null && slow && answers.size() <= KEPT_MAX) {
-              replica.lane.schedule(KEPT_MILLIS, () -> answers.remove(refusal));
+              replica.lane.schedule(KEPT_MILLIS, () -> answers.remove(refusal, done));
             } else {
               answers.remove(refusal);
             }
           });
     }
     return answer;
+  }
+
+  /** Whoever asks only the keepers is waiting for just that decision. */
+  private boolean isOutdated(Fate fate) {
+    return fate.getPreparedList().stream()
+        .anyMatch(each -> replica.state.prepares.get(Attempt.of(each.getRequest())) == null);
   }
 
   private Fate find(Refusal refusal) {
