@@ -28,5 +28,7 @@
 | [refusals-after-a-kill](refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
 | [request-crowds-itself-out](request-crowds-itself-out.md) | A large request was told to try later on an idle node |
 | [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit, and deposed its leader |
+| [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
 | [walk-with-limit-stalls-a-node](walk-with-limit-stalls-a-node.md) | A traversal with a limit stalled its node for 20 s |
+| [wide-commit-stops-writes](wide-commit-stops-writes.md) | A wide commit stopped all writes when its gateway died |
