@@ -111,12 +111,16 @@ final class Bridge {
 
   private Response read(String token, InputStream body) throws IOException {
     Request request = parse(body, Request.getDefaultInstance());
-    boolean reads = request.hasGet() || request.hasLinks() || request.hasScan();
+    boolean reads = request.hasGet() || request.hasLinks() || request.hasScan() || request.hasQuery();
     if (!reads || request.getEditsCount() > 0 || !request.hasBegin()) {
-      throw INVALID_ARGUMENT.because("Read takes begin, one of get, links and scan, and no edits");
+      throw INVALID_ARGUMENT.because("Read takes begin, one of get, links, scan and query, and no edits");
     }
     // `last` makes it a reader's transaction, so looking at garbage does not rescue it.
-    ByteString replies = backend.ask(token, request.toBuilder().setLast(true).build());
+    Request.Builder last = request.toBuilder().setLast(true);
+    if (request.hasQuery()) {
+      last.getQueryBuilder().setReadOnly(true);
+    }
+    ByteString replies = backend.ask(token, last.build());
     try (Account unused = reserveFor(replies.size())) {
       Reply reply = Replies.parseFrom(replies).getReplies(0);
       return reply.hasProblem() ? refusal(reply.getProblem()) : json(200, reply);

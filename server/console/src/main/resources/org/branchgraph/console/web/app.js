@@ -8,6 +8,7 @@ import { jobs } from './pages/jobs.js';
 import { nodes, shards, usage } from './pages/lists.js';
 import { log } from './pages/log.js';
 import { overview } from './pages/overview.js';
+import { query } from './pages/query.js';
 import { signIn } from './pages/signin.js';
 
 const PAGES = new Map([
@@ -16,6 +17,7 @@ const PAGES = new Map([
   ['shards', ['Shards', shards]],
   ['branches', ['Branches', branches]],
   ['usage', ['Usage', usage]],
+  ['query', ['Query', query]],
   ['entity', ['Entity', entity]],
   ['log', ['Log', log]],
   ['diff', ['Diff', diff]],

@@ -2,15 +2,15 @@
 import { svg } from './dom.js';
 
 const WIDTH = 860;
-const BOX = { width: 176, height: 30 };
-const ROW = 38;
+export const BOX = { width: 176, height: 30 };
+export const ROW = 38;
 const SIDE_MAX = 12;
 const LETTERS_MAX = 60;
 
 const ruler = new OffscreenCanvas(1, 1).getContext('2d');
 
 /** Cuts from the middle, since ids mostly differ at their ends. */
-function fit(text, width, font) {
+export function fit(text, width, font) {
   ruler.font = `${font} ${getComputedStyle(document.body).fontFamily}`;
   // The page's digits are all as wide as the zero.
   const fits = (shown) => ruler.measureText(shown.replace(/\d/g, '0')).width <= width;
@@ -23,7 +23,7 @@ function fit(text, width, font) {
   return shown;
 }
 
-function box(style, x, y, label, target) {
+export function box(style, x, y, label, target) {
   const rect = { x: x - BOX.width / 2, y: y - BOX.height / 2, ...BOX, rx: BOX.height / 2 };
   return svg(
     `${target ? 'a' : 'g'}.${style}`,
@@ -39,7 +39,7 @@ function arrow([x1, y1], [x2, y2]) {
   return svg('path.arrow', { d: `M${x1},${y1}C${middle},${y1} ${middle},${y2} ${x2},${y2}` });
 }
 
-const arrowhead = (x, y) => svg('path.head', { d: `M${x},${y}l-8,-4v8z` });
+export const arrowhead = (x, y) => svg('path.head', { d: `M${x},${y}l-8,-4v8z` });
 
 /** Parallel links share one neighbour and one arrow. */
 function neighbours({ links, more }, end) {

@@ -71,7 +71,8 @@ export class Table {
 
   #selected() {
     const matches = matcher(this.#search.value);
-    const texts = this.#columns.filter((column) => !column.numeric);
+    const hasTexts = this.#columns.some((column) => !column.numeric);
+    const texts = this.#columns.filter((column) => !column.numeric || !hasTexts);
     const rows = this.#rows.filter((row) => texts.some(({ key }) => matches(key(row))));
     if (!this.#order) return rows;
     const { column: { key, numeric }, sign } = this.#order;
