@@ -45,7 +45,9 @@ record Terms(
               .setBranch(branch.getId())
               .setGeneration(branch.getGeneration())
               .setStrong(isStrong(extra));
-      if (parts.size() > 1) {
+      if (branch.getUnconfirmed() && begin.getStrong()) {
+        throw new Refusal(Refusal.UNAVAILABLE, "this node is cut off, and the name may have passed to another branch");
+      } else if (parts.size() > 1) {
         var when =
             FindStampRequest.newBuilder().setBranch(branch.getRef()).setWhen(parts.getLast());
         begin.setAt(session.call(BranchesGrpc.getFindStampMethod(), when.build()).getStamp());
