@@ -34,5 +34,9 @@ It now leaves one row for each branch, with the last stamp that was sent (`Pins.
 Keeping the remains for a forgotten partner's studies too would make the second case exact. But nothing could ever free them, and freeing them is what the command is for.
 The cost is that `partner forget` frees no remains while the source itself has an older fork or tag.
 
-**Tests.** In `NamedSweepsTest`: `scenarioThatMergedMainAfterPruningHasDeletedNothing` and the five after it, `sentRemainsGoWithTheLastOlderScenario`, and `soDoesTheirLackInAScenarioWhileTheBaseHasThem`.
+**What was collected while the partner was forgotten.** This twin showed once the first was fixed. `main` collects a dam that the mirror has live, and prunes its remains. The next sync brings the whole state, and
+the mirror's lack of the dam passed for a deletion, also on real processes of 0.3.2. A run already says up to which stamp its source has spared no remains. If that is past the mirror's last stamp, the mirror now stores
+that its remains are complete only from this run on, and a merge from an older base says `deleted or collected`. It doubts real deletions too, once for each study. Two studies of the same old snapshot doubt nothing.
+
+**Tests.** In `NamedSweepsTest`: `scenarioThatMergedMainAfterPruningHasDeletedNothing` and the six after it, `sentRemainsGoWithTheLastOlderScenario`, and `soDoesTheirLackInAScenarioWhileTheBaseHasThem`.
 All failed without the fix except the restored cluster's, which keeps such remains anyway.

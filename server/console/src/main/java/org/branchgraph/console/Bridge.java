@@ -111,9 +111,11 @@ final class Bridge {
 
   private Response read(String token, InputStream body) throws IOException {
     Request request = parse(body, Request.getDefaultInstance());
-    boolean reads = request.hasGet() || request.hasLinks() || request.hasScan() || request.hasQuery();
+    boolean reads =
+        request.hasGet() || request.hasLinks() || request.hasScan() || request.hasQuery();
     if (!reads || request.getEditsCount() > 0 || !request.hasBegin()) {
-      throw INVALID_ARGUMENT.because("Read takes begin, one of get, links, scan and query, and no edits");
+      throw INVALID_ARGUMENT.because(
+          "Read takes begin, one of get, links, scan and query, and no edits");
     }
     // `last` makes it a reader's transaction, so looking at garbage does not rescue it.
     Request.Builder last = request.toBuilder().setLast(true);

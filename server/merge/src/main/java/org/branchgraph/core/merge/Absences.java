@@ -56,7 +56,9 @@ final class Absences {
       List<Branch> branches =
           Lists.transform(side.layers(), layer -> Snapshots.branch(catalog, layer.id()));
       long upgradedAt =
-          branches.stream()
+          side.layers().stream()
+              .filter(layer -> !isInAll(bases, layer))
+              .map(layer -> Snapshots.branch(catalog, layer.id()))
               .mapToLong(branch -> descents.of(branch).getRemainsSince())
               .map(stamp -> stamp == 0 ? now : stamp)
               .reduce(0, Math::max);
@@ -81,6 +83,15 @@ final class Absences {
                           Descents.isCopied(branch)
                               || descents.of(branch).getMergesUnknownUntil() != 0),
           forgotten);
+    }
+
+    /** The side then lacks nothing of the bases on that layer's account. */
+    private static boolean isInAll(List<View> bases, Layer layer) {
+      return bases.stream()
+          .allMatch(
+              base ->
+                  base.layers().stream()
+                      .anyMatch(each -> each.id() == layer.id() && each.stamp() == layer.stamp()));
     }
 
     /**

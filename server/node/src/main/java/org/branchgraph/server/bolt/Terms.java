@@ -46,7 +46,9 @@ record Terms(
               .setGeneration(branch.getGeneration())
               .setStrong(isStrong(extra));
       if (branch.getUnconfirmed() && begin.getStrong()) {
-        throw new Refusal(Refusal.UNAVAILABLE, "this node is cut off, and the name may have passed to another branch");
+        throw new Refusal(
+            Refusal.UNAVAILABLE,
+            "this node is cut off, and the name may have passed to another branch");
       } else if (parts.size() > 1) {
         var when =
             FindStampRequest.newBuilder().setBranch(branch.getRef()).setWhen(parts.getLast());

@@ -1,16 +1,17 @@
 package org.branchgraph.cli.console;
-import java.io.IOException;
-import org.branchgraph.client.Database;
-import org.branchgraph.server.Address;
-import java.util.Map;
-import org.branchgraph.local.LocalCluster;
-import org.branchgraph.local.Ports;
-import org.junit.jupiter.api.Test;
-import java.net.URLEncoder;
-import org.branchgraph.local.ClusterSpec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.Map;
+import org.branchgraph.client.Database;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Ports;
+import org.branchgraph.server.Address;
+import org.junit.jupiter.api.Test;
 
 /** The console's query page in a browser, served by a real node. */
 class QueryPageTest {

@@ -140,6 +140,36 @@ class NamedSweepsTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasCollectedWhileThePartnerWasForgottenIsNotCalledDeleted(boolean syncedAgain) {
+    play(
+        1,
+        home -> {
+          History lab = home.another("lab");
+          make(home.site, "main", "Dam");
+          home.sync("main", lab, "basin");
+          lab.fork("basin/main", "study");
+          lab.fork("basin/main", "other");
+          lab.site.branch("study").write(tx -> tx.link("root", "shows", "dam"));
+          home.site.forgetPartners();
+          if (syncedAgain) {
+            home.age();
+            home.set("main", "r0", 7);
+            home.sync("main", lab, "basin");
+          }
+          home.site.branch("main").write(tx -> tx.unlink("root", "has", "dam"));
+          home.age();
+          home.sync("main", lab, "basin");
+
+          assertThat(conflicts(lab.site, "basin/main", "study"))
+              .extracting(MergeConflict::getSource)
+              .isEqualTo(syncedAgain ? List.of() : List.of("deleted or collected"));
+          lab.site.remove("other", "r1");
+          assertThat(conflicts(lab.site, "other", "study")).isEmpty();
+        });
+  }
+
   /** Only the partner had a snapshot from before the sweep, so forgetting it frees the remains. */
   @ParameterizedTest
   @CsvSource({"NEITHER,true", "TARGET,true", "SOURCE,false"})

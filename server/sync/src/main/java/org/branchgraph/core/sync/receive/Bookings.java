@@ -273,6 +273,11 @@ public final class Bookings {
     if (branch.hasDescent()) {
       long told = run.getDescent().getRemainsSince();
       long known = new Descents(update.unguarded()).of(held.branch()).getRemainsSince();
+      if (held.branch().getPublishedCount() > 0
+          && run.getDescent().getRemainsKeptAfter() > held.last()) {
+        // The source let go of this copy's last stamp, and may have pruned what it collected since.
+        known = Math.max(known, run.getStops(0));
+      }
       branch
           .getDescentBuilder()
           .setRemainsKeptAfter(run.getDescent().getRemainsKeptAfter())
