@@ -105,11 +105,11 @@ public final class Restore {
             .filter(each -> !branch.isEmpty() && each.getName().equals(branch))
             .findFirst()
             .orElseThrow(() -> lacks("branch '" + branch + "'"));
-    Manifest.Entry.Builder goal = entry.toBuilder().clearPins().clearBases();
+    Manifest.Entry.Builder goal = entry.toBuilder().clearPins().clearEarlierTags().clearBases();
     long stamp = entry.getStamp();
     if (tag != null) {
       Manifest.Pin pin =
-          entry.getPinsList().stream()
+          RunChains.pinsOf(entry)
               .filter(each -> each.getKey().equals(TAG + tag))
               .findFirst()
               .orElseThrow(() -> lacks("tag '" + tag + "' on '" + branch + "'"));

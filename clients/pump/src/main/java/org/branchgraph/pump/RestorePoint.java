@@ -167,6 +167,6 @@ final class RestorePoint {
   private static Entry.Builder unnamed(Entry entry) {
     return entry.getName().isEmpty()
         ? entry.toBuilder()
-        : entry.toBuilder().clearName().clearStamp().clearWriters().clearExpiresAt().clearPins();
+        : entry.toBuilder().clearName().clearStamp().clearWriters().clearExpiresAt().clearPins().clearEarlierTags();
   }
 }

@@ -113,10 +113,7 @@ final class RunChains {
           name, entry.getStamp());
     }
     List<Point> kept = new ArrayList<>();
-    entry.getPinsList().forEach(pin -> kept.add(new Point(pin.getHolder(), pin.getStamp())));
-    entry.getEarlierTagsList().stream()
-        .map(Manifest.EarlierTag::getPin)
-        .forEach(pin -> kept.add(new Point(pin.getHolder(), pin.getStamp())));
+    pinsOf(entry).forEach(pin -> kept.add(new Point(pin.getHolder(), pin.getStamp())));
     entry.getBasesList().forEach(base -> kept.add(new Point(base.getSource(), base.getStamp())));
     for (Point point : kept) {
       if (available.contains(point)) {
@@ -258,5 +255,10 @@ final class RunChains {
 
   private static Stream<Point> stops(Run run) {
     return run.getStopsList().stream().map(stop -> new Point(run.getBranch(), stop));
+  }
+
+  /** With its tags from before a rebase. */
+  static Stream<Manifest.Pin> pinsOf(Manifest.Entry entry) {
+    return Stream.concat(entry.getPinsList().stream(), entry.getEarlierTagsList().stream().map(Manifest.EarlierTag::getPin));
   }
 }

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.api.MergeConflict;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.sync.History.play;
@@ -22,6 +24,26 @@ import org.junit.jupiter.api.Test;
 
 /** Merges among several branches start from the bases that a graph of commits gives. */
 class MergeHistoryTest {
+  @Test
+  void aChangeToAnEntityThatOnlyOneOfTwoBasesHasIsAConflict() {
+    Site.play(
+        2,
+        site -> {
+          var merges = new Merges(site);
+          site.branch("main").forkMany(List.of("study", "x", "y"), 0);
+          for (String base : List.of("x", "y")) {
+            site.populate(base, base, 1);
+            merges.merge(base, "main");
+            merges.merge(base, "study");
+          }
+          site.branch("study").write(tx -> tx.set("x0", Map.of("flow", 9)));
+
+          assertThat(merges.merge("study", "main").getConflictsList())
+              .extracting(MergeConflict::getBase)
+              .containsExactly("(bases differ)");
+        });
+  }
+
   @Test
   void randomHistoriesAgreeWithTheModelAndLeaveNoPins() {
     play(

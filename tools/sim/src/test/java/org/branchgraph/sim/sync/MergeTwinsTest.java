@@ -28,7 +28,16 @@ class MergeTwinsTest {
     play(true, true);
   }
 
+  @Test
+  void withRevertsPicksAndRebases() {
+    play(true, false, true);
+  }
+
   private static void play(boolean withPartner, boolean varied) {
+    play(withPartner, varied, false);
+  }
+
+  private static void play(boolean withPartner, boolean varied, boolean replays) {
     LongAdder merges = new LongAdder();
     LongAdder compared = new LongAdder();
     Seeds.run(
@@ -37,7 +46,11 @@ class MergeTwinsTest {
           Twins twins = new Twins(world, withPartner, varied);
           try {
             for (int step = 0; step < 100; step++) {
-              twins.takeRandomStep();
+              if (replays && world.chance(0.3)) {
+ twins.takeRandomReplay();
+ } else {
+ twins.takeRandomStep();
+}
             }
             twins.assertAlike();
             merges.add(twins.merges());

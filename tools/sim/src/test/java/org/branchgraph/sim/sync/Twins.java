@@ -1,5 +1,9 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.api.MergeRequest;
+import java.util.HashSet;
+import org.branchgraph.api.CommitRange;
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -44,16 +48,26 @@ final class Twins {
   private final Site plain;
   private final List<Place> places;
   private final List<String> steps = new ArrayList<>();
+
+  /** Ids that were used again after their collection, which for the twin was an update. */
+  private final Set<String> madeAgain = new HashSet<>();
+
   private int names;
   private int merges;
   private int compared;
 
   private record Tagged(String branch, long stamp, String twin) {}
 
+  private record Made(String branch, CommitRange range, CommitRange twin) {}
+
+  /** Says what kind of merge a request is. */
+  private interface Kind extends BiFunction<Site, MergeRequest.Builder, MergeRequest.Builder> {}
+
   /** A cluster, and for each of its branches the twin. */
   private static final class Place {
     final SortedMap<String, String> twins = new TreeMap<>();
     final List<Tagged> tags = new ArrayList<>();
+    final List<Made> commits = new ArrayList<>();
     Site site;
 
     Place(Site site) {
@@ -119,6 +133,40 @@ final class Twins {
     } else {
       edit(place, branch);
     }
+  }
+
+  /** Rebases a branch, or makes a commit that is later reverted or picked. */
+  void takeRandomReplay() {
+    Place place = world.pick(places);
+    String branch = world.pick(place.writable());
+    Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
+    String parent = place.site.branch(branch).info().getParent();
+    if (world.chance(0.3) && place.writable().contains(parent) && parent.equals(plain.branch(branch).info().getParent())) {
+      steps.add("rebase %s, %s".formatted(branch, prefer));
+      merge(place, branch, branch, (site, request) -> request.setPrefer(prefer).setRebaseAt(0));
+    } else if (place.commits.isEmpty() || world.chance(0.4)) {
+      long before = tag(place, branch);
+      var twin = CommitRange.newBuilder().setAfter(plain.branch(branch).latestStamp());
+      plain.tag(branch, "t" + names++, twin.getAfter());
+      edit(place, branch);
+      plain.tag(branch, "t" + names++, twin.setLast(plain.branch(branch).latestStamp()).getLast());
+      place.commits.add(new Made(branch, CommitRange.newBuilder().setAfter(before).setLast(tag(place, branch)).build(), twin.build()));
+      steps.add("that is commit " + (place.commits.size() - 1));
+    } else {
+      Made made = world.pick(place.commits);
+      boolean reverts = made.branch().equals(branch);
+      steps.add("%s commit %s on %s, %s".formatted(reverts ? "revert" : "pick", place.commits.indexOf(made), branch, prefer));
+      merge(place, made.branch(), branch, (site, request) -> {
+        CommitRange range = site.equals(plain) ? made.twin() : made.range();
+        return (reverts ? request.setRevert(range) : request.setPick(range)).setPrefer(prefer);
+      });
+    }
+  }
+
+  private long tag(Place place, String branch) {
+    long stamp = place.site.branch(branch).latestStamp();
+    place.site.tag(branch, "t" + names++, stamp);
+    return stamp;
   }
 
   void assertAlike() {
@@ -203,25 +251,31 @@ final class Twins {
   private void merge(Place place, String source, String target) {
     Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
     steps.add("merge %s into %s, %s".formatted(source, target, prefer));
+    merge(place, source, target, (site, request) -> request.setPrefer(prefer));
+  }
+
+  private void merge(Place place, String source, String target, Kind kind) {
     String twinSource = place.twins.get(source);
     Set<MergeConflict> conflicts;
     try {
-      conflicts = tryOut(place.site, source, target, prefer);
+      conflicts = tryOut(place.site, source, target, kind);
     } catch (RuntimeException refusal) {
       // Only what was synced or pinned can be a base, and a refusal is no wrong result.
       assertThat(refusal).hasMessageContaining("no longer stored");
       steps.add("refused");
       return;
     }
-    Set<MergeConflict> twins = tryOut(plain, twinSource, target, prefer);
+    Set<MergeConflict> twins = tryOut(plain, twinSource, target, kind);
     merges++;
     if (conflicts.equals(twins)) {
       compared++;
-      new Merges(place.site).merge(source, target, prefer);
-      new Merges(plain).merge(twinSource, target, prefer);
+      new Commits(place.site).run(source, target, request -> kind.apply(place.site, request));
+      new Commits(plain).run(twinSource, target, request -> kind.apply(plain, request));
       assertAlike(place, target);
     } else {
-      assertThat(twins).containsAll(conflicts);
+      // A base may lack such an entity, where the twin's has the old one with the same values.
+      assertThat(Sets.difference(conflicts, twins))
+          .allMatch(extra -> madeAgain.contains(extra.getId()) && extra.getBase().equals("(bases differ)"));
       for (MergeConflict extra : Sets.difference(twins, conflicts)) {
         boolean isGarbage =
             Stream.of(twinSource, target)
@@ -235,11 +289,11 @@ final class Twins {
     }
   }
 
-  private static Set<MergeConflict> tryOut(Site site, String source, String target, Side prefer) {
+  private static Set<MergeConflict> tryOut(Site site, String source, String target, Kind kind) {
     Merges merges = new Merges(site);
     return new LinkedHashSet<>(
         merges
-            .run(merges.request(source, target).setPrefer(prefer).setDryRun(true))
+            .run(kind.apply(site, merges.request(source, target)).setDryRun(true))
             .getConflictsList());
   }
 
@@ -310,6 +364,9 @@ final class Twins {
     int value = world.random().nextInt(3);
     if (!id.equals("root")
         && (graph.entities().containsKey(id) || twin.arcsAt(id, false, "to").isEmpty())) {
+      if (!graph.entities().containsKey(id) && twin.entities().containsKey(id)) {
+        madeAgain.add(id);
+      }
       editor.put(id, "Type" + value, Map.of("flow", value), ByteString.copyFromUtf8("#" + value));
       editor.link(world.pick(List.copyOf(graph.entities().keySet())), "to", id);
     }
