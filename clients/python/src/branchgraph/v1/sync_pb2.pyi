@@ -207,7 +207,7 @@ class ListPartnersRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Manifest(_message.Message):
-    __slots__ = ["all_listed_at", "branches", "complete", "globs", "histories", "lost_stamps", "since", "stamp"]
+    __slots__ = ["all_listed_at", "branches", "complete", "globs", "histories", "inherited_until", "lost_stamps", "since", "stamp"]
     class AllListedAtEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -258,6 +258,13 @@ class Manifest(_message.Message):
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., keeps_remains: bool = ...) -> None: ...
+    class InheritedUntilEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class LostStampsEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -281,6 +288,7 @@ class Manifest(_message.Message):
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     GLOBS_FIELD_NUMBER: _ClassVar[int]
     HISTORIES_FIELD_NUMBER: _ClassVar[int]
+    INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -289,10 +297,11 @@ class Manifest(_message.Message):
     complete: bool
     globs: _containers.RepeatedScalarFieldContainer[str]
     histories: _containers.RepeatedCompositeFieldContainer[ClusterHistory]
+    inherited_until: _containers.ScalarMap[int, int]
     lost_stamps: _containers.ScalarMap[int, int]
     since: int
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., inherited_until: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class MatchRequest(_message.Message):
     __slots__ = ["branches", "holdings"]

@@ -98,6 +98,7 @@ final class RestorePoint {
 
   private void add(Manifest backup, boolean given) {
     if (hasAll(backup)) {
+      allListedAt.putAll(backup.getInheritedUntilMap());
       allListedAt.put(backup.getBranches(0).getBranch().getCluster(), backup.getStamp());
     }
     for (String pattern : backup.getGlobsList()) {
@@ -167,6 +168,12 @@ final class RestorePoint {
   private static Entry.Builder unnamed(Entry entry) {
     return entry.getName().isEmpty()
         ? entry.toBuilder()
-        : entry.toBuilder().clearName().clearStamp().clearWriters().clearExpiresAt().clearPins().clearEarlierTags();
+        : entry.toBuilder()
+            .clearName()
+            .clearStamp()
+            .clearWriters()
+            .clearExpiresAt()
+            .clearPins()
+            .clearEarlierTags();
   }
 }

@@ -259,6 +259,8 @@ final class RunChains {
 
   /** With its tags from before a rebase. */
   static Stream<Manifest.Pin> pinsOf(Manifest.Entry entry) {
-    return Stream.concat(entry.getPinsList().stream(), entry.getEarlierTagsList().stream().map(Manifest.EarlierTag::getPin));
+    return Stream.concat(
+        entry.getPinsList().stream(),
+        entry.getEarlierTagsList().stream().map(Manifest.EarlierTag::getPin));
   }
 }

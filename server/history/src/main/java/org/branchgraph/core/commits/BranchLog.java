@@ -24,6 +24,7 @@ import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommit;
@@ -36,7 +37,7 @@ public final class BranchLog {
   static final int LIMIT_MAX = 1000;
 
   private static final int LIMIT_DEFAULT = 100;
-  private static final int KEY_BYTES = 256 << 10;
+  private static final int PAGE_BYTES = 512 << 10;
 
   /** Less than a client waits before it asks another node too. */
   private static final long FOLLOW_MILLIS = 500;
@@ -87,7 +88,7 @@ public final class BranchLog {
     return read(request, until);
   }
 
-  LogPage follow(LogRequest request) {
+  LogPage follow(LogRequest request, Gate pages) {
     if (request.getSince() == 0 || request.getUntil() != 0 || !request.getId().isEmpty()) {
       throw INVALID_ARGUMENT.because(
           "to follow a log, give a start, and neither an end nor an entity");
@@ -102,7 +103,8 @@ public final class BranchLog {
       // Unlike a barrier, a read at the clock adds nothing to the shards' logs.
       long until =
           branch.getMirror() ? gateway.views().published(row()).stamp() : gateway.clock().now();
-      LogPage page = read(rest, until);
+      LogRequest next = rest;
+      LogPage page = pages.pass(deadline, () -> read(next, until));
       if (page.getCommitsCount() > 0) {
         return page;
       }
@@ -125,7 +127,8 @@ public final class BranchLog {
             .setSince(since)
             .setUntil(until)
             .setOldestFirst(request.getFollow())
-            .setKeyBytes(request.getFollow() ? KEY_BYTES : 0)
+            .setWithKeys(request.getFollow())
+            .setBytes(PAGE_BYTES)
             .setLimit(limit == 0 ? LIMIT_DEFAULT : (int) Math.min(limit, LIMIT_MAX));
     IndexedCommits found = since >= until ? none(since) : find(request, query);
     long forgotten = Math.max(found.getForgottenUntil(), keptSince());
@@ -183,6 +186,12 @@ public final class BranchLog {
     if (!request.getId().isEmpty()) {
       throw INVALID_ARGUMENT.because(
           "the log of a mirror lists whole syncs; `history` follows one entity");
+    }
+    if (request.getFollow()
+        && query.getSince() + 1 < query.getUntil()
+        && !published().contains(query.getSince())) {
+      throw EXPIRED.because(
+          "the mirror has no snapshot at stamp " + query.getSince() + " to follow from");
     }
     NavigableSet<Long> stamps = published().subSet(query.getSince(), false, query.getUntil(), true);
     IndexedCommits.Builder found = none(query.getSince()).toBuilder();

@@ -12,10 +12,23 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.transaction.Gateway;
 
 /** Serves the Commits calls on one lane. */
-public record CommitsApi(Gateway gateway) {
+public final class CommitsApi {
+  private static final int PAGES_AT_ONCE = 16;
+  private static final int PAGES_WAITING = 4096;
+
+  private final Gateway gateway;
+
+  /** Bounds the memory of the pages, and the workers that read journals for them. */
+  private final Gate pages = new Gate(PAGES_AT_ONCE, PAGES_WAITING);
+
+  public CommitsApi(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
   public void register(Api api) {
     api.serve(CommitsGrpc.getLogMethod(), Caller.Role.READER, this::log);
     api.serve(CommitsGrpc.getGetCommitMethod(), Caller.Role.READER, this::get);
@@ -29,12 +42,14 @@ public record CommitsApi(Gateway gateway) {
     }
     BranchLog log =
         new BranchLog(gateway, gateway.views().branch(request.getBranch(), deadline), deadline);
-    return request.getFollow() ? log.follow(request) : log.list(request);
+    return request.getFollow()
+        ? log.follow(request, pages)
+        : pages.pass(deadline, () -> log.list(request));
   }
 
   private CommitInfo get(Caller caller, GetCommitRequest request, Deadline deadline) {
     Branch branch = gateway.views().branch(request.getBranch(), deadline);
-    return BranchLog.ofMaker(gateway, branch, request.getStamp(), deadline)
-        .commit(request.getStamp(), true);
+    BranchLog log = BranchLog.ofMaker(gateway, branch, request.getStamp(), deadline);
+    return pages.pass(deadline, () -> log.commit(request.getStamp(), true));
   }
 }

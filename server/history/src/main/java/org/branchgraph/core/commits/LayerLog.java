@@ -46,7 +46,7 @@ public record LayerLog(Router router) {
                   .setLimit(
                       Math.min(
                           query.getLimit(), 2 * query.getLimit() / present.size() + SPARE_COMMITS))
-                  .setKeyBytes(Math.ceilDiv(query.getKeyBytes(), present.size()))
+                  .setBytes(query.getBytes() / present.size())
                   .build();
           return join(
               query,

@@ -165,7 +165,7 @@ public final class ChangeService {
             .setSince(since)
             .setUntil(read.getStamp())
             .setLimit(1)
-            .setKeyBytes(1)
+            .setWithKeys(true)
             .build();
     IndexedCommits found = CommitService.read(replica, store, query, lane);
     IndexedCommit commit =

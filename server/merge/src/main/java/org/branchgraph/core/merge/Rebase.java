@@ -135,7 +135,7 @@ final class Rebase {
           if (Figure.REVIVALS.in(update) != revivals) {
             throw UNAVAILABLE.because("a shard was revived during the rebase; try again");
           } else if (ending.getStamp() != 0) {
-            ending.setRebased(swap(update, job));
+            ending.setRebased(swap(update, job, ending.getStamp()));
             job.clearDraft();
           }
           job.setCopied(true).getEndingBuilder().setResult(ending);
@@ -191,7 +191,7 @@ final class Rebase {
   }
 
   /** Returns the ref of the branch that has the name from now on. */
-  private String swap(Catalog.Update update, Job.Builder job) {
+  private String swap(Catalog.Update update, Job.Builder job, long mergedAt) {
     Branch old = Snapshots.branch(update, job.getTarget());
     Branch draft = Snapshots.branch(update, job.getDraft());
     if (old.getDeletedAt() != 0 || draft.getDeletedAt() != 0) {
@@ -201,6 +201,7 @@ final class Rebase {
     Lifecycle.requireMayDelete(caller, old);
     Branch.Builder heir =
         draft.toBuilder()
+            .setRebasedAt(mergedAt)
             .setName(old.getName())
             .setOwner(old.getOwner())
             .addAllWriters(old.getWritersList())

@@ -1,7 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.api.MergeConflict;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.sync.History.play;
@@ -10,10 +8,12 @@ import static org.branchgraph.sim.sync.History.send;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.catalog.Table;

@@ -47,10 +47,10 @@ class MergeTwinsTest {
           try {
             for (int step = 0; step < 100; step++) {
               if (replays && world.chance(0.3)) {
- twins.takeRandomReplay();
- } else {
- twins.takeRandomStep();
-}
+                twins.takeRandomReplay();
+              } else {
+                twins.takeRandomStep();
+              }
             }
             twins.assertAlike();
             merges.add(twins.merges());

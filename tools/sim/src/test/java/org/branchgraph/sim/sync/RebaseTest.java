@@ -16,9 +16,15 @@ import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.placement.Ranges;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
@@ -94,6 +100,53 @@ class RebaseTest {
               .containsAll(acknowledged)
               .hasSizeGreaterThan(1);
           assertNoDraft(site);
+        });
+  }
+
+  @Test
+  void noWeakReadSeesTheNewForkWithoutItsChanges() {
+    Site.play(
+        10,
+        site -> {
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          // The deletion waits for the old branch's replicas, so the new one needs another shard.
+          long position = Keys.firstPosition(site.branch("wet").id());
+          site.cluster.splitAt(position);
+          site.cluster.splitAt(position + Spans.HASHES);
+          site.cluster.awaitHealthy();
+          long onto = site.branch("main").latestStamp();
+          site.world.sleep(3000);
+          int old = site.cluster.shardAt(position).getId();
+          SimNode behind = site.cluster.node((int) (site.world.seed() % 3));
+          for (Shard shard : behind.gateway().catalog().view().shards()) {
+            if (Ranges.holdsForks(shard)
+                && shard.getId() != old
+                && !site.cluster.leaderOf(shard.getId()).equals(behind)) {
+              site.cluster.replication().hold(shard.getId(), behind.address());
+            }
+          }
+          new Commits(site).run("wet", "wet", request -> request.setRebaseAt(onto));
+
+          assertThat(Site.graph(site.cluster.client(behind).branch("wet").weak()).entities())
+              .containsKey("dam0");
+        });
+  }
+
+  @Test
+  void aForkThatIsRebasedAfterTwoRestoresStillReplacesItsMirror() {
+    Pair.play(
+        1,
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "*");
+          Site heir = pair.source.restoredAs("first").restoredAs("second");
+          heir.populate("main", "r", 1);
+          new Commits(heir).rebase("wet", Side.NEITHER);
+          new Pump(heir.client.remote(), heir.workers)
+              .sync(pair.target.client.remote(), "", List.of("*"), 0, moved -> {});
+
+          assertThat(pair.target.graph("origin/wet").entities()).containsKey("r0");
         });
   }
 

@@ -1,9 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.api.MergeRequest;
-import java.util.HashSet;
-import org.branchgraph.api.CommitRange;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -11,17 +7,21 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.SetContent;
 import org.branchgraph.api.Tag;
@@ -141,7 +141,9 @@ final class Twins {
     String branch = world.pick(place.writable());
     Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
     String parent = place.site.branch(branch).info().getParent();
-    if (world.chance(0.3) && place.writable().contains(parent) && parent.equals(plain.branch(branch).info().getParent())) {
+    if (world.chance(0.3)
+        && place.writable().contains(parent)
+        && parent.equals(plain.branch(branch).info().getParent())) {
       steps.add("rebase %s, %s".formatted(branch, prefer));
       merge(place, branch, branch, (site, request) -> request.setPrefer(prefer).setRebaseAt(0));
     } else if (place.commits.isEmpty() || world.chance(0.4)) {
@@ -150,16 +152,26 @@ final class Twins {
       plain.tag(branch, "t" + names++, twin.getAfter());
       edit(place, branch);
       plain.tag(branch, "t" + names++, twin.setLast(plain.branch(branch).latestStamp()).getLast());
-      place.commits.add(new Made(branch, CommitRange.newBuilder().setAfter(before).setLast(tag(place, branch)).build(), twin.build()));
+      place.commits.add(
+          new Made(
+              branch,
+              CommitRange.newBuilder().setAfter(before).setLast(tag(place, branch)).build(),
+              twin.build()));
       steps.add("that is commit " + (place.commits.size() - 1));
     } else {
       Made made = world.pick(place.commits);
       boolean reverts = made.branch().equals(branch);
-      steps.add("%s commit %s on %s, %s".formatted(reverts ? "revert" : "pick", place.commits.indexOf(made), branch, prefer));
-      merge(place, made.branch(), branch, (site, request) -> {
-        CommitRange range = site.equals(plain) ? made.twin() : made.range();
-        return (reverts ? request.setRevert(range) : request.setPick(range)).setPrefer(prefer);
-      });
+      steps.add(
+          "%s commit %s on %s, %s"
+              .formatted(reverts ? "revert" : "pick", place.commits.indexOf(made), branch, prefer));
+      merge(
+          place,
+          made.branch(),
+          branch,
+          (site, request) -> {
+            CommitRange range = site.equals(plain) ? made.twin() : made.range();
+            return (reverts ? request.setRevert(range) : request.setPick(range)).setPrefer(prefer);
+          });
     }
   }
 
@@ -275,7 +287,9 @@ final class Twins {
     } else {
       // A base may lack such an entity, where the twin's has the old one with the same values.
       assertThat(Sets.difference(conflicts, twins))
-          .allMatch(extra -> madeAgain.contains(extra.getId()) && extra.getBase().equals("(bases differ)"));
+          .allMatch(
+              extra ->
+                  madeAgain.contains(extra.getId()) && extra.getBase().equals("(bases differ)"));
       for (MergeConflict extra : Sets.difference(twins, conflicts)) {
         boolean isGarbage =
             Stream.of(twinSource, target)

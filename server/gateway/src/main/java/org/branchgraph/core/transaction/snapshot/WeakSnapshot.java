@@ -380,6 +380,6 @@ public final class WeakSnapshot implements Snapshot {
 
   /** Below this, a replica may not have all that a restored branch started with. */
   static long firstStamp(Branch branch) {
-    return Math.max(branch.getForkedAt(), branch.getSettledAt());
+    return Math.max(Math.max(branch.getForkedAt(), branch.getSettledAt()), branch.getRebasedAt());
   }
 }

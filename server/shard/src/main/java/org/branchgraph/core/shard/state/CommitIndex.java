@@ -134,8 +134,8 @@ public record CommitIndex(Store store, MetaKeys keys) {
       boolean forward = query.getOldestFirst();
       for (IndexedCommit commit : (forward ? found : found.descendingMap()).values()) {
         answer.addCommits(commit);
-        answerBytes += query.getKeyBytes() == 0 ? 0 : commit.getSerializedSize();
-        if (answer.getCommitsCount() == query.getLimit() || answerBytes > query.getKeyBytes()) {
+        answerBytes += commit.getSerializedSize();
+        if (answer.getCommitsCount() == query.getLimit() || answerBytes > query.getBytes()) {
           answer.setReached(forward ? commit.getStamp() : commit.getStamp() - 1);
           return;
         }
@@ -175,7 +175,7 @@ public record CommitIndex(Store store, MetaKeys keys) {
               .setStamp(record.getStamps(place))
               .setAuthor(record.getAuthors(place))
               .setMessage(record.getMessagesOrDefault(place, ""));
-      if (query.getKeyBytes() == 0 || record.getKeys(place).equals(CommitIndexer.TOO_MANY_KEYS)) {
+      if (!query.getWithKeys() || record.getKeys(place).equals(CommitIndexer.TOO_MANY_KEYS)) {
         return commit.setMoreKeys(true).build();
       }
       for (ByteBuffer packed = record.getKeys(place).asReadOnlyByteBuffer();

@@ -22,6 +22,7 @@ import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.Predecessors;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.view.Layer;
@@ -66,6 +67,7 @@ public final class ManifestWriter {
   public Manifest.Builder manifest(List<String> patterns) {
     Manifest.Builder manifest = Manifest.newBuilder().setStamp(stamp).setComplete(true);
     entries.values().forEach(manifest::addBranches);
+    manifest.putAllInheritedUntil(Predecessors.inheritedUntil(catalog));
     Set<String> globs = new LinkedHashSet<>(patterns);
     entries.values().forEach(entry -> globs.remove(entry.getName()));
     return manifest.addAllGlobs(globs);

@@ -29,15 +29,21 @@ public final class Predecessors {
         .toList();
   }
 
-  /**
-   * For each of them, the stamp up to which this cluster has what it had under the branch's name.
-   */
-  static Map<Long, Long> inheritedUntil(CatalogView catalog, Branch branch) {
+  /** For each of them, the stamp up to which this cluster got all of its branches; else 0. */
+  public static Map<Long, Long> inheritedUntil(CatalogView catalog) {
     Map<Long, Long> stamps = new TreeMap<>();
     for (long cluster : of(catalog)) {
       Int64Value stamp = catalog.get(STAMPS, Long.toHexString(cluster));
       stamps.put(cluster, stamp == null ? 0 : stamp.getValue());
     }
+    return stamps;
+  }
+
+  /**
+   * For each of them, the stamp up to which this cluster has what it had under the branch's name.
+   */
+  static Map<Long, Long> inheritedUntil(CatalogView catalog, Branch branch) {
+    Map<Long, Long> stamps = inheritedUntil(catalog);
     // A branch that was restored has a stamp of its own, also if this cluster made the backup.
     List<Descent.Segment> own = new Descents(catalog).of(branch).getOwnList();
     for (int i = 1; i < own.size(); i++) {
