@@ -11,8 +11,8 @@ public final class CallHeaders {
   public static final Metadata.Key<String> LANE = key("branchgraph-lane");
 
   /**
-   * With any value: the client pings its connection for as long as it lives, so whatever arrives
-   * there renews the session's transactions.
+   * The client pings this connection for as long as it lives. Whatever arrives there renews the
+   * session that has this header, and those that give its value as {@code OpenSession.pinger}.
    */
   public static final Metadata.Key<String> PINGS = key("branchgraph-pings");
 

@@ -1,5 +1,6 @@
 package org.branchgraph.server;
 
+import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.Closer;
@@ -46,7 +47,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   private static final String HOST = "127.255.0.1";
 
   static final int NODES = 4;
-  private static final int LANES = 2;
+  static final int LANES = 2;
   private static final long STORE_BYTES = 24 << 20;
   private static final long CACHE_BYTES = 4 << 20;
   private static final long START_SECONDS_MAX = 30;
@@ -136,6 +137,16 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   private static Address freeAddress() throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
       return new Address(HOST, socket.getLocalPort() - 1);
+    }
+  }
+
+  /** An admin's session with a node. It closes with the cluster at the latest. */
+  synchronized ScratchSession openSession(int node) {
+    try {
+      Path authority = tls ? credentials.resolve(Certificates.AUTHORITY) : null;
+      return new ScratchSession(parts.register(new FramedSocket(entrances.get(node), authority)), token);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

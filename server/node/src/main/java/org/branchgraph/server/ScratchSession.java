@@ -1,5 +1,8 @@
 package org.branchgraph.server;
 
+import org.branchgraph.api.OpenSession;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Channel;
@@ -21,23 +24,28 @@ import org.branchgraph.api.Rollback;
 import org.branchgraph.api.TransactionsGrpc;
 
 /** The least client that can run transactions on a scratch node. Thread-safe; its calls wait. */
-final class ScratchSession implements StreamObserver<Replies> {
+final class ScratchSession implements AutoCloseable {
   private static final int REPLY_SECONDS = 10;
+
+  /** So that the lanes both gather and do not. */
+  private static final int HURRIED_ONE_IN = 4;
+
   private static final Reply SILENCE =
       Reply.newBuilder().setProblem(Problem.getDefaultInstance()).build();
 
   private final long client = ThreadLocalRandom.current().nextLong();
   private final AtomicLong numbers = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> waiting = new ConcurrentHashMap<>();
-  private final CompletableFuture<Replies> greeted = new CompletableFuture<>();
-  private final StreamObserver<Requests> requests;
+  private final FramedSocket socket;
   private final AtomicLong failures = new AtomicLong();
   private volatile long now;
   private volatile long ownLast;
 
-  ScratchSession(Channel node) {
-    requests = TransactionsGrpc.newStub(node).session(this);
-    greeted.orTimeout(REPLY_SECONDS, SECONDS).join();
+  ScratchSession(FramedSocket socket, String token) throws IOException {
+    this.socket = socket;
+    socket.send(OpenSession.newBuilder().setToken(token).setLane(ScratchCluster.LANES).build());
+    now = socket.receive().getNow();
+    Thread.ofPlatform().name("scratch-session").daemon().start(this::listen);
   }
 
   long failures() {
@@ -95,14 +103,26 @@ final class ScratchSession implements StreamObserver<Replies> {
     return replies.getLast().join();
   }
 
-  private synchronized void send(Requests.Builder batch) {
-    requests.onNext(batch.build());
+  private void send(Requests.Builder batch) {
+    try {
+      socket.send(batch.setNow(now).setPatient(ThreadLocalRandom.current().nextInt(HURRIED_ONE_IN) > 0).build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  @Override
-  public void onNext(Replies replies) {
+  private void listen() {
+    try {
+      while (true) {
+        deliver(socket.receive());
+      }
+    } catch (IOException closed) {
+      waiting.values().forEach(asked -> asked.complete(SILENCE));
+    }
+  }
+
+  private void deliver(Replies replies) {
     now = replies.getNow();
-    greeted.complete(replies);
     for (Reply reply : replies.getRepliesList()) {
       CompletableFuture<Reply> asked = waiting.remove(reply.getId());
       if (asked != null) {
@@ -112,10 +132,11 @@ final class ScratchSession implements StreamObserver<Replies> {
   }
 
   @Override
-  public void onError(Throwable error) {
-    greeted.completeExceptionally(error);
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
-
-  @Override
-  public void onCompleted() {}
 }

@@ -66,7 +66,7 @@ final class ScratchTraffic implements AutoCloseable {
     main = branches().getBranch(BranchName.newBuilder().setName(Charter.MAIN).build());
     sessions =
         IntStream.range(0, ScratchCluster.NODES)
-            .mapToObj(node -> new ScratchSession(cluster.connect(node)))
+            .mapToObj(cluster::openSession)
             .toList();
     for (int from = 0; from < ENTITIES; from += ENTITIES_PER_COMMIT) {
       Request.Builder load = begin(main, true);
@@ -172,13 +172,10 @@ final class ScratchTraffic implements AutoCloseable {
 
   /** A new client, which reads more at once than a packet holds. */
   private void visit() {
-    ManagedChannel channel = cluster.connect(below(ScratchCluster.NODES));
-    try {
+    try (ScratchSession session = cluster.openSession(below(ScratchCluster.NODES))) {
       List<String> ids = Stream.generate(ScratchTraffic::anyId).limit(ENTITIES_PER_COMMIT).toList();
       Get.Builder get = Get.newBuilder().addAllIds(ids).setContent(true).setLinks(toss());
-      new ScratchSession(channel).read(begin(forks.getFirst(), toss()).setGet(get));
-    } finally {
-      channel.shutdownNow();
+      session.read(begin(forks.getFirst(), toss()).setGet(get));
     }
   }
 

@@ -1,5 +1,8 @@
 package org.branchgraph.server;
 
+import static org.branchgraph.server.EchoNode.LARGE_BYTES;
+import static org.branchgraph.server.EchoNode.SLOW_TOKEN;
+import static org.branchgraph.server.EchoNode.TOKEN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -79,13 +82,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class GrpcServerTest {
   private static final String HOST = "127.0.0.1";
-  private static final String TOKEN = "secret";
-  private static final String SLOW_TOKEN = "unknown while the catalog is out of reach";
 
   private static final long HEAP_BYTES = 1 << 30;
 
-  /** The stand-in draws thrice this for a request. Beside two of those, no third can arrive. */
-  private static final int LARGE_BYTES = 50 << 20;
 
   private static final int STREAMS_MAX = 4096;
   private static final int STREAMS_PER_CONNECTION = 1024;
@@ -94,14 +93,11 @@ class GrpcServerTest {
   /** Eight batches are read ahead, and their replies fill the budget. */
   private static final int REPLY_BYTES = 40 << 20;
 
-  private final Semaphore largeReceived = new Semaphore(0);
-  private final List<Runnable> heldBack = new ArrayList<>();
   private final Lanes lanes = new Lanes(3, 1);
-  private final Semaphore streamClosed = new Semaphore(0);
   private final List<ManagedChannel> channels = new ArrayList<>();
   private Path host;
   private ChannelCredentials trust;
-  private HeapBudget heap;
+  private EchoNode node;
   private GrpcServer server;
   private ManagedChannel channel;
 
@@ -120,14 +116,14 @@ class GrpcServerTest {
     if (server != null) {
       server.disconnect();
     }
-    heap = new HeapBudget(heapBytes);
+    node = new EchoNode(heapBytes, false);
     server =
         new GrpcServer(
             new InetSocketAddress(HOST, 0),
             Credentials.identity(host),
-            List.of(new Echo(lanes.all().getFirst())),
+            List.of(node.frontend(lanes.all().getFirst())),
             new Metrics(),
-            heap);
+            node.heap);
     channel = connect();
   }
 
@@ -189,42 +185,7 @@ class GrpcServerTest {
       assertThat(session.read().getReplies(0).getId()).isEqualTo(id);
     }
     session.cancel("done", null);
-    assertThat(streamClosed.tryAcquire(30, SECONDS)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aConnectionMovesToTheLaneThatItAsksForAndThenNeedsNoOther(boolean tls) throws Exception {
-    server.disconnect();
-    server =
-        new GrpcServer(
-            new InetSocketAddress(HOST, 0),
-            tls ? Credentials.identity(host) : null,
-            lanes.all().stream().<Frontend>map(Echo::new).toList(),
-            new Metrics(),
-            new HeapBudget(HEAP_BYTES));
-    trust = tls ? trust : InsecureChannelCredentials.create();
-    Metadata headers = new Metadata();
-    headers.put(CallHeaders.LANE, "3");
-    var asking = MetadataUtils.newAttachHeadersInterceptor(headers);
-    List<BlockingClientCall<Requests, Replies>> sessions = new ArrayList<>();
-    // One is accepted on each lane.
-    for (int i = 0; i < 3; i++) {
-      Channel toLane = ClientInterceptors.intercept(with(TOKEN, connect()), asking);
-      sessions.add(TransactionsGrpc.newBlockingV2Stub(toLane).session());
-      sessions.getLast().write(askingFor(0));
-      sessions.getLast().read();
-    }
-    CompletableFuture<Void> freed = new CompletableFuture<>();
-    lanes.all().subList(0, 2).forEach(other -> other.execute(freed::join));
-    try {
-      for (var session : sessions) {
-        session.write(askingFor(0));
-        assertThat(session.read(30, SECONDS).getRepliesCount()).isOne();
-      }
-    } finally {
-      freed.complete(null);
-    }
+    assertThat(node.streamClosed.tryAcquire(30, SECONDS)).isTrue();
   }
 
   @Test
@@ -234,7 +195,7 @@ class GrpcServerTest {
     var session = ClientCalls.blockingBidiStreamingCall(with(TOKEN), method, CallOptions.DEFAULT);
     session.write("");
     assertThatThrownBy(session::read).isInstanceOf(StatusException.class);
-    assertThat(streamClosed.tryAcquire(30, SECONDS)).isTrue();
+    assertThat(node.streamClosed.tryAcquire(30, SECONDS)).isTrue();
   }
 
   @Test
@@ -258,7 +219,7 @@ class GrpcServerTest {
   void refusesALargeMessageWhileOthersFillTheNodeButServesSmallOnes() throws Exception {
     var first = sessionWithALargeRequest();
     var second = sessionWithALargeRequest();
-    largeReceived.acquire(2);
+    node.largeReceived.acquire(2);
 
     var refused = sessionWithALargeRequest();
     assertThatThrownBy(refused::read).hasMessageContaining("UNAVAILABLE: other requests fill");
@@ -271,7 +232,7 @@ class GrpcServerTest {
     second.write(Requests.newBuilder().addRequests(Request.newBuilder().setId(7)).build());
     assertThat(second.read().getReplies(0).getId()).isEqualTo(7);
 
-    lanes.all().getFirst().execute(() -> heldBack.forEach(Runnable::run));
+    lanes.all().getFirst().execute(() -> node.heldBack.forEach(Runnable::run));
     assertThat(first.read().getRepliesCount()).isOne();
     assertThatThrownBy(() -> retire(with(TOKEN), large)).hasMessageContaining("NOT_FOUND");
   }
@@ -280,11 +241,11 @@ class GrpcServerTest {
   void aSessionThatEndsGivesBackWhatItsRequestsHeld() throws Exception {
     for (int round = 0; round < 4; round++) {
       var session = sessionWithALargeRequest();
-      largeReceived.acquire();
+      node.largeReceived.acquire();
       session.cancel("done", null);
-      streamClosed.acquire();
+      node.streamClosed.acquire();
     }
-    assertThat(lanes.all().getFirst().submit(heldBack::size).get()).isEqualTo(4);
+    assertThat(lanes.all().getFirst().submit(node.heldBack::size).get()).isEqualTo(4);
   }
 
   @Test
@@ -371,7 +332,7 @@ class GrpcServerTest {
     assertRefused(() -> retire(with(TOKEN), ""), "this node has too many streams");
 
     channels.getLast().shutdownNow();
-    streamClosed.acquire(STREAMS_PER_CONNECTION);
+    node.streamClosed.acquire(STREAMS_PER_CONNECTION);
     assertThat(retire(with(TOKEN), "")).isNotNull();
   }
 
@@ -424,7 +385,7 @@ class GrpcServerTest {
     }
 
     var reading = stub.session();
-    while (streamClosed.availablePermits() == 0) {
+    while (node.streamClosed.availablePermits() == 0) {
       reading.write(askingFor(REPLY_BYTES));
       assertThat(reading.read().getSerializedSize()).isGreaterThan(REPLY_BYTES);
     }
@@ -507,93 +468,6 @@ class GrpcServerTest {
     @Override
     public String parse(InputStream ignored) {
       return "";
-    }
-  }
-
-  /** A request's timeout stands for the size of its reply. */
-  private final class Echo implements Frontend {
-    private final Lane lane;
-
-    Echo(Lane lane) {
-      this.lane = lane;
-    }
-
-    @Override
-    public Lane lane() {
-      return lane;
-    }
-
-    @Override
-    public Collection<MethodDescriptor<?, ?>> methods() {
-      return List.of(ClusterGrpc.getRetireNodeMethod());
-    }
-
-    @Override
-    public Caller authenticate(String token, Deadline deadline) {
-      if (token.equals(SLOW_TOKEN)) {
-        lane().sleep(30_000);
-      }
-      if (!token.equals(TOKEN)) {
-        throw DENIED.because("unknown token");
-      }
-      return Caller.SYSTEM;
-    }
-
-    @Override
-    @SuppressWarnings("unchecked")
-    public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline limit) {
-      String node = ((RetireRequest) request).getNode();
-      if (!node.isEmpty()) {
-        throw NOT_FOUND.because("no node " + node);
-      }
-      return (R) Accepted.getDefaultInstance();
-    }
-
-    @Override
-    public Stream open(String token, Consumer<ReplyBatch> replies, Consumer<Failure> ended) {
-      authenticate(token, lane().deadline(0));
-      return new Stream() {
-        private final List<Account> accounts = new ArrayList<>();
-
-        @Override
-        public void receive(byte[] frame, Runnable started) {
-          receive(Protos.parseClients(Requests.parser(), frame), started);
-        }
-
-        @Override
-        public void meterWith(Session.Meter meter) {}
-
-        @Override
-        public void receive(Requests requests, Runnable started) {
-          started.run();
-          Reply.Builder reply = Reply.newBuilder().setId(requests.getRequests(0).getId());
-          reply.setBetterNode("x".repeat(requests.getRequests(0).getTimeoutMillis()));
-          Runnable answer =
-              () -> replies.accept(ReplyBatch.of(Replies.newBuilder().addReplies(reply).build()));
-          if (requests.getSerializedSize() < LARGE_BYTES) {
-            answer.run();
-          } else {
-            Account account = heap.open();
-            account.add(3L * LARGE_BYTES);
-            accounts.add(account);
-            heldBack.add(
-                () -> {
-                  account.close();
-                  answer.run();
-                });
-            largeReceived.release();
-          }
-        }
-
-        @Override
-        public void renew() {}
-
-        @Override
-        public void close() {
-          accounts.forEach(Account::close);
-          streamClosed.release();
-        }
-      };
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Makes the sockets for peers, none of which ever blocks. */
-final class Sockets {
+public final class Sockets {
   /** The kernel drops a connection whose data go unacknowledged for this long; no pings needed. */
   private static final int SILENCE_MILLIS_MAX = 2000;
 
@@ -123,7 +123,7 @@ final class Sockets {
     socket.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, KEEPALIVE_SECONDS);
   }
 
-  static void close(Socket socket) {
+  public static void close(Socket socket) {
     try {
       socket.close();
     } catch (IOException e) {

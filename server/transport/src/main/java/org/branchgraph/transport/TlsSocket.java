@@ -1,5 +1,6 @@
 package org.branchgraph.transport;
 
+import io.netty.channel.epoll.EpollIoEvent;
 import com.google.common.util.concurrent.RateLimiter;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
@@ -24,14 +25,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A stream of bytes over TLS, on whichever event loop it has been given to.
+ * A stream of bytes over TLS, or in the clear if it has no engine, on whichever event loop it has been given to.
  *
  * <p>Most packets between nodes carry one small frame, and meet code that has left the processor's
  * caches. A Netty channel then costs more than the kernel does (journal/design/thin-sockets.md). So
  * this drives the TLS engine itself, through buffers that all sockets of a thread share, and keeps
  * only what the kernel would not take or has delivered in part.
  */
-final class TlsSocket implements EpollIoHandle {
+public final class TlsSocket implements EpollIoHandle {
   private static final Logger LOG = LoggerFactory.getLogger(TlsSocket.class);
   private static final RateLimiter WARNINGS = RateLimiter.create(0.1);
 
@@ -43,18 +44,22 @@ final class TlsSocket implements EpollIoHandle {
   private static final int BUFFERS_PER_TURN = 8;
 
   private static final byte[] NONE = {};
-  private static final EpollIoOps READ_AND_WRITE = EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLOUT);
 
   /** Whoever uses the socket. It is called on the socket's loop. */
-  interface User {
+  public interface User {
     /** The socket has come to this user's loop. */
     void attached(TlsSocket socket);
 
     /** The kernel has taken the first bytes, so the other side's has accepted the connection. */
     default void connected() {}
 
-    /** Takes all of the bytes, which are those of one TLS record. */
+    /** Takes all of the bytes, which over TLS are those of one record. */
     void received(ByteBuffer bytes) throws ProtocolException;
+
+    /** After a no, nothing more is taken from the kernel until {@link TlsSocket#readOn}. */
+    default boolean wantsBytes() {
+      return true;
+    }
 
     boolean hasBytes();
 
@@ -78,7 +83,7 @@ final class TlsSocket implements EpollIoHandle {
       };
 
   private final Socket socket;
-  private final SSLEngine engine;
+  private final @Nullable SSLEngine engine;
   private final String remote;
   private User user;
   private @Nullable IoRegistration registration;
@@ -88,18 +93,23 @@ final class TlsSocket implements EpollIoHandle {
   private byte[] unsent = NONE;
   private boolean connected;
   private boolean awaitsRoom;
+  private boolean paused;
 
   /** Takes a socket that is connected or connecting. Call {@link #attach} next. */
-  TlsSocket(Socket socket, SSLEngine engine, String remote, User user) {
+  public TlsSocket(Socket socket, @Nullable SSLEngine engine, String remote, User user) {
     this.socket = socket;
     this.engine = engine;
     this.remote = remote;
     this.user = user;
-    handshake = engine.getUseClientMode() ? HandshakeStatus.NEED_WRAP : HandshakeStatus.NEED_UNWRAP;
+    if (engine == null) {
+      handshake = HandshakeStatus.NOT_HANDSHAKING;
+    } else {
+      handshake = engine.getUseClientMode() ? HandshakeStatus.NEED_WRAP : HandshakeStatus.NEED_UNWRAP;
+    }
   }
 
   /** Call it on that loop. */
-  void attach(IoEventLoop loop) {
+  public void attach(IoEventLoop loop) {
     registration = loop.register(this).getNow();
     awaitsRoom = false;
     if (registration == null) {
@@ -112,7 +122,7 @@ final class TlsSocket implements EpollIoHandle {
   }
 
   /** For a user that is being called with bytes, or for them: the later ones are the next's. */
-  void handOver(IoEventLoop loop, Supplier<User> next) {
+  public void handOver(IoEventLoop loop, Supplier<User> next) {
     move =
         () -> {
           try {
@@ -127,8 +137,16 @@ final class TlsSocket implements EpollIoHandle {
         };
   }
 
-  /** Sends what the user has, now or as soon as the kernel has room. */
-  void flush() {
+  /** The user wants bytes again. */
+  public void readOn() {
+    if (paused) {
+      paused = false;
+      submitInterest();
+    }
+  }
+
+  /** Sends what the user has, now or as soon as the kernel has room. Not for its callbacks. */
+  public void flush() {
     if (!awaitsRoom && socket.isOpen()) {
       serve(false);
     }
@@ -141,7 +159,19 @@ final class TlsSocket implements EpollIoHandle {
 
   @Override
   public void handle(IoRegistration unused, IoEvent event) {
-    serve(true);
+    EpollIoOps happened = ((EpollIoEvent) event).ops();
+    if (paused && (happened.contains(EpollIoOps.EPOLLRDHUP) || happened.contains(EpollIoOps.EPOLLERR))) {
+      close();
+    } else {
+      serve(!paused);
+    }
+  }
+
+  private void submitInterest() {
+    if (registration != null) {
+      EpollIoOps input = paused ? EpollIoOps.EPOLLRDHUP : EpollIoOps.EPOLLIN;
+      registration.submit(awaitsRoom ? input.with(EpollIoOps.EPOLLOUT) : input);
+    }
   }
 
   @Override
@@ -193,6 +223,11 @@ final class TlsSocket implements EpollIoHandle {
     ByteBuffer sealed = buffers.sealed();
     boolean more = true;
     for (int round = 0; more && round < BUFFERS_PER_TURN && isServed(); round++) {
+      if (!user.wantsBytes()) {
+        paused = true;
+        submitInterest();
+        return;
+      }
       sealed.clear().put(unread);
       int count = sealed.hasRemaining() ? socket.recv(sealed, unread.length, BUFFER_BYTES) : 0;
       more = unread.length + count == BUFFER_BYTES;
@@ -206,12 +241,18 @@ final class TlsSocket implements EpollIoHandle {
 
   /** Stops at a record that is not whole. */
   private void unseal(ByteBuffer sealed, ByteBuffer plain) throws IOException {
+    if (engine == null) {
+      if (sealed.hasRemaining()) {
+        user.received(sealed);
+      }
+      return;
+    }
     while (sealed.hasRemaining() && handshake != HandshakeStatus.NEED_WRAP && isServed()) {
       SSLEngineResult result = engine.unwrap(sealed, plain.clear());
       if (result.getStatus() == SSLEngineResult.Status.BUFFER_UNDERFLOW) {
         return;
       }
-      advance(result);
+      advance(engine, result);
       if (plain.flip().hasRemaining()) {
         user.received(plain);
       }
@@ -235,9 +276,9 @@ final class TlsSocket implements EpollIoHandle {
         break;
       }
     }
-    if (awaitsRoom != hasOutput() && registration != null) {
+    if (awaitsRoom != hasOutput()) {
       awaitsRoom = !awaitsRoom;
-      registration.submit(awaitsRoom ? READ_AND_WRITE : EpollIoOps.EPOLLIN);
+      submitInterest();
     }
   }
 
@@ -254,6 +295,10 @@ final class TlsSocket implements EpollIoHandle {
   }
 
   private void seal(ByteBuffer plain, ByteBuffer sealed) throws IOException {
+    if (engine == null) {
+      user.fill(sealed);
+      return;
+    }
     while (sealed.remaining() >= SEALED_RECORD_BYTES_MAX && hasUnsealed()) {
       plain.clear().limit(PLAIN_RECORD_BYTES);
       if (isEstablished()) {
@@ -261,18 +306,18 @@ final class TlsSocket implements EpollIoHandle {
       }
       plain.flip();
       do {
-        advance(engine.wrap(plain, sealed));
+        advance(engine, engine.wrap(plain, sealed));
       } while (plain.hasRemaining());
     }
   }
 
-  private void advance(SSLEngineResult result) throws IOException {
+  private void advance(SSLEngine tls, SSLEngineResult result) throws IOException {
     if (result.getStatus() != SSLEngineResult.Status.OK) {
       throw new EOFException(result.getStatus().name());
     }
     handshake = result.getHandshakeStatus();
     if (handshake == HandshakeStatus.NEED_TASK) {
-      engine.getDelegatedTask().run();
+      tls.getDelegatedTask().run();
       // Whatever the task has settled shows only when the engine is next asked to write.
       handshake = HandshakeStatus.NEED_WRAP;
     }

@@ -1,68 +1,56 @@
 package org.branchgraph.server.front;
 
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
-
+import java.util.concurrent.Future;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
-import io.netty.channel.ServerChannel;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import java.net.SocketAddress;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.transport.Descriptors;
 import org.branchgraph.transport.Lobby;
 import org.jspecify.annotations.Nullable;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 /**
- * Bounds clients' connections, which gRPC does not. One waits in a {@link Lobby} until a call on it
- * shows a good token. If the places are taken then, it is that call which is refused, since a
- * closed socket could not say why.
+ * Bounds clients' connections, those of sessions and of gRPC alike. One waits in a {@link Lobby}
+ * until it has shown a good token. If the places are taken then, it is the session or the call which
+ * is refused, since a closed socket could not say why. Thread-safe.
  */
 final class Connections {
   /** All that gRPC tells a call of its connection. */
   private record Ends(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
-  private final Backlog.Budget ofClients;
-  private final Backlog.Budget ofStrangers;
-  private final List<EventLoop> loops;
   private final int max;
   private final Semaphore places;
-  private final Lobby<ChannelHandlerContext> lobby;
+  private final Lobby<Connection> lobby;
   private final Map<Ends, Connection> open = new ConcurrentHashMap<>();
+  private final Map<String, Connection> pingers = new ConcurrentHashMap<>();
 
   /**
    * @param afforded how many the heap has room for
-   * @param backlogBytesMax for those with a good token; the others have a quarter as much
    */
-  Connections(int afforded, long backlogBytesMax, List<EventLoop> loops) {
-    this.loops = loops;
-    ofClients = new Backlog.Budget(backlogBytesMax);
-    ofStrangers = new Backlog.Budget(backlogBytesMax / 4);
+  Connections(int afforded) {
     max = Math.min(afforded, Descriptors.FOR_CLIENTS);
     places = new Semaphore(max);
-    int strangers = Math.min(afforded, Descriptors.FOR_LOBBY);
-    lobby = new Lobby<>("clients", strangers, ChannelHandlerContext::close);
+    lobby = new Lobby<>("clients", Math.min(afforded, Descriptors.FOR_LOBBY), Connection::close);
   }
 
   int count() {
     return open.size();
   }
 
-  /** A socket to listen on, whose connections are counted here. */
-  ServerChannel newListener() {
-    var listener = new EpollServerSocketChannel();
-    listener.pipeline().addLast(new Acceptor());
-    return listener;
+  Connection add(Channel accepted) {
+    var connection = new Connection(new Ends(accepted.localAddress(), accepted.remoteAddress()));
+    open.put(connection.ends, connection);
+    lobby.enter(connection);
+    return connection;
   }
 
   /** That of a call which is being started. */
@@ -74,102 +62,112 @@ final class Connections {
     return Objects.requireNonNull(open.get(ends));
   }
 
-  private final class Acceptor extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object accepted) {
-      Channel channel = (Channel) accepted;
-      var ends = new Ends(channel.localAddress(), channel.remoteAddress());
-      // Below gRPC's handlers, whose close would wait for the client's consent.
-      var connection = new Connection(ends);
-      channel
-          .pipeline()
-          .addFirst(
-              connection,
-              new Backlog(() -> connection.admitted ? ofClients : ofStrangers),
-              new FirstRead());
-      context.fireChannelRead(accepted);
-    }
+  void closeAll() {
+    open.values().forEach(Connection::close);
   }
 
-  /** Only by then has gRPC added TLS, above which the steering belongs. */
-  private final class FirstRead extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object read) {
-      ChannelHandlerContext tls = context.pipeline().context(SslHandler.class);
-      context
-          .pipeline()
-          .addAfter((tls == null ? context : tls).name(), null, new LaneSteering(loops));
-      if (tls != null) {
-        context.pipeline().addAfter(tls.name(), null, new EmptyFlushes());
-      }
-      context.pipeline().remove(this);
-      context.fireChannelRead(read);
-    }
+  private enum State {
+    WAITING,
+    ADMITTED,
+    CLOSED
   }
 
-  /** Thread-safe. */
-  final class Connection extends ChannelInboundHandlerAdapter {
+  /** One socket, as it passes from loop to loop. */
+  final class Connection {
     private final Ends ends;
-    private @Nullable ChannelHandlerContext waiting;
-    private volatile boolean admitted;
-    private int sessions;
     private final AtomicLong reads = new AtomicLong();
+    private volatile State state = State.WAITING;
+    private Runnable closer = () -> {};
+    private boolean closing;
+    private @Nullable Future<?> timeout;
+    private @Nullable String pingerName;
 
     private Connection(Ends ends) {
       this.ends = ends;
     }
 
-    /** Returns how many it has begun before. */
-    synchronized int countSession() {
-      return sessions++;
+    /** Each new owner of the socket says how to close it. One that comes too late does so at once. */
+    synchronized void closeWith(Executor loop, Runnable close) {
+      closer = () -> loop.execute(close);
+      if (closing) {
+        close();
+      }
     }
 
-    /** Changes whenever bytes arrive, also those that gRPC shows to no call. */
-    long reads() {
-      return reads.get();
+    synchronized void close() {
+      closing = true;
+      try {
+        closer.run();
+      } catch (RejectedExecutionException stopped) {
+        // A loop closes its sockets as it ends.
+      }
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object read) {
-      reads.incrementAndGet();
-      context.fireChannelRead(read);
+    /** A timer would keep it in memory, and nothing bounds how many come and go. */
+    synchronized void cancelWhenClosed(Future<?> timer) {
+      timeout = timer;
     }
 
     /** Call it when a token has proved good. */
     synchronized void admit() {
-      if (waiting == null) {
+      if (state != State.WAITING) {
         return;
       } else if (!places.tryAcquire()) {
         throw UNAVAILABLE.because(
             "this node has its limit of %s connections of clients; use fewer, or another node"
                 .formatted(max));
       }
-      admitted = true;
-      leaveLobby();
+      state = State.ADMITTED;
+      lobby.leave(this);
+      listAsPinger();
     }
 
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-      synchronized (this) {
-        waiting = context;
+    boolean isAdmitted() {
+      return state == State.ADMITTED;
+    }
+
+    /** The first name holds, and counts once the connection is admitted. */
+    synchronized void nameAsPinger(String name) {
+      if (pingerName == null) {
+        pingerName = name;
       }
-      open.put(ends, this);
-      lobby.enter(context);
+      listAsPinger();
     }
 
-    @Override
-    public synchronized void handlerRemoved(ChannelHandlerContext context) {
-      open.remove(ends, this);
-      leaveLobby();
-      if (admitted) {
+    private void listAsPinger() {
+      if (pingerName != null && isAdmitted()) {
+        pingers.put(pingerName, this);
+      }
+    }
+
+    void countRead() {
+      reads.incrementAndGet();
+    }
+
+    /** Changes whenever bytes arrive for gRPC, also those that it shows to no call. */
+    long reads() {
+      return reads.get();
+    }
+
+    /** The {@link #reads} of the connection that pings under this name, or 0 if none does. */
+    long readsOfPinger(String name) {
+      Connection pinger = pingers.get(name);
+      return pinger == null ? 0 : pinger.reads();
+    }
+
+    /** Its owner has closed the socket. */
+    synchronized void closed() {
+      if (isAdmitted()) {
         places.release();
       }
-    }
-
-    private void leaveLobby() {
-      if (waiting != null) {
-        lobby.leave(waiting);
-        waiting = null;
+      state = State.CLOSED;
+      if (timeout != null) {
+ timeout.cancel(false);
+}
+      open.remove(ends, this);
+      lobby.leave(this);
+      if (pingerName != null) {
+        pingers.remove(pingerName, this);
       }
     }
   }

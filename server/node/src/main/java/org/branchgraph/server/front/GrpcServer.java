@@ -1,5 +1,11 @@
 package org.branchgraph.server.front;
 
+import org.branchgraph.api.SessionFrames;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslContext;
+import com.google.protobuf.ByteString;
+import java.util.Objects;
 import static io.grpc.ServerInterceptors.intercept;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.branchgraph.api.CallHeaders.LANE;
@@ -40,15 +46,10 @@ import org.branchgraph.server.lane.Lanes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the session stream, every unary call that the node has registered, and gRPC's health. Its
- * connections live on the lanes' event loops, and close with those.
+ * The client port. It serves sessions on sockets of their own, and by gRPC the session stream, every
+ * unary call that the node has registered, and the health. Its connections live on the lanes' event loops, and close with those.
  */
 public final class GrpcServer {
-  /** A transaction's 64 MiB may come in one request. */
-  private static final int MESSAGE_BYTES_MAX = 96 << 20;
-
-  private static final int BACKLOGS_PER_HEAP = 4;
-
   private static final int HEAP_BYTES_PER_STREAM = 2 * Outflow.SLACK_BYTES;
   private static final int HEALTH_STREAMS_MAX = 1024;
   private static final int WINDOW_BYTES = 4 << 20;
@@ -58,7 +59,6 @@ public final class GrpcServer {
   private static final int RESETS_PER_SECOND_MAX = 2 * STREAMS_PER_CONNECTION_MAX;
 
   private static final int UNARY_CALLS_MAX = 4096;
-  private static final int KEEPALIVE_SECONDS = 60;
 
   private final List<Frontend> frontends;
   private final Metrics metrics;
@@ -66,7 +66,7 @@ public final class GrpcServer {
   private final Semaphore unaryPlaces = new Semaphore(UNARY_CALLS_MAX);
   private final HealthStatusManager health = new HealthStatusManager();
   private final Connections connections;
-  private final List<EventLoop> loops;
+  private final Reception reception;
   private final Server server;
 
   /** Starts to listen, in the clear if there is no identity. */
@@ -80,21 +80,21 @@ public final class GrpcServer {
     this.frontends = frontends;
     this.metrics = metrics;
     long heapBytes = heap.heapBytes();
-    loops = frontends.stream().map(frontend -> Lanes.loopOf(frontend.lane())).toList();
+    List<EventLoop> loops = frontends.stream().map(frontend -> Lanes.loopOf(frontend.lane())).toList();
     Intake intake = new Intake(heap);
     Outflow outflow = new Outflow(heap);
     metrics.gauge("request_bytes", "Of the heap that clients' work has drawn", heap::heldBytes);
     metrics.gauge("reply_bytes", "Of replies that clients are behind with", outflow::heldBytes);
     int streamsMax = Ints.saturatedCast(heapBytes / HEAP_BYTES_PER_STREAM);
     Places streams = new Places(streamsMax);
-    connections =
-        new Connections(
-            streamsMax, Math.max(MESSAGE_BYTES_MAX, heapBytes / BACKLOGS_PER_HEAP), loops);
+    connections = new Connections(streamsMax);
+    SslContext tls = identity == null ? null : identity.sessionContext();
+    reception = new Reception(tls, frontends, connections, heap, outflow, metrics);
     metrics.gauge("connections", "Of clients, authenticated or not", connections::count);
     setServing(false);
     server =
         NettyServerBuilder.forAddress(address, credentials(identity))
-            .channelFactory(connections::newListener)
+            .channelFactory(this::newListener)
             .bossEventLoopGroup(loops.getFirst())
             .workerEventLoopGroup(new LoopGroup(loops))
             .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -102,17 +102,13 @@ public final class GrpcServer {
             .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
             .directExecutor()
             .flowControlWindow(WINDOW_BYTES)
-            .maxInboundMessageSize(MESSAGE_BYTES_MAX)
+            .maxInboundMessageSize(SessionFrames.REQUESTS_BYTES_MAX)
             .addStreamTracerFactory(intake)
             .addStreamTracerFactory(outflow)
             .maxConcurrentCallsPerConnection(STREAMS_PER_CONNECTION_MAX)
             .maxRstFramesPerWindow(RESETS_PER_SECOND_MAX, 1)
-            // The kernel looks for dead clients. gRPC's timer would not move with its connection.
+            // The kernel looks for dead clients.
             .keepAliveTime(Long.MAX_VALUE, SECONDS)
-            .withChildOption(ChannelOption.SO_KEEPALIVE, true)
-            .withChildOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
-            .withChildOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS / 6)
-            .withChildOption(EpollChannelOption.TCP_USER_TIMEOUT, 2 * KEEPALIVE_SECONDS * 1000)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addServices(services().stream().map(each -> intercept(each, streams)).toList())
@@ -125,6 +121,12 @@ public final class GrpcServer {
       String cause = Throwables.getRootCause(e).getMessage();
       throw new IOException("cannot listen for clients on " + address + ": " + cause, e);
     }
+  }
+
+  private ServerChannel newListener() {
+    var listener = new EpollServerSocketChannel();
+    listener.pipeline().addLast(reception);
+    return listener;
   }
 
   /** The port that it listens on, which matters if it was asked for any. */
@@ -148,8 +150,7 @@ public final class GrpcServer {
     List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
     methods.add(
         ServerMethodDefinition.create(
-            ReplyMarshaller.forRepliesOf(
-                WeighingMarshaller.forRequestsOf(TransactionsGrpc.getSessionMethod())),
+            SessionCall.METHOD,
             this::session));
     frontends.getFirst().methods().forEach(method -> methods.add(unary(method)));
 
@@ -176,21 +177,13 @@ public final class GrpcServer {
                 .start());
   }
 
-  /**
-   * On the lane that the client asks for, counted from 1. Otherwise a connection's first session
-   * stays on the connection's own lane, and any others spread.
-   */
-  private SessionCall session(ServerCall<Requests, ReplyBatch> call, Metadata headers) {
-    Connections.Connection connection = connections.of(call);
-    int lane = LaneSteering.laneNamedBy(headers.get(LANE), loops.size());
-    if (lane < 0) {
-      lane = Iterables.indexOf(loops, EventLoop::inEventLoop) + connection.countSession();
-    }
-    Frontend frontend = frontends.get(Math.floorMod(lane, frontends.size()));
-    return new SessionCall(call, headers, connection, frontend, metrics).start();
+  private SessionCall session(ServerCall<byte[], ByteString> call, Metadata headers) {
+    Integer lane = Ints.tryParse(Objects.toString(headers.get(LANE), ""));
+    Frontend frontend = reception.frontendOf(Objects.requireNonNullElse(lane, 0));
+    return new SessionCall(call, headers, connections.of(call), frontend, metrics);
   }
 
-  /** Stops listening, and cuts off the calls that are still under way. */
+  /** Stops listening, and cuts off the sessions and calls that are still under way. */
   public void disconnect() {
     server.shutdownNow();
   }

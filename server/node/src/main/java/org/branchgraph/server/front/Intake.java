@@ -16,10 +16,10 @@ import org.branchgraph.core.runtime.HeapBudget;
  * taken it over. gRPC tells of a message that is still arriving only to a tracer.
  */
 final class Intake extends ServerStreamTracer.Factory {
-  /** A message is in gRPC's buffers and in its parsed form at once. */
-  private static final int COPIES = 2;
+  /** A message is there as bytes and in its parsed form at once. */
+  static final int COPIES = 2;
 
-  private static final int BYTES_PER_OBJECT = 48;
+  static final int BYTES_PER_OBJECT = 48;
 
   /** Anyone may ask for the health, and names at most a service. */
   private static final int HEALTH_BYTES_MAX = 1024;

@@ -1,5 +1,6 @@
 package org.branchgraph.server.front;
 
+import org.branchgraph.api.CallHeaders;
 import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
 import static org.branchgraph.api.CallHeaders.ERROR;
 
@@ -39,6 +40,10 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
     this.frontend = frontend;
     this.lane = frontend.lane();
     this.token = Bearer.token(headers.get(AUTHORIZATION));
+    String pinger = headers.get(CallHeaders.PINGS);
+    if (pinger != null) {
+      connection.nameAsPinger(pinger);
+    }
     share.onRefusal(reason -> lane.execute(() -> fail(reason)));
   }
 
@@ -84,7 +89,7 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
     close(Status.OK, new Metadata());
   }
 
-  final void fail(Failure failure) {
+  public final void fail(Failure failure) {
     close(statusOf(failure), trailersOf(failure));
   }
 

@@ -41,9 +41,9 @@ public final class Metrics {
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Gauge sessions =
-      Gauge.builder().name(PREFIX + "sessions").help("Open client streams").register(registry);
-  private final Counter requests = counter("requests", "Requests in transactions");
-  private final Counter commits = counter("commits", "Commits acknowledged to clients");
+      Gauge.builder().name(PREFIX + "sessions").help("Open sessions of clients").register(registry);
+  private final LongAdder requests = new LongAdder();
+  private final LongAdder commits = new LongAdder();
   private final Counter problems = counter("problems", "Requests that failed", "code");
   private final Histogram requestSeconds =
       histogram("request_seconds", "Time to answer, for a sample of requests", "operation");
@@ -54,6 +54,8 @@ public final class Metrics {
 
   public Metrics() {
     ProcessMetrics.register(registry);
+    total("requests", "Requests in transactions", requests::sum);
+    total("commits", "Commits acknowledged to clients", commits::sum);
   }
 
   /** Adds a figure that is worked out at each scrape. */
@@ -114,14 +116,12 @@ public final class Metrics {
 
     private final Long2ObjectMap<Timed> timed = new Long2ObjectOpenHashMap<>();
 
-    void received(Requests batch) {
-      requests.inc(batch.getRequestsCount());
-      for (int i = 0; i < batch.getRequestsCount(); i++) {
-        Request request = batch.getRequests(i);
-        boolean drawn = ThreadLocalRandom.current().nextInt(TIME_ONE_REQUEST_IN) == 0;
-        if (drawn && !request.hasRollback() && timed.size() < TIMED_REQUESTS_MAX) {
-          timed.put(request.getId(), new Timed(request.getOperationCase(), System.nanoTime()));
-        }
+    void received(long requestId, Request.OperationCase operation) {
+      requests.increment();
+      if (ThreadLocalRandom.current().nextInt(TIME_ONE_REQUEST_IN) == 0
+          && operation != Request.OperationCase.ROLLBACK
+          && timed.size() < TIMED_REQUESTS_MAX) {
+        timed.put(requestId, new Timed(operation, System.nanoTime()));
       }
     }
 
@@ -143,7 +143,7 @@ public final class Metrics {
         }
       }
       if (committed > 0) {
-        commits.inc(committed);
+        commits.add(committed);
       }
     }
 

@@ -15,7 +15,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 
 /**
  * Counts the replies that clients have not taken against the heap's budget, and when that runs
- * short resets the streams that have been behind for longest. gRPC itself buffers whatever it is
+ * short resets the sessions and calls that have been behind for longest. gRPC itself buffers whatever it is
  * given.
  */
 final class Outflow extends ServerStreamTracer.Factory {
@@ -27,7 +27,7 @@ final class Outflow extends ServerStreamTracer.Factory {
 
   private static final Context.Key<Queue> QUEUE = Context.key("outflow");
 
-  /** A reply is in gRPC's buffers, and again in those of TLS. */
+  /** A reply may be in gRPC's buffers, and again in those of TLS. */
   private static final int COPIES = 2;
 
   private final HeapBudget heap;
@@ -49,9 +49,32 @@ final class Outflow extends ServerStreamTracer.Factory {
     return account.used() / COPIES;
   }
 
+  /** The action ends the stream and drops its replies. Any thread may run it. */
+  Queue newQueue(Runnable reset) {
+    return new Queue(reset);
+  }
+
+  /** A call's queue has all that it has sent since it was last known not to be behind. */
   @Override
-  public Queue newServerStreamTracer(String method, Metadata headers) {
-    return new Queue();
+  public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+    Reset reset = new Reset();
+    Queue queue = newQueue(() -> reset.because("the client does not take its replies"));
+    return new ServerStreamTracer() {
+      @Override
+      public Context filterContext(Context context) {
+        return reset.within(context).withValue(QUEUE, queue);
+      }
+
+      @Override
+      public void outboundWireSize(long more) {
+        queue.add(more);
+      }
+
+      @Override
+      public void streamClosed(Status status) {
+        queue.close();
+      }
+    };
   }
 
   private synchronized void count(Queue queue, long bytes) {
@@ -74,7 +97,7 @@ final class Outflow extends ServerStreamTracer.Factory {
         && now - behind.getFirst().behindSince > PATIENCE_NANOS) {
       Queue slowest = behind.getFirst();
       close(slowest);
-      slowest.reset.because("the client does not take its replies");
+      slowest.reset.run();
     }
   }
 
@@ -89,9 +112,9 @@ final class Outflow extends ServerStreamTracer.Factory {
     forget(queue);
   }
 
-  /** What one call has sent since it was last known not to be behind. For the sending thread. */
-  final class Queue extends ServerStreamTracer {
-    private final Reset reset = new Reset();
+  /** Counts the bytes that one stream has yet to send. For the sending thread. */
+  final class Queue {
+    private final Runnable reset;
     private long bytes;
 
     // Guarded by the Outflow.
@@ -99,33 +122,27 @@ final class Outflow extends ServerStreamTracer.Factory {
     private long behindSince;
     private boolean closed;
 
+    private Queue(Runnable reset) {
+      this.reset = reset;
+    }
+
     long bytes() {
       return bytes;
     }
 
-    void caughtUp() {
-      if (bytes > SLACK_BYTES) {
-        forget(this);
-      }
-      bytes = 0;
-    }
-
-    @Override
-    public Context filterContext(Context context) {
-      return reset.within(context).withValue(QUEUE, this);
-    }
-
-    @Override
-    public void outboundWireSize(long more) {
+    /** With a negative number, they have been sent. */
+    void add(long more) {
+      boolean wasBehind = bytes > SLACK_BYTES;
       bytes += more;
       if (bytes > SLACK_BYTES) {
         count(this, bytes);
+      } else if (wasBehind) {
+        forget(this);
       }
     }
 
-    @Override
-    public void streamClosed(Status status) {
-      close(this);
+    void close() {
+      Outflow.this.close(this);
     }
   }
 }

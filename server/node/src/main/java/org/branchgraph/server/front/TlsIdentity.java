@@ -1,5 +1,6 @@
 package org.branchgraph.server.front;
 
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -9,5 +10,9 @@ import java.nio.file.Path;
 public record TlsIdentity(Path certificate, Path key) {
   SslContext serverContext() throws IOException {
     return SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build();
+  }
+
+  SslContext sessionContext() throws IOException {
+    return SslContextBuilder.forServer(certificate.toFile(), key.toFile()).sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
   }
 }
