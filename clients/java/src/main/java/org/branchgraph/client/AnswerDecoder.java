@@ -30,55 +30,35 @@ import org.branchgraph.api.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one stream's {@code Replies}. Entities and links are most of their bytes, and go straight
+ * Decodes one session's {@code Replies}. Entities and links are most of their bytes, and go straight
  * into the user's records: by way of the generated classes they would take three times the objects.
  *
  * <p>Each method reads the message of its name, and its cases are the fields of the {@code .proto}.
  */
-final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
+final class AnswerDecoder {
   private static final int NUMBER = WIRETYPE_VARINT;
   private static final int SIZED = WIRETYPE_LENGTH_DELIMITED;
-  private static final int KEPT_BYTES_MAX = 256 << 10;
   private static final byte[] NOTHING = {};
 
   private final Names names = new Names();
+  private final CodedInputStream idle = CodedInputStream.newInstance(NOTHING);
   private byte[] bytes = NOTHING;
-  private CodedInputStream in = CodedInputStream.newInstance(NOTHING);
+  private int start;
+  private CodedInputStream in = idle;
 
   private String lastSource = "";
   private List<String> removedProps = List.of();
 
-  @Override
-  public InputStream stream(Answers answers) {
-    throw new UnsupportedOperationException("a client sends no answers");
-  }
-
-  @Override
-  public Answers parse(InputStream message) {
+  Answers parse(byte[] frame, int offset, int length) throws IOException {
+    bytes = frame;
+    start = offset;
+    in = CodedInputStream.newInstance(frame, offset, length);
     try {
-      int size = take(message);
-      in = CodedInputStream.newInstance(bytes, 0, size);
       return replies();
-    } catch (IOException e) {
-      throw Status.INTERNAL.withDescription("a garbled reply").withCause(e).asRuntimeException();
     } finally {
-      if (bytes.length > KEPT_BYTES_MAX) {
-        bytes = NOTHING;
-        in = CodedInputStream.newInstance(NOTHING);
-      }
+      bytes = NOTHING;
+      in = idle;
     }
-  }
-
-  private int take(InputStream message) throws IOException {
-    if (!(message instanceof KnownLength)) {
-      bytes = message.readAllBytes();
-      return bytes.length;
-    }
-    int size = message.available();
-    if (bytes.length < size) {
-      bytes = new byte[size];
-    }
-    return message.readNBytes(bytes, 0, size);
   }
 
   private Answers replies() throws IOException {
@@ -92,6 +72,7 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
         case 5 << 3 | SIZED -> answers.nodes = with(answers.nodes, in.readString());
         case 6 << 3 | SIZED -> answers.partners = with(answers.partners, in.readString());
         case 7 << 3 | NUMBER -> answers.queuedMillis = in.readUInt32();
+        case 15 << 3 | SIZED -> answers.end = generated(Problem.parser());
         default -> in.skipField(tag);
       }
     }
@@ -275,13 +256,13 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
 
   private String name() throws IOException {
     int from = skipText();
-    return names.of(bytes, from, in.getTotalBytesRead());
+    return names.of(bytes, from, position());
   }
 
   /** Outgoing links all have the same source, and share one string. */
   private String source() throws IOException {
     int from = skipText();
-    int size = in.getTotalBytesRead() - from;
+    int size = position() - from;
     boolean same = size == lastSource.length();
     for (int i = 0; same && i < size; i++) {
       same = bytes[from + i] == lastSource.charAt(i); // Beyond ASCII a byte is negative.
@@ -296,7 +277,11 @@ final class AnswerDecoder implements MethodDescriptor.Marshaller<Answers> {
   private int skipText() throws IOException {
     int size = in.readRawVarint32();
     in.skipRawBytes(size);
-    return in.getTotalBytesRead() - size;
+    return position() - size;
+  }
+
+  private int position() {
+    return start + in.getTotalBytesRead();
   }
 
   private int enter() throws IOException {

@@ -1,5 +1,7 @@
 package org.branchgraph.client;
 
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.api.Problem;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,6 +10,7 @@ final class Answers {
   final List<Answer> all = new ArrayList<>();
   List<String> nodes = List.of();
   List<String> partners = List.of();
+  @Nullable Problem end;
   long now;
   int queuedMillis;
   boolean draining;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Tells a queue that stands from one that drains by itself, as the calls do that piled up during a
- * failover. Told of answers on one thread; any may ask.
+ * failover. Thread-safe.
  */
 final class Backlog {
   private static final long LATE = MILLISECONDS.toNanos(300);
@@ -33,13 +33,13 @@ final class Backlog {
   }
 
   /** No call is under way, so the next ones wait behind none of those that were late. */
-  void drained() {
+  synchronized void drained() {
     late = false;
     standing = false;
   }
 
   /** Takes in some answers, by the shortest time that any of them took. */
-  void answered(long now, long shortestWait) {
+  synchronized void answered(long now, long shortestWait) {
     if (!late) {
       lateSince = now;
     }

@@ -27,6 +27,12 @@ abstract class Call {
   /** Whether the node may have received the request. */
   boolean sent;
 
+  /** The thread that blocks for it and serves the socket meanwhile, if any. */
+  @Nullable Thread waiter;
+
+  /** Whether one of its callbacks has run. */
+  volatile boolean ended;
+
   /** Its size, once it is sent. */
   int bytes;
 

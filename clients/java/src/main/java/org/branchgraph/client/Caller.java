@@ -1,5 +1,8 @@
 package org.branchgraph.client;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -19,8 +22,38 @@ final class Caller {
   private volatile long releasedAt = System.nanoTime() - PAUSE_MAX;
   private int callsInLoop;
 
+  /** Whether the thread will block for the next call that it makes. */
+  private boolean aboutToBlock;
+
+  private @Nullable Runnable wait;
+
   static Caller current() {
     return CURRENT.get();
+  }
+
+  /** Starts an operation and, if a session has asked for that, waits for its first call there. */
+  <T> CompletableFuture<T> startBlocking(Supplier<CompletableFuture<T>> operation) {
+    aboutToBlock = true;
+    try {
+      return operation.get();
+    } finally {
+      aboutToBlock = false;
+      Runnable due = wait;
+      wait = null;
+      if (due != null) {
+        due.run();
+      }
+    }
+  }
+
+  boolean isAboutToBlock() {
+    return aboutToBlock;
+  }
+
+  /** The wait begins once the operation has left the monitors in which it makes its call. */
+  void blockIn(Runnable waitForAnswer) {
+    aboutToBlock = false;
+    wait = waitForAnswer;
   }
 
   /** Counts a call of this thread, and says whether a slower answer would hold up its next. */
@@ -31,6 +64,11 @@ final class Caller {
     }
     callsInLoop = now - releasedAt < PAUSE_MAX ? Math.min(callsInLoop + 1, LOOP_CALLS_MIN) : 0;
     return callsInLoop == LOOP_CALLS_MIN;
+  }
+
+  /** A blocking call has returned to the program. */
+  void resumed(long now) {
+    releasedAt = now;
   }
 
   /** Notes an answer, and returns whether the thread is blocked, most likely on that. */

@@ -19,14 +19,17 @@ final class Futures {
   /** Starts a call and waits for it. Every call has a deadline, so the wait is bounded. */
   static <T> T await(Supplier<CompletableFuture<T>> call) {
     requireMayBlock();
+    Caller caller = Caller.current();
     try {
-      return call.get().join();
+      return caller.startBlocking(call).join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof BranchgraphException error) {
         error.fillInStackTrace(); // The I/O thread's stack would tell the caller nothing.
         throw error;
       }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      caller.resumed(System.nanoTime());
     }
   }
 

@@ -1,5 +1,8 @@
 package org.branchgraph.client;
 
+import io.grpc.netty.shaded.io.netty.channel.IoEventLoop;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -30,14 +33,14 @@ final class Loop {
   /** With fewer cores, polling would keep the awaited thread from running. */
   private static final int POLLS_FROM_CORES = 3;
 
-  private final EventLoop thread;
+  private final IoEventLoop thread;
   private final boolean mayPoll;
   private final List<Runnable> forNextRound = new ArrayList<>();
   private long round;
   private long roundBegan = System.nanoTime();
   private long wokeCallerAt = roundBegan;
   private long pollUntil = roundBegan;
-  private int calls;
+  private final AtomicInteger calls = new AtomicInteger();
 
   Loop(ThreadFactory threads, int cores) {
     mayPoll = cores >= POLLS_FROM_CORES;
@@ -45,8 +48,23 @@ final class Loop {
     thread = new MultiThreadIoEventLoopGroup(1, threads, io).next();
   }
 
-  EventLoop thread() {
+  IoEventLoop thread() {
     return thread;
+  }
+
+  /** Returns false if the loop has ended. */
+  boolean tryExecute(Runnable task) {
+    try {
+      thread.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Notes that more calls await their answers, or fewer. */
+  void count(int moreCalls) {
+    calls.addAndGet(moreCalls);
   }
 
   void close() {
@@ -64,11 +82,6 @@ final class Loop {
     forNextRound.add(task);
   }
 
-  /** Notes that more calls await their answers, or fewer. */
-  void count(int moreCalls) {
-    calls += moreCalls;
-  }
-
   /**
    * Notes that an answer lets a blocked thread go on. When that happens often, its next call and
    * the next answer are near, and polling for them is quicker than being woken.
@@ -81,7 +94,7 @@ final class Loop {
   }
 
   private int beginRound(IntSupplier selectNow, boolean hasTasks) throws Exception {
-    long length = Math.min(ROUND_MAX, (calls - UNHURRIED_FROM_CALLS) * ROUND_PER_CALL);
+    long length = Math.min(ROUND_MAX, (calls.get() - UNHURRIED_FROM_CALLS) * ROUND_PER_CALL);
     if (length > 0) {
       LockSupport.parkNanos(roundBegan + length - System.nanoTime());
       roundBegan = System.nanoTime();

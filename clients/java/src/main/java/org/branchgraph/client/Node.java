@@ -1,5 +1,12 @@
 package org.branchgraph.client;
 
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import org.branchgraph.api.OpenSession;
+import java.net.URISyntaxException;
+import java.net.URI;
+import com.google.common.net.HostAndPort;
+import java.util.concurrent.CompletableFuture;
+import io.grpc.ConnectivityState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -32,12 +39,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The connection to one node, and what the client knows of the node's health. */
+/** The session with one node, gRPC's channel for its other calls, and what the client knows of the node's health. */
 final class Node {
   private static final int MESSAGE_BYTES_MAX = 128 << 20;
   private static final long PROBE_GAP = MILLISECONDS.toNanos(500);
   private static final long WATCH_GAP = MILLISECONDS.toNanos(100);
   private static final long SHUN_TIME = SECONDS.toNanos(5);
+
+  /** Nothing pings gRPC's connection, so it goes before a firewall would forget it. */
+  private static final long CHANNEL_IDLE_SECONDS = 20;
 
   private final Nodes nodes;
   private final String address;
@@ -97,7 +107,9 @@ final class Node {
     }
     if (current != null) {
       failedBefore = true;
-      channel().resetConnectBackoff();
+    }
+    if (current != null && channel != null) {
+      channel.enterIdle(); // Its connection may be half dead, or waiting out a backoff.
     }
     openedAt = System.nanoTime();
     Session opened = new Session(this, loop.get());
@@ -213,6 +225,28 @@ final class Node {
   void awaitGreeting(long deadline, int patience) {
     Session watch = session();
     await(watch.greeting(), watch, deadline, patience);
+    var connected = new CompletableFuture<Boolean>();
+    watchConnecting(freshChannel(), connected);
+    await(connected, watch, deadline, patience);
+  }
+
+  private void watchConnecting(ManagedChannel line, CompletableFuture<Boolean> connected) {
+    ConnectivityState state = line.getState(true);
+    switch (state) {
+      case READY -> connected.complete(true);
+      case IDLE, CONNECTING -> line.notifyWhenStateChanged(state, () -> watchConnecting(line, connected));
+      case TRANSIENT_FAILURE, SHUTDOWN ->
+          connected.completeExceptionally(new NodeLostException(address, "it took no connection"));
+    }
+  }
+
+  /** One that has failed dials again at once, since the callers space out their own attempts. */
+  private ManagedChannel freshChannel() {
+    ManagedChannel line = channel();
+    if (line.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+      line.enterIdle();
+    }
+    return line;
   }
 
   /** One attempt at a unary call. The session's pings tell a slow call from a frozen node. */
@@ -220,7 +254,7 @@ final class Node {
     Session watch = session();
     var authorized =
         ClientInterceptors.intercept(
-            channel(), MetadataUtils.newAttachHeadersInterceptor(headers()));
+            freshChannel(), MetadataUtils.newAttachHeadersInterceptor(headers()));
     var options = CallOptions.DEFAULT.withDeadlineAfter(deadline - System.nanoTime(), NANOSECONDS);
     Future<R> reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
     try {
@@ -268,22 +302,34 @@ final class Node {
     }
   }
 
-  <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method) {
-    return channel().newCall(method, CallOptions.DEFAULT);
+  HostAndPort hostAndPort() {
+    try {
+      HostAndPort parts = HostAndPort.fromString(address);
+      // As gRPC would, so that a name is good for all calls or for none.
+      var unused = new URI(null, null, parts.getHost(), parts.getPort(), null, null, null);
+      return parts;
+    } catch (IllegalArgumentException | URISyntaxException e) {
+      throw new InvalidArgumentException(
+          "cannot connect to "
+              + address
+              + " ("
+              + e.getMessage()
+              + "); give the node a name of letters, digits, dots and hyphens");
+    }
   }
 
-  Metadata headers() {
+  @Nullable SslContext tls() {
+    return nodes.tls();
+  }
+
+  OpenSession opening() {
+    return OpenSession.newBuilder().setToken(config.token()).setLane(lane).build();
+  }
+
+  private Metadata headers() {
     var headers = new Metadata();
     headers.put(AUTHORIZATION, "Bearer " + config.token());
-    if (lane != 0) {
-      headers.put(LANE, Integer.toString(lane));
-    }
     return headers;
-  }
-
-  /** Leaves a connection that may be half dead. */
-  void reconnect() {
-    channel().enterIdle();
   }
 
   synchronized void close() {
@@ -300,16 +346,7 @@ final class Node {
 
   private synchronized ManagedChannel channel() {
     if (channel == null) {
-      try {
-        channel = newChannel();
-      } catch (IllegalArgumentException e) {
-        throw new InvalidArgumentException(
-            "cannot connect to "
-                + address
-                + " ("
-                + e.getMessage()
-                + "); give the node a name of letters, digits, dots and hyphens");
-      }
+      channel = newChannel();
     }
     return channel;
   }

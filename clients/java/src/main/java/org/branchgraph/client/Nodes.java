@@ -1,5 +1,12 @@
 package org.branchgraph.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import javax.net.ssl.SSLException;
+import java.io.ByteArrayInputStream;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import com.google.common.base.Suppliers;
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +32,7 @@ final class Nodes {
   private final Config config;
   private final Supplier<Loop> loops;
   private final Consumer<String> news;
+  private final Supplier<Optional<SslContext>> tls;
   private final int first;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
   private final Map<OnLane, Node> onLanes = new ConcurrentHashMap<>();
@@ -44,9 +52,27 @@ final class Nodes {
     this.news = news;
     this.config = config;
     this.loops = loops;
+    tls = Suppliers.memoize(() -> Optional.of(config.ca()).filter(ca -> !ca.isEmpty()).map(Nodes::trusting));
     config.nodes().forEach(this::named);
     first = ThreadLocalRandom.current().nextInt(all.size());
     home = all.get(first);
+  }
+
+  /** For sessions, or null if the cluster has no TLS. */
+  @Nullable SslContext tls() {
+    return tls.get().orElse(null);
+  }
+
+  private static SslContext trusting(String ca) {
+    try {
+      return SslContextBuilder.forClient()
+          .trustManager(new ByteArrayInputStream(ca.getBytes(UTF_8)))
+          .endpointIdentificationAlgorithm("HTTPS")
+          .protocols("TLSv1.3")
+          .build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new InvalidArgumentException("\"ca\" is not a certificate in PEM: " + e.getMessage());
+    }
   }
 
   boolean isClosed() {

@@ -1,5 +1,11 @@
 package org.branchgraph.client;
 
+import com.google.common.base.Throwables;
+import org.branchgraph.api.Problem;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -28,13 +34,14 @@ import org.branchgraph.api.TransactionsGrpc;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One stream to one node, which carries many transactions.
+ * One connection to one node, which carries many transactions.
  *
- * <p>Any thread may {@link #send}; everything else happens on the connection's event loop. Requests
- * that gather during one round of the {@link Loop} leave in one message, so batches grow with load
- * and a lone request waits for nothing.
+ * <p>Any thread may {@link #send}. Requests that gather during one round of the {@link Loop} leave in
+ * one message, so batches grow with load and a lone request waits for nothing. While few calls are
+ * under way, a thread that blocks for its own {@linkplain Connection serves the socket itself}. The
+ * callbacks of all other calls run on the loop.
  */
-final class Session extends ClientCall.Listener<Answers> {
+final class Session implements Connection.Listener {
   private static final int CALLS_MAX = 200_000;
   private static final int BUSY_CALLS = 8;
   private static final int BACKLOG_CALLS_MIN = 1024;
@@ -45,7 +52,7 @@ final class Session extends ClientCall.Listener<Answers> {
 
   private static final int BATCH_BYTES = 256 << 10;
 
-  /** Over a batch of more than 96 MiB a node would end the stream, with all its transactions. */
+  /** Over a batch of more than 96 MiB a node would end the session, with all its transactions. */
   private static final int REQUEST_BYTES_MAX = 95 << 20;
 
   private static final long STAMPS_PER_MILLI = 250L << 14;
@@ -60,15 +67,25 @@ final class Session extends ClientCall.Listener<Answers> {
   private static final int CALM_TICKS = 100;
   private static final int DEAD_TICKS = 600;
 
+  /** The cluster's clock in the last message, and when that came. */
+  private record Heard(long now, long at) {}
+
   private final Node node;
   private final Loop loop;
-  private final ClientCall<Requests, Answers> stream;
+  private final Connection connection;
   private final Queue<Call> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final Backlog backlog;
   private final AtomicInteger calls = new AtomicInteger();
-  private final Map<Long, Call> awaited = new HashMap<>();
+  private final Map<Long, Call> awaited = new ConcurrentHashMap<>();
+
+  /** Those of the awaited calls that no thread serves the socket for. */
+  private final AtomicInteger awaitedByLoop = new AtomicInteger();
+
   private final CompletableFuture<Boolean> greeting = new CompletableFuture<>();
+
+  /** Held from taking calls out of the outbox until they are written, which keeps their order. */
+  private final ReentrantLock writing = new ReentrantLock();
 
   private volatile @Nullable BranchgraphException end;
   private volatile boolean greeted;
@@ -79,11 +96,10 @@ final class Session extends ClientCall.Listener<Answers> {
   private volatile int frozenTicks;
   private volatile int calmTicks = CALM_TICKS;
   private @Nullable Future<?> ticker;
-  private boolean pinged = true; // The greeting is awaited like the answer to a ping.
-  private long heardAt;
-  private long wroteAt;
-  private long heardNow;
-  private long clusterNow;
+  private volatile boolean pinged = true; // The greeting is awaited like the answer to a ping.
+  private volatile long wroteAt;
+  private volatile Heard heard = new Heard(0, 0);
+  private final AtomicLong clusterNow = new AtomicLong();
   private long lastId;
   private long flushedInRound = -1;
 
@@ -91,15 +107,8 @@ final class Session extends ClientCall.Listener<Answers> {
     this.node = node;
     this.loop = loop;
     backlog = new Backlog(System.nanoTime(), node.timeoutNanos());
-    var method = TransactionsGrpc.getSessionMethod();
-    var decoding = method.toBuilder(method.getRequestMarshaller(), new AnswerDecoder()).build();
-    // A call ends with the context that it is made in, and all callers share this one.
-    Context callers = Context.ROOT.attach();
-    try {
-      this.stream = node.newCall(decoding);
-    } finally {
-      Context.ROOT.detach(callers);
-    }
+    connection = new Connection(loop, this);
+    connection.open(node.hostAndPort(), node.tls(), node.opening());
     onLoop(this::start);
   }
 
@@ -162,10 +171,19 @@ final class Session extends ClientCall.Listener<Answers> {
       call.failed(new UnavailableException("too many calls are under way; wait for some to end"));
       return;
     }
-    calls.incrementAndGet();
+    boolean few = calls.incrementAndGet() <= BUSY_CALLS && awaitedByLoop.get() == 0;
+    if (few && greeted && call.caller.isAboutToBlock() && !call.request.hasRollback()) {
+      call.waiter = Thread.currentThread();
+    }
     outbox.add(call);
     if (isClosed()) {
       failUnsent();
+    } else if (call.waiter != null) {
+      call.caller.blockIn(
+          () -> {
+            writeQueued();
+            connection.await(call);
+          });
     } else if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
       onLoop(this::flush);
     }
@@ -176,18 +194,16 @@ final class Session extends ClientCall.Listener<Answers> {
   }
 
   private void onLoop(Runnable task) {
-    try {
-      loop.thread().execute(task);
-    } catch (RejectedExecutionException e) {
+    if (!loop.tryExecute(task)) {
       end = Nodes.closedError();
       failUnsent();
     }
   }
 
   private void start() {
-    stream.start(this, node.headers());
-    stream.request(Integer.MAX_VALUE);
-    ticker = loop.thread().scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
+    if (!isClosed()) {
+ ticker = loop.thread().scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
+}
   }
 
   private void flush() {
@@ -197,8 +213,19 @@ final class Session extends ClientCall.Listener<Answers> {
     }
     flushedInRound = loop.round();
     flushDue.set(false);
-    while (greeted && !isClosed() && !outbox.isEmpty() && stream.isReady()) {
-      write(nextBatch());
+    writeQueued();
+  }
+
+  private void writeQueued() {
+    writing.lock();
+    try {
+      while (greeted && !isClosed() && !outbox.isEmpty() && connection.hasRoom()) {
+        Requests.Builder batch = nextBatch();
+        connection.setLoopListens(awaitedByLoop.get() > 0);
+        write(batch);
+      }
+    } finally {
+      writing.unlock();
     }
   }
 
@@ -210,58 +237,65 @@ final class Session extends ClientCall.Listener<Answers> {
       Request.Builder builder = call.request;
       builder.setId(++lastId).setTimeoutMillis(call.nodeTimeoutMillis(now));
       if (builder.hasCommit()) {
-        builder.getCommitBuilder().getIdBuilder().setSent(clusterNow);
+        builder.getCommitBuilder().getIdBuilder().setSent(clusterNow.get());
       }
       Request request = builder.build();
       if (request.getSerializedSize() > REQUEST_BYTES_MAX) {
         calls.decrementAndGet();
-        call.failed(new InvalidArgumentException("a request holds at most 95 MiB; ask for less"));
+        Call refused = call;
+        onLoop(() -> fail(refused, new InvalidArgumentException("a request holds at most 95 MiB; ask for less")));
         continue;
-      }
-      if (builder.hasRollback()) {
-        calls.decrementAndGet();
-      } else {
-        awaited.put(lastId, call);
-        loop.count(1);
       }
       call.sent = true;
       call.bytes = request.getSerializedSize();
+      if (builder.hasRollback()) {
+        calls.decrementAndGet();
+      } else {
+        countForLoop(call, 1);
+        awaited.put(lastId, call);
+      }
       bytes += request.getSerializedSize();
       batch.addRequests(request).setPatient(batch.getPatient() && !call.hurried);
     }
     return batch;
   }
 
-  private void write(Requests.Builder batch) {
-    wroteAt = System.nanoTime();
-    if (greeted) {
-      batch.setNow(heardNow + NANOSECONDS.toMillis(wroteAt - heardAt) * STAMPS_PER_MILLI);
+  private void countForLoop(Call call, int more) {
+    if (call.waiter == null) {
+      awaitedByLoop.addAndGet(more);
+      loop.count(more);
     }
-    stream.sendMessage(batch.build());
+  }
+
+  /** Whoever gets the call must end it. */
+  private @Nullable Call take(long id) {
+    Call call = awaited.remove(id);
+    if (call != null) {
+      calls.decrementAndGet();
+      countForLoop(call, -1);
+    }
+    return call;
+  }
+
+  private void write(Requests.Builder batch) {
+    long now = System.nanoTime();
+    wroteAt = now;
+    Heard last = heard;
+    connection.send(batch.setNow(last.now + NANOSECONDS.toMillis(now - last.at) * STAMPS_PER_MILLI).build());
   }
 
   @Override
-  public void onReady() {
-    onLoop(this::flush);
-  }
-
-  // gRPC may call a listener from the thread that happens to drain its queue, hence the hops.
-  @Override
-  public void onMessage(Answers answers) {
-    onLoop(() -> receive(answers));
+  public void hasRoom() {
+    flush();
   }
 
   @Override
-  public void onClose(Status status, Metadata trailers) {
-    BranchgraphException cause =
-        status.isOk()
-            ? new NodeLostException(node.address(), "it ended the session")
-            : BranchgraphException.of(node.address(), status, trailers);
-    onLoop(() -> shut(blame(cause)));
+  public void broke(IOException cause) {
+    close(new NodeLostException(node.address(), Throwables.getRootCause(cause).getMessage()));
   }
 
   /**
-   * A node ends the stream over a message that it has no room for, and cannot say which. If only
+   * A node ends the session over a message that it has no room for, and cannot say which. If only
    * one request is large, that one is refused. All others have just lost their node.
    */
   private BranchgraphException blame(BranchgraphException cause) {
@@ -276,14 +310,65 @@ final class Session extends ClientCall.Listener<Answers> {
         node.address(), "it ended the session over a request: " + cause.getMessage());
   }
 
-  private void receive(Answers answers) {
-    heardAt = System.nanoTime();
-    heardNow = answers.now;
+  @Override
+  public void received(Answers answers) {
+    Problem reason = answers.end;
+    if (reason != null) {
+      onLoop(() -> shut(blame(BranchgraphException.of(reason))));
+      return;
+    }
+    long now = System.nanoTime();
+    noteNews(answers, now);
+    long shortestWait = Long.MAX_VALUE;
+    for (Answer answer : answers.all) {
+      Call call = take(answer.id);
+      if (call != null) {
+        shortestWait = Math.min(shortestWait, now - call.madeAt);
+        deliver(call, answer, now);
+      }
+    }
+    if (shortestWait != Long.MAX_VALUE) {
+      backlog.answered(now, Math.max(shortestWait, MILLISECONDS.toNanos(answers.queuedMillis)));
+    }
+    if (calls.get() == 0) {
+      backlog.drained();
+    }
+  }
+
+  private void deliver(Call call, Answer answer, long now) {
+    if (call.waiter != null) {
+      try {
+        call.answered(answer);
+      } finally {
+        connection.release(call);
+      }
+    } else if (loop.thread().inEventLoop()) {
+      if (call.caller.release(now)) {
+        loop.wakesCaller(now);
+      }
+      call.answered(answer);
+    } else {
+      onLoop(() -> deliver(call, answer, now));
+    }
+  }
+
+  private void fail(Call call, BranchgraphException cause) {
+    try {
+      call.failed(cause);
+    } finally {
+      connection.release(call);
+    }
+  }
+
+  private void noteNews(Answers answers, long now) {
+    heard = new Heard(answers.now, now);
     pinged = false;
     unansweredTicks = 0;
     frozenTicks = 0;
-    clusterNow = Math.max(clusterNow, answers.now);
-    draining |= answers.draining;
+    clusterNow.accumulateAndGet(answers.now, Math::max);
+    if (answers.draining) {
+ draining = true;
+}
     cutOff = answers.cutOff;
     queued = answers.queuedMillis > 0;
     if (answers.queuedMillis > NANOSECONDS.toMillis(TICK)) {
@@ -298,28 +383,10 @@ final class Session extends ClientCall.Listener<Answers> {
       greeting.complete(true);
       flush();
     }
-    long shortestWait = Long.MAX_VALUE;
-    for (Answer answer : answers.all) {
-      Call call = awaited.remove(answer.id);
-      if (call != null) {
-        shortestWait = Math.min(shortestWait, heardAt - call.madeAt);
-        calls.decrementAndGet();
-        loop.count(-1);
-        if (call.caller.release(heardAt)) {
-          loop.wakesCaller(heardAt);
-        }
-        call.answered(answer);
-      }
-    }
-    if (shortestWait != Long.MAX_VALUE) {
-      backlog.answered(heardAt, Math.max(shortestWait, MILLISECONDS.toNanos(answers.queuedMillis)));
-    }
-    if (calls.get() == 0) {
-      backlog.drained();
-    }
   }
 
   private void tick() {
+    connection.poll();
     long now = System.nanoTime();
     calmTicks = Math.min(calmTicks + 1, CALM_TICKS);
     if (pinged) {
@@ -332,7 +399,6 @@ final class Session extends ClientCall.Listener<Answers> {
     if (frozenTicks >= DEAD_TICKS
         || unansweredTicks >= Math.max(DEAD_TICKS, node.timeoutNanos() / TICK)) {
       shut(new NodeLostException(node.address(), "it has been silent for 30 s or more"));
-      node.reconnect();
     } else if (calls.get() > 0) {
       boolean move = outlasts(1) && node.hasAlternative();
       abandon(
@@ -377,38 +443,54 @@ final class Session extends ClientCall.Listener<Answers> {
   }
 
   private boolean isPingDue(long now, boolean waiting) {
-    return now - heardAt > (waiting ? PING_WHEN_WAITING : PING_WHEN_IDLE)
+    return now - heard.at > (waiting ? PING_WHEN_WAITING : PING_WHEN_IDLE)
         || now - wroteAt > PING_WHEN_IDLE;
   }
 
   private void abandon(Predicate<Call> overdue, Supplier<NodeLostException> cause) {
     List<Call> abandoned = new ArrayList<>();
     // A rollback stays: it frees what the node holds, however late it arrives.
-    Predicate<Call> take =
-        call -> !call.request.hasRollback() && overdue.test(call) && abandoned.add(call);
-    awaited.values().removeIf(take);
-    loop.count(-abandoned.size());
-    outbox.removeIf(take);
-    calls.addAndGet(-abandoned.size());
+    Predicate<Call> unsent = call -> !call.request.hasRollback() && overdue.test(call) && abandoned.add(call);
+    writing.lock();
+    try {
+      outbox.removeIf(unsent);
+      calls.addAndGet(-abandoned.size());
+      abandoned.addAll(takeAll(overdue));
+    } finally {
+      writing.unlock();
+    }
     if (!abandoned.isEmpty()) {
       NodeLostException lost = cause.get();
-      abandoned.forEach(call -> call.failed(lost));
+      abandoned.forEach(call -> fail(call, lost));
     }
+  }
+
+  private List<Call> takeAll(Predicate<Call> wanted) {
+    List<Call> taken = new ArrayList<>();
+    awaited.forEach(
+        (id, call) -> {
+          if (wanted.test(call) && take(id) != null) {
+            taken.add(call);
+          }
+        });
+    return taken;
   }
 
   private void shut(BranchgraphException cause) {
     if (isClosed()) {
       return;
     }
-    end = cause;
+    writing.lock();
+    try {
+ end = cause;
+} finally {
+ writing.unlock();
+}
     if (ticker != null) {
       ticker.cancel(false);
     }
-    stream.cancel("the client left", null);
-    List<Call> lost = List.copyOf(awaited.values());
-    awaited.clear();
-    loop.count(-lost.size());
-    lost.forEach(call -> call.failed(Objects.requireNonNullElse(call.refusal, cause)));
+    connection.close();
+    takeAll(call -> true).forEach(call -> fail(call, Objects.requireNonNullElse(call.refusal, cause)));
     failUnsent();
     if (greeted) {
       node.sessionEnded();
@@ -422,7 +504,7 @@ final class Session extends ClientCall.Listener<Answers> {
     }
     for (Call call; cause != null && (call = outbox.poll()) != null; ) {
       calls.decrementAndGet();
-      call.failed(cause);
+      fail(call, cause);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.branchgraph.client;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,12 +121,13 @@ class AnswerDecoderTest {
         Replies.newBuilder().addReplies(Reply.newBuilder().setLinks(page)).build().toByteString();
     for (int size = 1; size < whole.size(); size++) {
       ByteString part = whole.substring(0, size);
-      assertThatThrownBy(() -> decoder.parse(part.newInput()))
-          .isInstanceOf(StatusRuntimeException.class);
+      assertThatThrownBy(() -> decoder.parse(part.toByteArray(), 0, part.size()))
+          .isInstanceOf(IOException.class);
     }
   }
 
   private Answers decode(Replies.Builder replies) {
-    return decoder.parse(TransactionsGrpc.getSessionMethod().streamResponse(replies.build()));
+    byte[] frame = ByteString.copyFromUtf8("pad").concat(replies.build().toByteString()).toByteArray();
+    return assertDoesNotThrow(() -> decoder.parse(frame, 3, frame.length - 3));
   }
 }

@@ -1,5 +1,10 @@
 package org.branchgraph.client;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Bytes;
+import org.branchgraph.api.OpenSession;
+import java.io.OutputStream;
+import java.io.DataInputStream;
 import io.grpc.BindableService;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -27,7 +32,7 @@ import org.branchgraph.api.Requests;
 import org.branchgraph.api.TransactionsGrpc;
 
 /** A node that answers as a test says, for faults that a real one cannot be timed to show. */
-final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implements AutoCloseable {
+final class ScriptedNode implements AutoCloseable {
   /** In place of a reply: the stream breaks. */
   static final Reply.Builder CRASH = Reply.newBuilder();
 
@@ -46,28 +51,16 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
   volatile List<String> partners = List.of();
   private volatile boolean frozen;
   private final Server server;
+  private final SharedPort port;
 
   ScriptedNode(BindableService... others) throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
             .maxInboundMessageSize(32 << 20)
-            .addService(ServerInterceptors.intercept(this, new LaneRecorder()))
             .addServices(Stream.of(others).map(BindableService::bindService).toList())
             .build()
             .start();
-  }
-
-  private final class LaneRecorder implements ServerInterceptor {
-    @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(
-        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-      String lane =
-          headers.get(Metadata.Key.of("branchgraph-lane", Metadata.ASCII_STRING_MARSHALLER));
-      if (lane != null) {
-        lanesAskedFor.add(lane);
-      }
-      return next.startCall(call, headers);
-    }
+    port = new SharedPort(server.getPort(), this::serve);
   }
 
   static Reply.Builder committed(long stamp) {
@@ -79,32 +72,31 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
   }
 
   String address() {
-    return "127.0.0.1:" + server.getPort();
+    return "127.0.0.1:" + port.port();
   }
 
   List<Request> commits() {
     return received.stream().filter(Request::hasCommit).toList();
   }
 
-  @Override
-  public StreamObserver<Requests> session(StreamObserver<Replies> client) {
+  private void serve(DataInputStream in, OutputStream out) throws IOException {
+    int lane = OpenSession.parseFrom(in.readNBytes(in.readInt())).getLane();
+    if (lane != 0) {
+      lanesAskedFor.add(Integer.toString(lane));
+    }
     sessionsOpened.release();
-    answer(Requests.getDefaultInstance(), client);
-    return new StreamObserver<>() {
-      @Override
-      public void onNext(Requests requests) {
-        answer(requests, client);
-      }
-
-      @Override
-      public void onError(Throwable error) {}
-
-      @Override
-      public void onCompleted() {}
-    };
+    answer(Requests.getDefaultInstance(), out);
+    while (answer(Requests.parseFrom(in.readNBytes(in.readInt())), out)) {}
+    in.transferTo(OutputStream.nullOutputStream());
   }
 
-  private void answer(Requests requests, StreamObserver<Replies> client) {
+  private static void send(Replies.Builder replies, OutputStream client) throws IOException {
+    byte[] frame = replies.build().toByteArray();
+    client.write(Bytes.concat(Ints.toByteArray(frame.length), frame));
+  }
+
+  /** Returns whether the session goes on. */
+  private boolean answer(Requests requests, OutputStream client) throws IOException {
     var replies =
         Replies.newBuilder()
             .setNow(42)
@@ -117,21 +109,24 @@ final class ScriptedNode extends TransactionsGrpc.TransactionsImplBase implement
         continue;
       }
       Reply.Builder reply = script.apply(request);
-      if (reply == CRASH || reply == TOO_HEAVY) {
-        client.onError(
-            (reply == CRASH ? Status.UNAVAILABLE : Status.INVALID_ARGUMENT).asException());
-        return;
+      if (reply == CRASH) {
+        throw new IOException("scripted");
+      } else if (reply == TOO_HEAVY) {
+        send(Replies.newBuilder().setEnd(problem(ErrorCode.INVALID_ARGUMENT).getProblem()), client);
+        return false;
       }
       frozen |= reply == FREEZE;
       replies.addReplies(reply.clone().setId(request.getId()));
     }
     if (!frozen) {
-      client.onNext(replies.build());
+      send(replies, client);
     }
+    return true;
   }
 
   @Override
   public void close() {
+    port.close();
     server.shutdownNow();
   }
 }
