@@ -6,15 +6,18 @@ import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * A thread that makes calls. One that blocks for each answer and then soon calls again gets less
+ * A thread that makes calls. One that blocks for each answer and then at once calls again gets less
  * done if nodes take time to gather batches, so its requests tell them not to.
  */
 final class Caller {
-  /** After a longer pause, a few milliseconds in a node make little difference. */
-  private static final long PAUSE_MAX = MILLISECONDS.toNanos(20);
+  /** A thread that pauses for longer has other work, or a pace of its own. */
+  private static final long PAUSE_MAX = MILLISECONDS.toNanos(1);
 
   /** Fewer calls in a row are one short job, not a loop. */
   private static final int LOOP_CALLS_MIN = 8;
+
+  /** A pause undoes so many calls, and not all, since a loop too is held up now and then. */
+  private static final int CALLS_PER_PAUSE = 3;
 
   private static final ThreadLocal<Caller> CURRENT = ThreadLocal.withInitial(Caller::new);
 
@@ -62,8 +65,9 @@ final class Caller {
       // An answer has led to a new transaction, which is a loop without a thread.
       return beginsTransaction;
     }
-    callsInLoop = now - releasedAt < PAUSE_MAX ? Math.min(callsInLoop + 1, LOOP_CALLS_MIN) : 0;
-    return callsInLoop == LOOP_CALLS_MIN;
+    callsInLoop =
+        now - releasedAt < PAUSE_MAX ? Math.min(callsInLoop + 1, 2 * LOOP_CALLS_MIN) : Math.max(callsInLoop - CALLS_PER_PAUSE, 0);
+    return callsInLoop >= LOOP_CALLS_MIN;
   }
 
   /** A blocking call has returned to the program. */

@@ -13,14 +13,21 @@ class CallerTest {
 
   @Test
   void aThreadThatWaitsForEachAnswerIsHurriedUntilItPauses() {
-    assertThat(loop(3, 1, true)).isFalse();
-    assertThat(loop(10, 1, true)).isTrue();
+    assertThat(loop(3, 0, true)).isFalse();
+    assertThat(loop(10, 0, true)).isTrue();
     assertThat(loop(20, 100, true)).isFalse();
   }
 
   @Test
+  void aLoopSurvivesOnePauseButAThreadWithAPaceOfItsOwnIsPatient() {
+    loop(20, 0, true);
+    assertThat(loop(1, 100, true)).isTrue();
+    assertThat(loop(50, 5, true)).isFalse();
+  }
+
+  @Test
   void aThreadThatDoesNotWaitForAnswersIsPatient() {
-    assertThat(loop(50, 1, false)).isFalse();
+    assertThat(loop(50, 0, false)).isFalse();
   }
 
   /** Returns whether the last call was hurried. */

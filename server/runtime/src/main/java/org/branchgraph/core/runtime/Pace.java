@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
  * <p>A wake-up, a packet or a sync costs many times what a commit does. So a lane with many
  * requests wakes only on a tick, and proposes log entries only on a beat. That would slow a client
  * whose next request waits for its last, and only the client knows whether it is one. It says so
- * with each batch, and a lane gathers only while nobody is held up.
+ * with each batch, and a lane gathers while most of its requests are patient. So one program in a tight loop
+ * gets its answers at once on a quiet lane, and cannot raise the cost of a busy one.
  */
 public final class Pace {
 
@@ -93,31 +94,33 @@ public final class Pace {
     private long windowEnd = Long.MIN_VALUE;
     private long patientUntil = Long.MIN_VALUE;
     private long hurriedUntil = Long.MIN_VALUE;
-    private int requests;
+    private int patient;
+    private int hurried;
 
     Demand(int least) {
       this.least = least;
     }
 
     void note(Urgency urgency, int more, long now) {
-      if (urgency == Urgency.HURRIED) {
-        hurriedUntil = now + HURRY_NANOS;
-        return;
-      } else if (now >= windowEnd) {
+      if (now >= windowEnd) {
+        patientUntil = patient >= Math.max(least, hurried) ? windowEnd + 2 * WINDOW_NANOS : Long.MIN_VALUE;
         windowEnd = now + WINDOW_NANOS;
-        requests = 0;
+        patient = 0;
+        hurried = 0;
       }
-      requests += more;
-      if (requests >= least) {
-        patientUntil = windowEnd + WINDOW_NANOS;
+      if (urgency == Urgency.HURRIED) {
+        hurried += more;
+        hurriedUntil = now + HURRY_NANOS;
+      } else {
+        patient += more;
       }
     }
 
     Urgency urgency(long now) {
-      if (now < hurriedUntil) {
-        return Urgency.HURRIED;
+      if (now < patientUntil) {
+        return Urgency.PATIENT;
       }
-      return now < patientUntil ? Urgency.PATIENT : Urgency.NEUTRAL;
+      return now < hurriedUntil ? Urgency.HURRIED : Urgency.NEUTRAL;
     }
   }
 }
