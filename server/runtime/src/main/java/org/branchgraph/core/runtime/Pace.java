@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  * gets its answers at once on a quiet lane, and cannot raise the cost of a busy one.
  */
 public final class Pace {
-
-  public static final long BEAT_MILLIS = 4;
+  /** A longer one would take the median edit past 10 ms: see journal/design/pace.md. */
+  public static final long BEAT_MILLIS = 8;
 
   private static final long TICK_NANOS = 2_000_000;
 

@@ -1,0 +1,43 @@
+package org.branchgraph.core.runtime;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class PaceTest {
+  private long nanos;
+  private final Pace pace = new Pace(() -> nanos);
+
+  @Test
+  void aFewHurriedCallersDoNotStopABusyLaneFromGathering() {
+    serve(10, 1);
+    assertThat(pace.gathers()).isTrue();
+    assertThat(pace.ofClients()).isEqualTo(Pace.Urgency.PATIENT);
+  }
+
+  @Test
+  void aLaneStopsGatheringOnceMostRequestsAreHurried() {
+    serve(10, 0);
+    serve(1, 2);
+    assertThat(pace.gathers()).isFalse();
+    assertThat(pace.ofClients()).isEqualTo(Pace.Urgency.HURRIED);
+  }
+
+  @Test
+  void aLaneThatHasFallenQuietAnswersAtOnce() {
+    serve(10, 0);
+    nanos += 1_000_000_000;
+    pace.noteClient(Pace.Urgency.PATIENT, 1);
+    assertThat(pace.gathers()).isFalse();
+  }
+
+  /** So many requests each millisecond, for a quarter of a second. */
+  private void serve(int patient, int hurried) {
+    for (int millis = 0; millis < 250; millis++) {
+      nanos += 1_000_000;
+      pace.noteClient(Pace.Urgency.PATIENT, patient);
+      if (hurried > 0) {
+        pace.noteClient(Pace.Urgency.HURRIED, hurried);
+      }
+    }
+  }
+}
