@@ -27,6 +27,9 @@ public final class Pace {
   /** With fewer requests in a window, a tick would gather hardly more than one. */
   private static final int REQUESTS_MIN = 50;
 
+  /** A waiting caller would send so many times its requests if the lane did not gather. */
+  private static final int SLOWDOWN = 4;
+
   /** Long enough for the answer, and for the request that follows it. */
   private static final long HURRY_NANOS = 20_000_000;
 
@@ -103,7 +106,8 @@ public final class Pace {
 
     void note(Urgency urgency, int more, long now) {
       if (now >= windowEnd) {
-        patientUntil = patient >= Math.max(least, hurried) ? windowEnd + 2 * WINDOW_NANOS : Long.MIN_VALUE;
+        int wanted = now < patientUntil ? SLOWDOWN * hurried : hurried;
+ patientUntil = patient >= Math.max(least, wanted) ? windowEnd + 2 * WINDOW_NANOS : Long.MIN_VALUE;
         windowEnd = now + WINDOW_NANOS;
         patient = 0;
         hurried = 0;
