@@ -9,11 +9,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.grpc.KnownLength;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -30,8 +26,9 @@ import org.branchgraph.api.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one session's {@code Replies}. Entities and links are most of their bytes, and go straight
- * into the user's records: by way of the generated classes they would take three times the objects.
+ * Decodes one session's {@code Replies}. Entities and links are most of their bytes, and go
+ * straight into the user's records: by way of the generated classes they would take three times the
+ * objects.
  *
  * <p>Each method reads the message of its name, and its cases are the fields of the {@code .proto}.
  */

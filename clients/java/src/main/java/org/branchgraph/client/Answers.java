@@ -1,9 +1,9 @@
 package org.branchgraph.client;
 
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.api.Problem;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Problem;
+import org.jspecify.annotations.Nullable;
 
 /** The API's {@code Replies}: one message from a node. */
 final class Answers {

@@ -1,9 +1,10 @@
 package org.branchgraph.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that makes calls. One that blocks for each answer and then at once calls again gets less
@@ -66,7 +67,9 @@ final class Caller {
       return beginsTransaction;
     }
     callsInLoop =
-        now - releasedAt < PAUSE_MAX ? Math.min(callsInLoop + 1, 2 * LOOP_CALLS_MIN) : Math.max(callsInLoop - CALLS_PER_PAUSE, 0);
+        now - releasedAt < PAUSE_MAX
+            ? Math.min(callsInLoop + 1, 2 * LOOP_CALLS_MIN)
+            : Math.max(callsInLoop - CALLS_PER_PAUSE, 0);
     return callsInLoop >= LOOP_CALLS_MIN;
   }
 

@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A session's socket, and whose turn it is to read it. Thread-safe.
  *
- * <p>Pipelined calls are written and answered on the {@link Loop}. A thread that blocks for its answer
- * would then wake the loop twice and be woken once, which costs more than the call. So it writes
- * and reads the socket itself, and the loop stops listening until it has a call of its own again.
- * Of several such threads the earliest reads for all, and passes that on as it leaves.
+ * <p>Pipelined calls are written and answered on the {@link Loop}. A thread that blocks for its
+ * answer would then wake the loop twice and be woken once, which costs more than the call. So it
+ * writes and reads the socket itself, and the loop stops listening until it has a call of its own
+ * again. Of several such threads the earliest reads for all, and passes that on as it leaves.
  */
 final class Connection {
   private static final int READS_PER_TURN = 32;
@@ -190,7 +190,11 @@ final class Connection {
     List<Answers> arrived = new ArrayList<>(1);
     boolean more = true;
     for (int i = 0; more && i < READS_PER_TURN; i++) {
-      more = use(open -> open.read((bytes, from, length) -> arrived.add(decoder.parse(bytes, from, length))));
+      more =
+          use(
+              open ->
+                  open.read(
+                      (bytes, from, length) -> arrived.add(decoder.parse(bytes, from, length))));
       arrived.forEach(listener::received);
       arrived.clear();
     }
@@ -230,7 +234,8 @@ final class Connection {
     if (open == null || registration == null) {
       return;
     }
-    int wanted = (loopListens ? SelectionKey.OP_READ : 0) | (open.isFull() ? SelectionKey.OP_WRITE : 0);
+    int wanted =
+        (loopListens ? SelectionKey.OP_READ : 0) | (open.isFull() ? SelectionKey.OP_WRITE : 0);
     if (wanted != interest && loop.thread().inEventLoop()) {
       interest = wanted;
       registration.submit(NioIoOps.valueOf(wanted));

@@ -1,24 +1,17 @@
 package org.branchgraph.client;
 
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import org.branchgraph.api.OpenSession;
-import java.net.URISyntaxException;
-import java.net.URI;
-import com.google.common.net.HostAndPort;
-import java.util.concurrent.CompletableFuture;
-import io.grpc.ConnectivityState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
-import static org.branchgraph.api.CallHeaders.LANE;
 
 import com.google.common.base.Suppliers;
+import com.google.common.net.HostAndPort;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
-import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
+import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -27,19 +20,27 @@ import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.branchgraph.api.OpenSession;
 import org.jspecify.annotations.Nullable;
 
-/** The session with one node, gRPC's channel for its other calls, and what the client knows of the node's health. */
+/**
+ * The session with one node, gRPC's channel for its other calls, and what the client knows of the
+ * node's health.
+ */
 final class Node {
   private static final int MESSAGE_BYTES_MAX = 128 << 20;
   private static final long PROBE_GAP = MILLISECONDS.toNanos(500);
@@ -234,7 +235,8 @@ final class Node {
     ConnectivityState state = line.getState(true);
     switch (state) {
       case READY -> connected.complete(true);
-      case IDLE, CONNECTING -> line.notifyWhenStateChanged(state, () -> watchConnecting(line, connected));
+      case IDLE, CONNECTING ->
+          line.notifyWhenStateChanged(state, () -> watchConnecting(line, connected));
       case TRANSIENT_FAILURE, SHUTDOWN ->
           connected.completeExceptionally(new NodeLostException(address, "it took no connection"));
     }

@@ -1,14 +1,14 @@
 package org.branchgraph.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import javax.net.ssl.SSLException;
-import java.io.ByteArrayInputStream;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+
 import com.google.common.base.Suppliers;
-import java.util.Optional;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that the client may use, and the choice among them. */
@@ -52,7 +53,9 @@ final class Nodes {
     this.news = news;
     this.config = config;
     this.loops = loops;
-    tls = Suppliers.memoize(() -> Optional.of(config.ca()).filter(ca -> !ca.isEmpty()).map(Nodes::trusting));
+    tls =
+        Suppliers.memoize(
+            () -> Optional.of(config.ca()).filter(ca -> !ca.isEmpty()).map(Nodes::trusting));
     config.nodes().forEach(this::named);
     first = ThreadLocalRandom.current().nextInt(all.size());
     home = all.get(first);

@@ -1,45 +1,38 @@
 package org.branchgraph.client;
 
-import com.google.common.base.Throwables;
-import org.branchgraph.api.Problem;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.grpc.ClientCall;
-import io.grpc.Context;
-import io.grpc.Metadata;
-import io.grpc.Status;
+import com.google.common.base.Throwables;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.branchgraph.api.Problem;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
-import org.branchgraph.api.TransactionsGrpc;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to one node, which carries many transactions.
  *
- * <p>Any thread may {@link #send}. Requests that gather during one round of the {@link Loop} leave in
- * one message, so batches grow with load and a lone request waits for nothing. While few calls are
- * under way, a thread that blocks for its own {@linkplain Connection serves the socket itself}. The
- * callbacks of all other calls run on the loop.
+ * <p>Any thread may {@link #send}. Requests that gather during one round of the {@link Loop} leave
+ * in one message, so batches grow with load and a lone request waits for nothing. While few calls
+ * are under way, a thread that blocks for its own {@linkplain Connection serves the socket itself}.
+ * The callbacks of all other calls run on the loop.
  */
 final class Session implements Connection.Listener {
   private static final int CALLS_MAX = 200_000;
@@ -202,8 +195,8 @@ final class Session implements Connection.Listener {
 
   private void start() {
     if (!isClosed()) {
- ticker = loop.thread().scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
-}
+      ticker = loop.thread().scheduleWithFixedDelay(this::tick, 50, 50, MILLISECONDS);
+    }
   }
 
   private void flush() {
@@ -243,7 +236,11 @@ final class Session implements Connection.Listener {
       if (request.getSerializedSize() > REQUEST_BYTES_MAX) {
         calls.decrementAndGet();
         Call refused = call;
-        onLoop(() -> fail(refused, new InvalidArgumentException("a request holds at most 95 MiB; ask for less")));
+        onLoop(
+            () ->
+                fail(
+                    refused,
+                    new InvalidArgumentException("a request holds at most 95 MiB; ask for less")));
         continue;
       }
       call.sent = true;
@@ -281,7 +278,8 @@ final class Session implements Connection.Listener {
     long now = System.nanoTime();
     wroteAt = now;
     Heard last = heard;
-    connection.send(batch.setNow(last.now + NANOSECONDS.toMillis(now - last.at) * STAMPS_PER_MILLI).build());
+    connection.send(
+        batch.setNow(last.now + NANOSECONDS.toMillis(now - last.at) * STAMPS_PER_MILLI).build());
   }
 
   @Override
@@ -367,8 +365,8 @@ final class Session implements Connection.Listener {
     frozenTicks = 0;
     clusterNow.accumulateAndGet(answers.now, Math::max);
     if (answers.draining) {
- draining = true;
-}
+      draining = true;
+    }
     cutOff = answers.cutOff;
     queued = answers.queuedMillis > 0;
     if (answers.queuedMillis > NANOSECONDS.toMillis(TICK)) {
@@ -450,7 +448,8 @@ final class Session implements Connection.Listener {
   private void abandon(Predicate<Call> overdue, Supplier<NodeLostException> cause) {
     List<Call> abandoned = new ArrayList<>();
     // A rollback stays: it frees what the node holds, however late it arrives.
-    Predicate<Call> unsent = call -> !call.request.hasRollback() && overdue.test(call) && abandoned.add(call);
+    Predicate<Call> unsent =
+        call -> !call.request.hasRollback() && overdue.test(call) && abandoned.add(call);
     writing.lock();
     try {
       outbox.removeIf(unsent);
@@ -482,15 +481,16 @@ final class Session implements Connection.Listener {
     }
     writing.lock();
     try {
- end = cause;
-} finally {
- writing.unlock();
-}
+      end = cause;
+    } finally {
+      writing.unlock();
+    }
     if (ticker != null) {
       ticker.cancel(false);
     }
     connection.close();
-    takeAll(call -> true).forEach(call -> fail(call, Objects.requireNonNullElse(call.refusal, cause)));
+    takeAll(call -> true)
+        .forEach(call -> fail(call, Objects.requireNonNullElse(call.refusal, cause)));
     failUnsent();
     if (greeted) {
       node.sessionEnded();

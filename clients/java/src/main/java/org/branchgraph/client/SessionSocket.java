@@ -22,8 +22,8 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import org.branchgraph.api.SessionFrames;
 import org.jspecify.annotations.Nullable;
 
@@ -64,11 +64,16 @@ final class SessionSocket {
       SocketChannel channel = SocketChannel.open();
       try {
         channel.socket().setTcpNoDelay(true);
-        channel.socket().connect(new InetSocketAddress(address, node.getPort()), CONNECT_MILLIS_MAX);
+        channel
+            .socket()
+            .connect(new InetSocketAddress(address, node.getPort()), CONNECT_MILLIS_MAX);
         channel.write(SessionFrames.PREFACE.asReadOnlyByteBuffer());
         channel.configureBlocking(false);
         return new SessionSocket(
-            channel, tls == null ? null : tls.newEngine(ByteBufAllocator.DEFAULT, node.getHost(), node.getPort()));
+            channel,
+            tls == null
+                ? null
+                : tls.newEngine(ByteBufAllocator.DEFAULT, node.getHost(), node.getPort()));
       } catch (IOException | IllegalArgumentException e) {
         channel.close();
         failure = new IOException(e.getMessage(), e);
@@ -170,7 +175,8 @@ final class SessionSocket {
     while (plain.position() - from >= Integer.BYTES && next == 0) {
       int length = plain.getInt(from);
       if (length < 0 || length > SessionFrames.REPLIES_BYTES_MAX) {
-        throw new ProtocolException("it does not answer as a node does; is \"ca\" as in its client.json?");
+        throw new ProtocolException(
+            "it does not answer as a node does; is \"ca\" as in its client.json?");
       } else if (plain.position() - from - Integer.BYTES < length) {
         next = length;
       } else {
@@ -205,7 +211,9 @@ final class SessionSocket {
     from.position(from.position() + count);
   }
 
-  /** Call it before {@link #awaitInput}. Most sockets never need the descriptors that this takes. */
+  /**
+   * Call it before {@link #awaitInput}. Most sockets never need the descriptors that this takes.
+   */
   void prepareToWait() throws IOException {
     if (selector == null) {
       Selector own = Selector.open();

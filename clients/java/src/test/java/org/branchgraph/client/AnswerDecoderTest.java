@@ -1,13 +1,12 @@
 package org.branchgraph.client;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
-import io.grpc.StatusRuntimeException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -20,7 +19,6 @@ import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Stretch;
-import org.branchgraph.api.TransactionsGrpc;
 import org.junit.jupiter.api.Test;
 
 /** The generated classes write what the decoder reads, and say what it should mean. */
@@ -127,7 +125,8 @@ class AnswerDecoderTest {
   }
 
   private Answers decode(Replies.Builder replies) {
-    byte[] frame = ByteString.copyFromUtf8("pad").concat(replies.build().toByteString()).toByteArray();
+    byte[] frame =
+        ByteString.copyFromUtf8("pad").concat(replies.build().toByteString()).toByteArray();
     return assertDoesNotThrow(() -> decoder.parse(frame, 3, frame.length - 3));
   }
 }

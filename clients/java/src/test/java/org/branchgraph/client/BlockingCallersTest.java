@@ -1,5 +1,8 @@
 package org.branchgraph.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,8 +19,6 @@ import org.branchgraph.api.Request;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Threads that block for their answers read the socket themselves, and must leave nobody out. */
 @Timeout(120)
@@ -74,7 +75,9 @@ class BlockingCallersTest {
       assertThat(deleting(number).commit()).isEqualTo(number);
       if (number % 50 == 0) {
         var wellPlaced =
-            deleting(number).commitAsync().thenApply(stamp -> Futures.isInCallback() || Thread.currentThread() == own);
+            deleting(number)
+                .commitAsync()
+                .thenApply(stamp -> Futures.isInCallback() || Thread.currentThread() == own);
         assertThat(wellPlaced.join()).isTrue();
       }
     }
@@ -97,7 +100,8 @@ class BlockingCallersTest {
           arrived.release();
           return ScriptedNode.FREEZE;
         };
-    List<Future<Long>> commits = Stream.generate(() -> threads.submit(() -> deleting(2).commit())).limit(3).toList();
+    List<Future<Long>> commits =
+        Stream.generate(() -> threads.submit(() -> deleting(2).commit())).limit(3).toList();
     arrived.acquire(3);
     db.close();
     for (Future<Long> commit : commits) {

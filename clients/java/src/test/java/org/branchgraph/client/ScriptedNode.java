@@ -1,21 +1,13 @@
 package org.branchgraph.client;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Bytes;
-import org.branchgraph.api.OpenSession;
-import java.io.OutputStream;
-import java.io.DataInputStream;
+import com.google.common.primitives.Ints;
 import io.grpc.BindableService;
-import io.grpc.Metadata;
 import io.grpc.Server;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
-import io.grpc.ServerInterceptors;
-import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.StreamObserver;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,12 +16,12 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.OpenSession;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
-import org.branchgraph.api.TransactionsGrpc;
 
 /** A node that answers as a test says, for faults that a real one cannot be timed to show. */
 final class ScriptedNode implements AutoCloseable {

@@ -18,7 +18,9 @@ import org.branchgraph.api.Replies;
 import org.branchgraph.api.SessionFrames;
 import org.jspecify.annotations.Nullable;
 
-/** A client's end of a session's socket, whose calls block. One thread may read while others write. */
+/**
+ * A client's end of a session's socket, whose calls block. One thread may read while others write.
+ */
 final class FramedSocket implements Closeable {
   private final Socket socket;
   private final DataInputStream in;

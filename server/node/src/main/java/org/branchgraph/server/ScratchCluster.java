@@ -1,6 +1,5 @@
 package org.branchgraph.server;
 
-import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.Closer;
@@ -14,6 +13,7 @@ import io.grpc.stub.MetadataUtils;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -144,7 +144,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
   synchronized ScratchSession openSession(int node) {
     try {
       Path authority = tls ? credentials.resolve(Certificates.AUTHORITY) : null;
-      return new ScratchSession(parts.register(new FramedSocket(entrances.get(node), authority)), token);
+      return new ScratchSession(
+          parts.register(new FramedSocket(entrances.get(node), authority)), token);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

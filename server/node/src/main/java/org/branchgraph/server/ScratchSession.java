@@ -1,12 +1,9 @@
 package org.branchgraph.server;
 
-import org.branchgraph.api.OpenSession;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.grpc.Channel;
-import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +12,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.api.OpenSession;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.api.Rollback;
-import org.branchgraph.api.TransactionsGrpc;
 
 /** The least client that can run transactions on a scratch node. Thread-safe; its calls wait. */
 final class ScratchSession implements AutoCloseable {
@@ -105,7 +102,11 @@ final class ScratchSession implements AutoCloseable {
 
   private void send(Requests.Builder batch) {
     try {
-      socket.send(batch.setNow(now).setPatient(ThreadLocalRandom.current().nextInt(HURRIED_ONE_IN) > 0).build());
+      socket.send(
+          batch
+              .setNow(now)
+              .setPatient(ThreadLocalRandom.current().nextInt(HURRIED_ONE_IN) > 0)
+              .build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

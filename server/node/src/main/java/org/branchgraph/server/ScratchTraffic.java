@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
-import io.grpc.ManagedChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,10 +63,7 @@ final class ScratchTraffic implements AutoCloseable {
     this.cluster = cluster;
     first = cluster.connect(0);
     main = branches().getBranch(BranchName.newBuilder().setName(Charter.MAIN).build());
-    sessions =
-        IntStream.range(0, ScratchCluster.NODES)
-            .mapToObj(cluster::openSession)
-            .toList();
+    sessions = IntStream.range(0, ScratchCluster.NODES).mapToObj(cluster::openSession).toList();
     for (int from = 0; from < ENTITIES; from += ENTITIES_PER_COMMIT) {
       Request.Builder load = begin(main, true);
       for (int i = from; i < from + ENTITIES_PER_COMMIT; i++) {

@@ -1,5 +1,8 @@
 package org.branchgraph.server;
 
+import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+
 import com.google.common.collect.Iterables;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
@@ -26,8 +29,6 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.session.Session;
-import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 /**
  * A stand-in for the node behind the front end. It answers a batch's first request, whose timeout
@@ -104,7 +105,8 @@ final class EchoNode {
     }
 
     @Override
-    public Frontend.Stream open(String token, Consumer<ReplyBatch> replies, Consumer<Failure> ended) {
+    public Frontend.Stream open(
+        String token, Consumer<ReplyBatch> replies, Consumer<Failure> ended) {
       authenticate(token, lane.deadline(0));
       revocations.add(() -> lane.execute(() -> ended.accept(DENIED.because("revoked"))));
       if (greets) {

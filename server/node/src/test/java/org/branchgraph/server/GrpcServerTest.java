@@ -1,14 +1,12 @@
 package org.branchgraph.server;
 
-import static org.branchgraph.server.EchoNode.LARGE_BYTES;
-import static org.branchgraph.server.EchoNode.SLOW_TOKEN;
-import static org.branchgraph.server.EchoNode.TOKEN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.server.EchoNode.LARGE_BYTES;
+import static org.branchgraph.server.EchoNode.SLOW_TOKEN;
+import static org.branchgraph.server.EchoNode.TOKEN;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.UnknownFieldSet;
@@ -39,34 +37,18 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.branchgraph.api.Accepted;
-import org.branchgraph.api.CallHeaders;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Replies;
-import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.TransactionsGrpc;
-import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.net.Protos;
-import org.branchgraph.core.node.Frontend;
-import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.transaction.read.ReplyBatch;
-import org.branchgraph.core.transaction.session.Session;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.server.lane.Lanes;
@@ -75,8 +57,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The front end over TLS, with a stand-in for the node behind it. */
 @Timeout(60)
@@ -84,7 +64,6 @@ class GrpcServerTest {
   private static final String HOST = "127.0.0.1";
 
   private static final long HEAP_BYTES = 1 << 30;
-
 
   private static final int STREAMS_MAX = 4096;
   private static final int STREAMS_PER_CONNECTION = 1024;

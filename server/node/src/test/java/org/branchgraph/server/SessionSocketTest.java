@@ -1,5 +1,8 @@
 package org.branchgraph.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.io.Closer;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -40,14 +43,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Sessions as frames on a socket, with a stand-in for the node behind them. */
 @Timeout(120)
 class SessionSocketTest {
   private static final String HOST = "127.0.0.1";
-  private static final OpenSession OPENING = OpenSession.newBuilder().setToken(EchoNode.TOKEN).build();
+  private static final OpenSession OPENING =
+      OpenSession.newBuilder().setToken(EchoNode.TOKEN).build();
   private static final long HEAP_BYTES = 1 << 30;
   private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
 
@@ -82,7 +84,9 @@ class SessionSocketTest {
     Random random = new Random(1);
     var stream = new ByteArrayOutputStream();
     for (int id = 0; id < 200; id++) {
-      stream.write(FramedSocket.framed(request(id, random.nextInt(1 << random.nextInt(19)), id).toByteArray()));
+      stream.write(
+          FramedSocket.framed(
+              request(id, random.nextInt(1 << random.nextInt(19)), id).toByteArray()));
     }
     for (var bytes = new ByteArrayInputStream(stream.toByteArray()); bytes.available() > 0; ) {
       session.write(bytes.readNBytes(1 + random.nextInt(1 << random.nextInt(13))));
@@ -160,13 +164,19 @@ class SessionSocketTest {
     Random random = new Random(2);
     int opened = 0;
     for (int round = 0; round < 300; round++) {
-      byte[] frame = FramedSocket.framed(request(round, random.nextInt(1 << random.nextInt(15)), 0).toByteArray());
+      byte[] frame =
+          FramedSocket.framed(
+              request(round, random.nextInt(1 << random.nextInt(15)), 0).toByteArray());
       boolean opens = round % 3 > 0;
       opened += opens ? 1 : 0;
       try (FramedSocket socket = opens ? open(OPENING) : connect();
           Socket bare = new Socket(HOST, server.port())) {
-        socket.write(garble(opens ? Bytes.concat(frame, frame) : FramedSocket.framed(OPENING.toByteArray()), random));
-        bare.getOutputStream().write(garble(Bytes.concat(SessionFrames.PREFACE.toByteArray(), frame), random));
+        socket.write(
+            garble(
+                opens ? Bytes.concat(frame, frame) : FramedSocket.framed(OPENING.toByteArray()),
+                random));
+        bare.getOutputStream()
+            .write(garble(Bytes.concat(SessionFrames.PREFACE.toByteArray(), frame), random));
         assertServed(bystander);
       }
     }
@@ -179,7 +189,8 @@ class SessionSocketTest {
   /** Changes a few bytes, mostly early ones, and may cut off the end. */
   private static byte[] garble(byte[] bytes, Random random) {
     for (int changes = random.nextInt(4); changes > 0; changes--) {
-      bytes[random.nextInt(Math.min(bytes.length, 1 << random.nextInt(2, 8)))] = (byte) random.nextInt();
+      bytes[random.nextInt(Math.min(bytes.length, 1 << random.nextInt(2, 8)))] =
+          (byte) random.nextInt();
     }
     return random.nextInt(4) > 0 ? bytes : Arrays.copyOf(bytes, random.nextInt(bytes.length));
   }
@@ -212,7 +223,10 @@ class SessionSocketTest {
   void aFrameCountsByTheObjectsThatItWouldBecome() throws Exception {
     serve(HEAP_BYTES / 4, true);
     FramedSocket session = open(OPENING);
-    session.send(Requests.newBuilder().addAllRequests(Collections.nCopies(4_000_000, Request.getDefaultInstance())).build());
+    session.send(
+        Requests.newBuilder()
+            .addAllRequests(Collections.nCopies(4_000_000, Request.getDefaultInstance()))
+            .build());
     assertEnds(session, ErrorCode.INVALID_ARGUMENT, "this needs more than the 160 MiB");
   }
 
@@ -300,7 +314,8 @@ class SessionSocketTest {
   }
 
   private FramedSocket connect() throws IOException {
-    return sockets.register(new FramedSocket(new InetSocketAddress(HOST, server.port()), authority));
+    return sockets.register(
+        new FramedSocket(new InetSocketAddress(HOST, server.port()), authority));
   }
 
   private FramedSocket open(OpenSession opening) throws IOException {
@@ -321,7 +336,8 @@ class SessionSocketTest {
     assertThat(session.receive().getReplies(0).getId()).isEqualTo(7);
   }
 
-  private static void assertEnds(FramedSocket session, ErrorCode code, String reason) throws IOException {
+  private static void assertEnds(FramedSocket session, ErrorCode code, String reason)
+      throws IOException {
     Problem end = session.receive().getEnd();
     assertThat(end.getMessage()).contains(reason);
     assertThat(end.getCode()).isEqualTo(code);

@@ -1,10 +1,10 @@
 package org.branchgraph.transport;
 
-import io.netty.channel.epoll.EpollIoEvent;
 import com.google.common.util.concurrent.RateLimiter;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Socket;
@@ -25,7 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A stream of bytes over TLS, or in the clear if it has no engine, on whichever event loop it has been given to.
+ * A stream of bytes over TLS, or in the clear if it has no engine, on whichever event loop it has
+ * been given to.
  *
  * <p>Most packets between nodes carry one small frame, and meet code that has left the processor's
  * caches. A Netty channel then costs more than the kernel does (journal/design/thin-sockets.md). So
@@ -104,7 +105,8 @@ public final class TlsSocket implements EpollIoHandle {
     if (engine == null) {
       handshake = HandshakeStatus.NOT_HANDSHAKING;
     } else {
-      handshake = engine.getUseClientMode() ? HandshakeStatus.NEED_WRAP : HandshakeStatus.NEED_UNWRAP;
+      handshake =
+          engine.getUseClientMode() ? HandshakeStatus.NEED_WRAP : HandshakeStatus.NEED_UNWRAP;
     }
   }
 
@@ -160,7 +162,8 @@ public final class TlsSocket implements EpollIoHandle {
   @Override
   public void handle(IoRegistration unused, IoEvent event) {
     EpollIoOps happened = ((EpollIoEvent) event).ops();
-    if (paused && (happened.contains(EpollIoOps.EPOLLRDHUP) || happened.contains(EpollIoOps.EPOLLERR))) {
+    if (paused
+        && (happened.contains(EpollIoOps.EPOLLRDHUP) || happened.contains(EpollIoOps.EPOLLERR))) {
       close();
     } else {
       serve(!paused);

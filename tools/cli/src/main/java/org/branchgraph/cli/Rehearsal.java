@@ -40,7 +40,8 @@ final class Rehearsal {
     var unused = THREADS.submit(() -> accept(listener, grpc.getPort()));
     Path config = Path.of(args[0], "client.json");
     Files.writeString(
-        config, "{\"nodes\": [\"127.0.0.1:%s\"], \"token\": \"none\"}".formatted(listener.getLocalPort()));
+        config,
+        "{\"nodes\": [\"127.0.0.1:%s\"], \"token\": \"none\"}".formatted(listener.getLocalPort()));
     var nowhere = new PrintWriter(Writer.nullWriter());
     Main.run(nowhere, nowhere, "--help");
     for (String command : List.of("status", "digest")) {
@@ -55,7 +56,9 @@ final class Rehearsal {
     var unused = THREADS.submit(() -> accept(listener, grpcPort));
     byte[] first = client.getInputStream().readNBytes(SessionFrames.PREFACE.size());
     if (ByteString.copyFrom(first).equals(SessionFrames.PREFACE)) {
-      refuseRequests(new DataInputStream(client.getInputStream()), new DataOutputStream(client.getOutputStream()));
+      refuseRequests(
+          new DataInputStream(client.getInputStream()),
+          new DataOutputStream(client.getOutputStream()));
     }
     var grpc = new Socket(HOST, grpcPort);
     unused = THREADS.submit(() -> grpc.getInputStream().transferTo(client.getOutputStream()));
@@ -66,10 +69,16 @@ final class Rehearsal {
   /** Throws once the client has left. */
   private static void refuseRequests(DataInputStream in, DataOutputStream out) throws IOException {
     in.skipNBytes(in.readInt());
-    for (var asked = Requests.getDefaultInstance(); ; asked = Requests.parseFrom(in.readNBytes(in.readInt()))) {
+    for (var asked = Requests.getDefaultInstance();
+        ;
+        asked = Requests.parseFrom(in.readNBytes(in.readInt()))) {
       Replies.Builder replies = Replies.newBuilder();
       for (Request request : asked.getRequestsList()) {
-        replies.addRepliesBuilder().setId(request.getId()).getProblemBuilder().setCode(ErrorCode.DENIED);
+        replies
+            .addRepliesBuilder()
+            .setId(request.getId())
+            .getProblemBuilder()
+            .setCode(ErrorCode.DENIED);
       }
       out.writeInt(replies.build().getSerializedSize());
       replies.build().writeTo(out);

@@ -1,10 +1,11 @@
 package org.branchgraph.server.front;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 /**
  * Cuts a client's bytes into frames. A frame's array grows as its bytes come, so a length that no

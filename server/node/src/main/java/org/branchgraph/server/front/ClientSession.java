@@ -2,7 +2,6 @@ package org.branchgraph.server.front;
 
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Failure;

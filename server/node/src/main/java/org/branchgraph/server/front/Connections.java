@@ -1,6 +1,7 @@
 package org.branchgraph.server.front;
 
-import java.util.concurrent.Future;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
@@ -10,18 +11,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.transport.Descriptors;
 import org.branchgraph.transport.Lobby;
 import org.jspecify.annotations.Nullable;
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 /**
  * Bounds clients' connections, those of sessions and of gRPC alike. One waits in a {@link Lobby}
- * until it has shown a good token. If the places are taken then, it is the session or the call which
- * is refused, since a closed socket could not say why. Thread-safe.
+ * until it has shown a good token. If the places are taken then, it is the session or the call
+ * which is refused, since a closed socket could not say why. Thread-safe.
  */
 final class Connections {
   /** All that gRPC tells a call of its connection. */
@@ -86,7 +87,9 @@ final class Connections {
       this.ends = ends;
     }
 
-    /** Each new owner of the socket says how to close it. One that comes too late does so at once. */
+    /**
+     * Each new owner of the socket says how to close it. One that comes too late does so at once.
+     */
     synchronized void closeWith(Executor loop, Runnable close) {
       closer = () -> loop.execute(close);
       if (closing) {
@@ -162,8 +165,8 @@ final class Connections {
       }
       state = State.CLOSED;
       if (timeout != null) {
- timeout.cancel(false);
-}
+        timeout.cancel(false);
+      }
       open.remove(ends, this);
       lobby.leave(this);
       if (pingerName != null) {

@@ -5,8 +5,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
 /**
- * Ties a channel of gRPC's to its place among the {@link Connections}. It lies below gRPC's handlers,
- * whose close would wait for the client's consent.
+ * Ties a channel of gRPC's to its place among the {@link Connections}. It lies below gRPC's
+ * handlers, whose close would wait for the client's consent.
  */
 final class GrpcConnection extends ChannelInboundHandlerAdapter {
   private final Connections.Connection connection;

@@ -1,18 +1,12 @@
 package org.branchgraph.server.front;
 
-import org.branchgraph.api.SessionFrames;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.ServerChannel;
-import io.netty.handler.ssl.SslContext;
-import com.google.protobuf.ByteString;
-import java.util.Objects;
 import static io.grpc.ServerInterceptors.intercept;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.branchgraph.api.CallHeaders.LANE;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -28,26 +22,28 @@ import io.grpc.protobuf.services.HealthStatusManager;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.branchgraph.api.Requests;
-import org.branchgraph.api.TransactionsGrpc;
+import org.branchgraph.api.SessionFrames;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.server.lane.Lanes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client port. It serves sessions on sockets of their own, and by gRPC the session stream, every
- * unary call that the node has registered, and the health. Its connections live on the lanes' event loops, and close with those.
+ * The client port. It serves sessions on sockets of their own, and by gRPC the session stream,
+ * every unary call that the node has registered, and the health. Its connections live on the lanes'
+ * event loops, and close with those.
  */
 public final class GrpcServer {
   private static final int HEAP_BYTES_PER_STREAM = 2 * Outflow.SLACK_BYTES;
@@ -80,7 +76,8 @@ public final class GrpcServer {
     this.frontends = frontends;
     this.metrics = metrics;
     long heapBytes = heap.heapBytes();
-    List<EventLoop> loops = frontends.stream().map(frontend -> Lanes.loopOf(frontend.lane())).toList();
+    List<EventLoop> loops =
+        frontends.stream().map(frontend -> Lanes.loopOf(frontend.lane())).toList();
     Intake intake = new Intake(heap);
     Outflow outflow = new Outflow(heap);
     metrics.gauge("request_bytes", "Of the heap that clients' work has drawn", heap::heldBytes);
@@ -148,10 +145,7 @@ public final class GrpcServer {
 
   private List<ServerServiceDefinition> services() {
     List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
-    methods.add(
-        ServerMethodDefinition.create(
-            SessionCall.METHOD,
-            this::session));
+    methods.add(ServerMethodDefinition.create(SessionCall.METHOD, this::session));
     frontends.getFirst().methods().forEach(method -> methods.add(unary(method)));
 
     Map<String, ServerServiceDefinition.Builder> byService = new LinkedHashMap<>();

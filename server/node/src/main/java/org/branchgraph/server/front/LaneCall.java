@@ -1,6 +1,5 @@
 package org.branchgraph.server.front;
 
-import org.branchgraph.api.CallHeaders;
 import static org.branchgraph.api.CallHeaders.AUTHORIZATION;
 import static org.branchgraph.api.CallHeaders.ERROR;
 
@@ -8,6 +7,7 @@ import com.google.common.base.Ascii;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import org.branchgraph.api.CallHeaders;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;

@@ -22,7 +22,6 @@ import java.util.function.Supplier;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Request;
-import org.branchgraph.api.Requests;
 import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.read.ReplyBatch;

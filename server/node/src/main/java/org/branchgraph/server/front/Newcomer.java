@@ -31,7 +31,11 @@ final class Newcomer implements EpollIoHandle {
   /**
    * @param asGrpc gets the bytes that have been taken from the socket
    */
-  Newcomer(Socket socket, Connections.Connection connection, Runnable asSession, Consumer<ByteString> asGrpc) {
+  Newcomer(
+      Socket socket,
+      Connections.Connection connection,
+      Runnable asSession,
+      Consumer<ByteString> asGrpc) {
     this.socket = socket;
     this.connection = connection;
     this.asSession = asSession;
@@ -89,8 +93,8 @@ final class Newcomer implements EpollIoHandle {
     IoRegistration left = registration;
     registration = null;
     if (left != null) {
- left.cancel();
- }
+      left.cancel();
+    }
     return left != null;
   }
 }

@@ -1,5 +1,7 @@
 package org.branchgraph.server.front;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -10,7 +12,6 @@ import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.transport.TlsSocket;
 import org.jspecify.annotations.Nullable;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 /**
  * A session's socket on the loop for handshakes, until its first frame has named a lane. An opening
@@ -19,7 +20,8 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 final class Opening implements TlsSocket.User {
   private final Connections.Connection connection;
   private final BiConsumer<TlsSocket, OpenSession> opened;
-  private final ArrivingFrames arriving = new ArrivingFrames(SessionFrames.OPENING_BYTES_MAX, more -> {});
+  private final ArrivingFrames arriving =
+      new ArrivingFrames(SessionFrames.OPENING_BYTES_MAX, more -> {});
   private @Nullable TlsSocket socket;
   private @Nullable Replies refusal;
   private boolean refused;

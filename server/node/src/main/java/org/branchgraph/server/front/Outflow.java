@@ -15,8 +15,8 @@ import org.branchgraph.core.runtime.HeapBudget;
 
 /**
  * Counts the replies that clients have not taken against the heap's budget, and when that runs
- * short resets the sessions and calls that have been behind for longest. gRPC itself buffers whatever it is
- * given.
+ * short resets the sessions and calls that have been behind for longest. gRPC itself buffers
+ * whatever it is given.
  */
 final class Outflow extends ServerStreamTracer.Factory {
   /** A stream with no more than this to send is not behind. */

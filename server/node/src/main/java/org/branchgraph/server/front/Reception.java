@@ -1,5 +1,7 @@
 package org.branchgraph.server.front;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,14 +24,13 @@ import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.transport.Sockets;
 import org.branchgraph.transport.TlsSocket;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Sorts the sockets that the client port accepts. It sits in the pipeline of gRPC's listener, keeps
  * those that begin as sessions, and passes the others on.
  *
- * <p>A thread of its own reads their first bytes and shakes hands with the sessions, since a burst of
- * handshakes would delay a lane's heartbeats.
+ * <p>A thread of its own reads their first bytes and shakes hands with the sessions, since a burst
+ * of handshakes would delay a lane's heartbeats.
  */
 final class Reception extends ChannelInboundHandlerAdapter {
   private static final int OPENING_SECONDS_MAX = 20;
@@ -62,7 +63,8 @@ final class Reception extends ChannelInboundHandlerAdapter {
     this.heap = heap;
     this.outflow = outflow;
     this.metrics = metrics;
-    long backlogBytes = Math.max(SessionFrames.REQUESTS_BYTES_MAX, heap.heapBytes() / BACKLOGS_PER_HEAP);
+    long backlogBytes =
+        Math.max(SessionFrames.REQUESTS_BYTES_MAX, heap.heapBytes() / BACKLOGS_PER_HEAP);
     ofClients = new Backlog.Budget(backlogBytes);
     ofStrangers = new Backlog.Budget(backlogBytes / 4);
   }
@@ -77,12 +79,20 @@ final class Reception extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
     var channel = (EpollSocketChannel) accepted;
     // The kernel looks for dead clients.
-    channel.config().setKeepAlive(true).setTcpKeepIdle(KEEPALIVE_SECONDS).setTcpKeepIntvl(KEEPALIVE_SECONDS / 6).setTcpUserTimeout(2 * KEEPALIVE_SECONDS * 1000);
+    channel
+        .config()
+        .setKeepAlive(true)
+        .setTcpKeepIdle(KEEPALIVE_SECONDS)
+        .setTcpKeepIntvl(KEEPALIVE_SECONDS / 6)
+        .setTcpUserTimeout(2 * KEEPALIVE_SECONDS * 1000);
     Connections.Connection connection = connections.add(channel);
     handshakes.execute(() -> sort(listener, channel, connection));
   }
 
-  private void sort(ChannelHandlerContext listener, EpollSocketChannel channel, Connections.Connection connection) {
+  private void sort(
+      ChannelHandlerContext listener,
+      EpollSocketChannel channel,
+      Connections.Connection connection) {
     Future<?> timeout = handshakes.schedule(connection::close, OPENING_SECONDS_MAX, SECONDS);
     connection.cancelWhenClosed(timeout);
     new Newcomer(
@@ -96,7 +106,8 @@ final class Reception extends ChannelInboundHandlerAdapter {
         .attach(handshakes);
   }
 
-  private void openSession(EpollSocketChannel channel, Connections.Connection connection, Future<?> timeout) {
+  private void openSession(
+      EpollSocketChannel channel, Connections.Connection connection, Future<?> timeout) {
     var opening =
         new Opening(
             connection,
@@ -109,11 +120,15 @@ final class Reception extends ChannelInboundHandlerAdapter {
             });
     connection.closeWith(handshakes, opening::hangUp);
     SSLEngine engine = tls == null ? null : tls.newEngine(ByteBufAllocator.DEFAULT);
-    new TlsSocket((Socket) channel.fd(), engine, String.valueOf(channel.remoteAddress()), opening).attach(handshakes);
+    new TlsSocket((Socket) channel.fd(), engine, String.valueOf(channel.remoteAddress()), opening)
+        .attach(handshakes);
   }
 
   private void passToGrpc(
-      ChannelHandlerContext listener, EpollSocketChannel channel, Connections.Connection connection, ByteString taken) {
+      ChannelHandlerContext listener,
+      EpollSocketChannel channel,
+      Connections.Connection connection,
+      ByteString taken) {
     if (!listener.channel().isActive()) {
       Sockets.close((Socket) channel.fd());
       connection.closed();

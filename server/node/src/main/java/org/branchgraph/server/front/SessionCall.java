@@ -15,8 +15,8 @@ import org.branchgraph.core.transaction.read.ReplyBatch;
 final class SessionCall extends LaneCall<byte[], ByteString> implements ClientSession.Carrier {
   /** {@code Transactions.Session}, with its messages left encoded. */
   static final MethodDescriptor<byte[], ByteString> METHOD =
-      TransactionsGrpc.getSessionMethod()
-          .toBuilder(new WeighingMarshaller<>(ClientSession.OBJECTS, frame -> frame), new Encoded())
+      TransactionsGrpc.getSessionMethod().toBuilder(
+              new WeighingMarshaller<>(ClientSession.OBJECTS, frame -> frame), new Encoded())
           .build();
 
   private static final int FRAMES_AHEAD = 8;
@@ -34,7 +34,8 @@ final class SessionCall extends LaneCall<byte[], ByteString> implements ClientSe
     super(call, headers, connection, frontend);
     call.setOnReadyThreshold(Outflow.SLACK_BYTES);
     session = new ClientSession(frontend, metrics, this);
-    session.open(token, connection, headers.containsKey(CallHeaders.PINGS) ? connection::reads : null);
+    session.open(
+        token, connection, headers.containsKey(CallHeaders.PINGS) ? connection::reads : null);
   }
 
   @Override

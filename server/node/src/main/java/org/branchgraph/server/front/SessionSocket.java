@@ -27,7 +27,9 @@ final class SessionSocket implements TlsSocket.User, ClientSession.Carrier {
   /** What even an empty frame takes while it waits for the lane. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
-  /** Closing a socket that has unread input resets it, and the client might never see the reason. */
+  /**
+   * Closing a socket that has unread input resets it, and the client might never see the reason.
+   */
   private static final long LINGER_MILLIS = 5000;
 
   private final Lane lane;
@@ -37,7 +39,8 @@ final class SessionSocket implements TlsSocket.User, ClientSession.Carrier {
   private final Account account;
   private final ClientSession session;
   private final ArrivingFrames arriving =
-      new ArrivingFrames(SessionFrames.REQUESTS_BYTES_MAX, more -> hold((long) Intake.COPIES * more));
+      new ArrivingFrames(
+          SessionFrames.REQUESTS_BYTES_MAX, more -> hold((long) Intake.COPIES * more));
   private final Queue<ByteBuffer> replies = new ArrayDeque<>();
   private final Outflow.Queue unsent;
   private @Nullable TlsSocket socket;
@@ -66,7 +69,10 @@ final class SessionSocket implements TlsSocket.User, ClientSession.Carrier {
     socket = ready;
     connection.closeWith(Lanes.loopOf(lane), this::hangUp);
     String pinger = opening.getPinger();
-    session.open(opening.getToken(), connection, pinger.isEmpty() ? null : () -> connection.readsOfPinger(pinger));
+    session.open(
+        opening.getToken(),
+        connection,
+        pinger.isEmpty() ? null : () -> connection.readsOfPinger(pinger));
   }
 
   @Override

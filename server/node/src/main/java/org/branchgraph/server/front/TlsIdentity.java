@@ -1,8 +1,8 @@
 package org.branchgraph.server.front;
 
-import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -13,6 +13,9 @@ public record TlsIdentity(Path certificate, Path key) {
   }
 
   SslContext sessionContext() throws IOException {
-    return SslContextBuilder.forServer(certificate.toFile(), key.toFile()).sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
+    return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+        .sslProvider(SslProvider.OPENSSL)
+        .protocols("TLSv1.3")
+        .build();
   }
 }

@@ -6,9 +6,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +38,8 @@ final class WeighingMarshaller<Q> implements Marshaller<Q> {
     Message prototype = (Message) Objects.requireNonNull(usual.getMessagePrototype());
     var weighing =
         new WeighingMarshaller<>(
-            new ObjectCount(prototype.getDescriptorForType()), bytes -> (Q) parseAs(prototype, bytes));
+            new ObjectCount(prototype.getDescriptorForType()),
+            bytes -> (Q) parseAs(prototype, bytes));
     return method.toBuilder(weighing, method.getResponseMarshaller()).build();
   }
 
@@ -50,7 +51,10 @@ final class WeighingMarshaller<Q> implements Marshaller<Q> {
       in.checkLastTagWas(0);
       return message;
     } catch (InvalidProtocolBufferException e) {
-      throw Status.INTERNAL.withDescription("the request is malformed").withCause(e).asRuntimeException();
+      throw Status.INTERNAL
+          .withDescription("the request is malformed")
+          .withCause(e)
+          .asRuntimeException();
     }
   }
 

@@ -1,9 +1,10 @@
 /**
- * What clients and monitors connect to: sessions and gRPC on a node's first port, HTTP on its third.
+ * What clients and monitors connect to: sessions and gRPC on a node's first port, HTTP on its
+ * third.
  *
- * <p>Most packets from a client carry one small request, for which HTTP/2 and a pipeline of handlers
- * cost more than the kernel does. So the project's clients carry their transactions as plain frames
- * (docs/reference/sessions.md), and gRPC serves the rare calls and other languages.
+ * <p>Most packets from a client carry one small request, for which HTTP/2 and a pipeline of
+ * handlers cost more than the kernel does. So the project's clients carry their transactions as
+ * plain frames (docs/reference/sessions.md), and gRPC serves the rare calls and other languages.
  *
  * <pre>
  * first lane    thread for handshakes            the session's lane

@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
  * <p>A wake-up, a packet or a sync costs many times what a commit does. So a lane with many
  * requests wakes only on a tick, and proposes log entries only on a beat. That would slow a client
  * whose next request waits for its last, and only the client knows whether it is one. It says so
- * with each batch, and a lane gathers while most of its requests are patient. So one program in a tight loop
- * gets its answers at once on a quiet lane, and cannot raise the cost of a busy one.
+ * with each batch, and a lane gathers while most of its requests are patient. So one program in a
+ * tight loop gets its answers at once on a quiet lane, and cannot raise the cost of a busy one.
  */
 public final class Pace {
   /** A longer one would take the median edit past 10 ms: see journal/design/pace.md. */
@@ -107,7 +107,8 @@ public final class Pace {
     void note(Urgency urgency, int more, long now) {
       if (now >= windowEnd) {
         int wanted = now < patientUntil ? SLOWDOWN * hurried : hurried;
- patientUntil = patient >= Math.max(least, wanted) ? windowEnd + 2 * WINDOW_NANOS : Long.MIN_VALUE;
+        patientUntil =
+            patient >= Math.max(least, wanted) ? windowEnd + 2 * WINDOW_NANOS : Long.MIN_VALUE;
         windowEnd = now + WINDOW_NANOS;
         patient = 0;
         hurried = 0;

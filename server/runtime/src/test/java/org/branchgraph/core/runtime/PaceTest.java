@@ -1,7 +1,8 @@
 package org.branchgraph.core.runtime;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class PaceTest {
   private long nanos;
