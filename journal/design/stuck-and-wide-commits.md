@@ -48,6 +48,9 @@ Three real nodes on four shared cores, 1,024 shards, and a strong transaction th
 | Written by all nodes | 33 and 7.4 MB | 1.5 MB |
 | The first writes after its gateway is killed | 9.1 s | 1.5 s |
 
+On 4,096 shards the commit took 0.8 to 1.1 s, and 9 to 33 MB were written. Writes resumed 3.8 s after a kill in the middle of it, which **misses the aim of 2 s**.
+That includes about 1,400 elections on those four cores, and I did not tell the two apart. In another run the kill came just after the answer, and they resumed in 0.8 s.
+
 **Cost.** A bundle is answered when its slowest call is. Recovery takes 400 ms longer if the gateway is frozen rather than dead.
 
 **A fault on the way.** Leaders [keep slow answers](late-answers.md) for ten minutes. An old "prepared" had been harmless, since all of them together prove a commit.
