@@ -8,7 +8,7 @@ from contextlib import suppress
 from types import FrameType
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, eventually
 from reading import props
 
 from branchgraph import Branch, Error, OutcomeUnknown, Transaction
@@ -82,3 +82,36 @@ def test_a_finished_transaction_runs_no_finalizer_that_could_swallow_an_interrup
     finished.clear()
     sys.setprofile(None)
     assert set(calls) <= {__file__}
+
+
+def test_an_interrupt_leaves_another_open_transaction_whole(
+    cluster: Cluster, branch: Branch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    own = cluster.connect(node=0).branch(branch.name)
+    monkeypatch.setattr(own._route, "lane_at", lambda node: 0)  # So that both share a session.
+    with own.transaction("weak") as other:
+        for point in itertools.count():
+            assert props(other) == {"flow": 1}
+            tx = own.transaction("weak")
+            if not interrupted(lambda: tx.get("b"), point):  # noqa: B023
+                break
+    assert point > 50
+
+
+def test_a_signals_handler_can_commit_while_its_thread_waits_for_a_reply(branch: Branch) -> None:
+    saved: list[None] = []
+
+    def save_while_waiting(frame: FrameType, event: str, argument: object) -> None:
+        if frame.f_code.co_name == "await_readable" and frame.f_locals["seconds"] and not saved:
+            saved.append(branch.run(lambda tx: tx.set("b", {"saved": True}), "weak"))
+
+    def read_with_handler() -> None:
+        sys.setprofile(save_while_waiting)
+        try:
+            assert props(branch) == {"flow": 1}
+        finally:
+            sys.setprofile(None)
+        assert saved
+
+    eventually(read_with_handler, AssertionError)
+    assert props(branch, "b") == {"saved": True}

@@ -5,14 +5,13 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import grpc
 import pandas as pd
 import pytest
 from cluster import eventually
+from stub_node import StubServer
 
 from branchgraph import (
     Branch,
@@ -56,25 +55,17 @@ class Scripted:
         self.others: list[str] = []
         self.ends_sessions = False
         self.bytes_max = 1 << 30
-        self.server = grpc.server(ThreadPoolExecutor(16))
-        session = grpc.stream_stream_rpc_method_handler(
-            self._session, Requests.FromString, Replies.SerializeToString
-        )
-        self.server.add_generic_rpc_handlers(
-            [
-                grpc.method_handlers_generic_handler(
-                    "branchgraph.v1.Transactions", {"Session": session}
-                )
-            ]
-        )
-        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
-        self.server.start()
+        self.server = StubServer(self._session)
+        self.address = self.server.address
 
-    def _session(self, batches: Iterator[Requests], context: Any) -> Iterator[Replies]:
+    def _session(self, batches: Iterator[Requests]) -> Iterator[Replies]:
         yield Replies(nodes=self.others)
         for batch in batches:
             if batch.ByteSize() > self.bytes_max:
-                context.abort(grpc.StatusCode.INVALID_ARGUMENT, "too heavy")
+                yield Replies(
+                    end=graph_pb2.Problem(code=graph_pb2.INVALID_ARGUMENT, message="too heavy")
+                )
+                return
             if self.ends_sessions:
                 self.ends_sessions = False
                 return
@@ -92,7 +83,7 @@ def nodes() -> Iterator[list[Scripted]]:
     started = [Scripted(), Scripted()]
     yield started
     for node in started:
-        node.server.stop(0)
+        node.server.stop()
 
 
 def main_of(*nodes: Scripted, timeout: float = 60) -> Branch:

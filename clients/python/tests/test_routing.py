@@ -6,10 +6,10 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-import grpc
 import pytest
+from stub_node import StubServer
 
-from branchgraph import Branch, Error, Unavailable, _nodes, _pace, connect
+from branchgraph import Branch, Unavailable, _nodes, _pace, connect
 from branchgraph._nodes import Attempts
 from branchgraph.v1 import branches_pb2, compare_pb2, graph_pb2
 from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests
@@ -18,39 +18,20 @@ OVERLOADED = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, overloaded=True, mess
 
 
 class Stub:
-    """A node that commits everything, or else refuses it. As earlier releases, it has no ticket."""
+    """A node that commits everything, or else refuses it."""
 
     def __init__(self) -> None:
         self.batches: list[Requests] = []
         self.problem: graph_pb2.Problem | None = None
         self.partners: list[str] = []
         self.queued_millis = 0
-        self.server = grpc.server(ThreadPoolExecutor(4))
-        session = grpc.stream_stream_rpc_method_handler(
-            self._session, Requests.FromString, Replies.SerializeToString
-        )
-        fork = grpc.unary_unary_rpc_method_handler(self._fork, branches_pb2.ForkRequest.FromString)
-        self.server.add_generic_rpc_handlers(
-            [
-                grpc.method_handlers_generic_handler(f"branchgraph.v1.{service}", methods)
-                for service, methods in (
-                    ("Transactions", {"Session": session}),
-                    ("Branches", {"Fork": fork}),
-                )
-            ]
-        )
-        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
-        self.server.start()
+        self.server = StubServer(self._session)
+        self.address = self.server.address
 
     def requests(self) -> int:
         return sum(len(batch.requests) for batch in self.batches)
 
-    def _fork(self, request: branches_pb2.ForkRequest, context: object) -> bytes:
-        assert request.request_id
-        forks = [branches_pb2.BranchInfo(id=2, name=name) for name in request.names]
-        return branches_pb2.BranchList(branches=forks).SerializeToString()
-
-    def _session(self, batches: Iterator[Requests], context: object) -> Iterator[Replies]:
+    def _session(self, batches: Iterator[Requests]) -> Iterator[Replies]:
         yield Replies(partners=self.partners)
         for batch in batches:
             if batch.requests:
@@ -66,7 +47,7 @@ def stubs() -> Iterator[list[Stub]]:
     with ExitStack() as stack:
         started = [Stub() for _ in range(6)]
         for stub in started:
-            stack.callback(stub.server.stop, 0)
+            stack.callback(stub.server.stop)
         yield started
 
 
@@ -108,8 +89,8 @@ def test_only_a_loop_of_blocking_calls_is_in_a_hurry(
         tx.commit_async()
 
     assert calls(0.1, lambda: add(branch)) == [True] * 30
-    assert calls(0.001, lambda: add(branch)) == [True] * 8 + [False] * 22
-    assert set(calls(0.001, add_without_waiting)) == {True}
+    assert calls(0.0001, lambda: add(branch)) == [True] * 8 + [False] * 22
+    assert set(calls(0.0001, add_without_waiting)) == {True}
 
 
 def test_an_overloaded_leader_is_asked_again_within_a_budget(stubs: list[Stub]) -> None:
@@ -155,7 +136,7 @@ def test_a_lost_nodes_work_goes_to_its_partners(stubs: list[Stub]) -> None:
     branches = [led_by_first(stubs) for _ in range(3)]
     for branch in branches:
         add(branch)
-    stubs[0].server.stop(0).wait()
+    stubs[0].server.stop()
     for branch in branches:
         add(branch)
     assert {index for index, stub in enumerate(stubs[1:], 1) if stub.batches} <= {3, 4}
@@ -171,16 +152,6 @@ def test_the_time_is_shared_among_nodes_that_have_not_failed(stubs: list[Stub]) 
         shares.append(round((attempts.attempt_deadline() - time.monotonic()) / 10_000, 2))
         attempts.failed(node)
     assert (len(asked), shares) == (3, [0.25, 0.5, 1])
-
-
-def test_a_cluster_without_tickets_forks_but_is_not_asked_for_what_it_would_ignore(
-    stubs: list[Stub],
-) -> None:
-    main = led_by_first(stubs)
-    fork = main.fork("wet")
-    assert fork.name == fork._ref == "wet"
-    with pytest.raises(Error, match="upgrade it first"):
-        fork.merge_into(main, types=["Dam"])
 
 
 def test_a_revision_from_an_earlier_release_has_its_time(

@@ -1,7 +1,6 @@
 """One transaction's requests, and the search for a commit whose reply was lost."""
 
 import threading
-import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -106,7 +105,6 @@ class Conversation:
         """Its work would hold up the lane that leads the branch, and may take long."""
         self.pipeline = route.nodes.pipeline
         self._session: Session | None = None
-        self._when_forgotten: weakref.finalize[[int], Conversation] | None = None
         self._route = route
         self._begin = begin
         self._rerunnable = rerunnable
@@ -200,7 +198,7 @@ class Conversation:
                 attempts = Attempts(self._route.nodes)
                 node = self._choose(attempts)
                 if self._session_at(node).greeted:
-                    self._begun = self._start(node, self.unsent, _COMMIT, attempts)
+                    self._begun = self._start(node, self.unsent, _COMMIT, attempts, blocking=False)
 
     def _commit(self) -> int:
         reader = self._observed and self._anchor is None and not self.unsent
@@ -221,22 +219,20 @@ class Conversation:
 
     def ended(self) -> None:
         """Notes that the node has ended the transaction."""
-        self._session = None
-        if self._when_forgotten is not None:
-            self._when_forgotten.detach()
+        if self._session is not None:
+            self._session.forget(self._id)
+            self._session = None
 
     def _open_on(self, session: Session) -> None:
-        # A forgotten transaction would otherwise hold what it read for as long as the client lives.
-        # A `__del__` would run for every transaction, and a Ctrl-C that falls into one is lost.
-        self._when_forgotten = weakref.finalize(self, session.roll_back, self._id)
+        session.keep_open(self._id, self)
         self._session = session
 
     def leave(self) -> None:
         """Tells the node to drop the transaction, without waiting."""
-        session = self._session
-        self.ended()
-        if session is not None:
-            session.roll_back(self._id)
+        if self._session is not None:
+            # Others may be waiting for what a strong one has read.
+            self._session.roll_back(self._id, urgent=self._begin.strong)
+            self._session = None
 
     def _persist(
         self, edits: list[Edit], operation: Request, begun: _Attempt | None, attempts: Attempts
@@ -278,7 +274,12 @@ class Conversation:
         return self._session or node.session_on(0 if self.is_bulk else self._route.lane_at(node))
 
     def _start(
-        self, node: Node, edits: list[Edit], operation: Request, attempts: Attempts
+        self,
+        node: Node,
+        edits: list[Edit],
+        operation: Request,
+        attempts: Attempts,
+        blocking: bool = True,
     ) -> _Attempt:
         """Sends everything. It waits only for a new connection, and for edits that go ahead."""
         session = self._session_at(node)
@@ -290,7 +291,8 @@ class Conversation:
         deadline = attempts.attempt_deadline() if small else attempts.deadline
         if self._session is None:
             self._id = next(self._route.nodes.sequence)
-            self._open_on(session)
+            if ahead or operation is not _COMMIT:
+                self._open_on(session)
             self._begin.own_last = self._route.own_last
             self._begin.fresh_only = attempts.wants_fresh()
             (ahead[0] if ahead else last).begin.CopyFrom(self._begin)
@@ -310,7 +312,7 @@ class Conversation:
             if self._anchor is not None:
                 self._sent = last
                 deadline, patience = min(deadline, attempts.share(3 / 4)), attempts.patience()
-        waiter = session.send(last, deadline)
+        waiter = session.send(last, deadline, blocking)
         return _Attempt(attempts, node, session, last, waiter, deadline, patience)
 
     def _finish(self, attempt: _Attempt) -> Reply:

@@ -10,13 +10,14 @@ from google.protobuf.message import Message
 
 from branchgraph import _changes, _compare, _config, _query, _values
 from branchgraph._branch import Branch, Isolation, When
+from branchgraph._channel import require_unforked
 from branchgraph._compare import Row
 from branchgraph._conversation import Route
 from branchgraph._errors import NotFound
 from branchgraph._inherited import InheritedFrames
 from branchgraph._nodes import Attempts, Nodes
 from branchgraph._query import Parameters, Result
-from branchgraph._session import M, require_unforked
+from branchgraph._session import M
 from branchgraph.v1 import branches_pb2 as pb
 
 

@@ -3,8 +3,9 @@
 import threading
 from time import monotonic
 
-_PAUSE_MAX = 0.02  # After a longer pause, a few milliseconds in a node make little difference.
+_PAUSE_MAX = 0.001  # A thread that pauses for longer has other work, or a pace of its own.
 _LOOP_CALLS_MIN = 8  # Fewer calls in a row are one short job.
+_CALLS_PER_PAUSE = 3  # A pause undoes so many, and not all, since a loop too is held up at times.
 _ANSWERS_PER_RETRY = 10
 _CREDIT_MAX = 100 * _ANSWERS_PER_RETRY
 
@@ -22,8 +23,9 @@ class _Caller(threading.local):
     def is_hurried(self) -> bool:
         """Counts a call, and says whether a slower answer would hold up the next."""
         in_loop = monotonic() - self._released_at < _PAUSE_MAX
-        self._calls_in_loop = self._calls_in_loop + 1 if in_loop else 0
-        return self._calls_in_loop >= _LOOP_CALLS_MIN
+        calls = self._calls_in_loop + (1 if in_loop else -_CALLS_PER_PAUSE)
+        self._calls_in_loop = min(max(calls, 0), 2 * _LOOP_CALLS_MIN)
+        return calls >= _LOOP_CALLS_MIN
 
 
 caller = _Caller()

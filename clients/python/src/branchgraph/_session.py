@@ -2,20 +2,22 @@
 
 import itertools
 import math
-import os
 import threading
-from collections.abc import Callable, Iterator
-from queue import Empty, SimpleQueue
+import weakref
+from collections.abc import Callable
 from time import monotonic
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
+from branchgraph._channel import Channel, require_unforked
 from branchgraph._config import Config
-from branchgraph._errors import Error, InvalidArgument, NodeLost, from_rpc
+from branchgraph._errors import Error, InvalidArgument, NodeLost, from_problem, from_rpc
 from branchgraph._pace import caller
-from branchgraph.v1.transactions_pb2 import Replies, Reply, Request, Requests
+from branchgraph._stream import Stream
+from branchgraph.v1.sessions_pb2 import OpenSession
+from branchgraph.v1.transactions_pb2 import Replies, Reply, Request
 
 M = TypeVar("M", bound=Message)
 
@@ -29,39 +31,9 @@ _SECOND_LINE_AFTER = 0.25
 _REPLY_SHARE = 0.4  # Of the timeout, for a reply of unknown size to arrive.
 _LARGE_BYTES = 64 << 10
 _DEAD_AFTER = 30.0
-_BATCH_BYTES = 256 << 10
+_WAIT_SLICE = 0.1
 # Over a batch of more than 96 MiB a node would end the stream, with all its transactions.
 _REQUEST_BYTES_MAX = 95 << 20
-_STAMPS_PER_SECOND = 250_000 << 14
-_PING = b""  # An empty batch.
-_PATIENT = Requests(patient=True).SerializeToString()
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", 128 << 20),
-    ("grpc.max_metadata_size", 1 << 20),
-    # A connection shared between channels would also share its reconnection backoff.
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_retries", 0),
-    # gRPC's own pings need no interpreter, so they keep transactions open while compiled code holds
-    # its lock. Whether a node is lost is still decided here.
-    ("grpc.keepalive_time_ms", 15_000),
-    ("grpc.http2.max_pings_without_data", 0),
-    ("grpc.keepalive_timeout_ms", 86_400_000),
-    ("grpc.http2.ping_timeout_ms", 86_400_000),
-]
-
-
-# gRPC's threads and sockets belong to the first process that opens a channel.
-_grpc_process: int | None = None
-
-
-def require_unforked() -> None:
-    """Refuses at once what would otherwise hang until the timeout."""
-    if _grpc_process is not None and _grpc_process != os.getpid():
-        raise InvalidArgument(
-            "this process was forked from one that had connected, and gRPC does not survive fork();"
-            " use threads, or start processes with multiprocessing.get_context('spawn')"
-        )
 
 
 class Cluster(Protocol):
@@ -76,22 +48,23 @@ class Cluster(Protocol):
     def keep_in_touch(self) -> None: ...
 
 
-_Outgoing = tuple[bytes, bool]
-"""A serialized batch, and whether its caller is in a hurry."""
-
-
 class Waiter:
     """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
 
-    __slots__ = ("number", "ready", "refusal", "reply", "size")
+    __slots__ = ("listens", "number", "ready", "refusal", "reply", "size")
 
-    def __init__(self, number: int, size: int = 0) -> None:
+    def __init__(self, number: int, size: int = 0, listens: bool = False) -> None:
         self.number = number
+        self.listens = listens
+        """Its thread may read the socket."""
         self.size = size
         self.reply: Reply | None = None
         self.refusal: Error | None = None
         self.ready = threading.Lock()
         self.ready.acquire()
+
+    def has_reply(self) -> bool:
+        return self.reply is not None
 
     def wait(self, seconds: float) -> bool:
         return self.reply is not None or self.ready.acquire(timeout=seconds)
@@ -113,7 +86,6 @@ class Session:
         require_unforked()
         self.address = address
         self.opened_at = monotonic()
-        self.end: Error | None = None
         self.greeted = False
         self.draining = False
         self.cluster_now = 0
@@ -124,20 +96,18 @@ class Session:
         self._lane = lane
         self._second_line: Session | None = None
         self._second_line_lock = threading.Lock()
-        self._clock_offset: int | None = None
         self._settled = threading.Event()  # Greeted, or ended.
         self._ids = itertools.count(1)
         self._waiters: dict[int, Waiter] = {}
-        self._outbox: SimpleQueue[_Outgoing | None] = SimpleQueue()
-        self._headers = [("authorization", f"Bearer {cluster.config.token}")]
-        if lane:
-            self._headers.append(("branchgraph-lane", str(lane)))
-        self._channel = _open_channel(address, cluster.config)
-        self._stream = self._channel.stream_stream(
-            "/branchgraph.v1.Transactions/Session", response_deserializer=Replies.FromString
-        )(self._batches(), metadata=[*self._headers, ("branchgraph-pings", "1")])
-        self._reader = threading.Thread(target=self._read, name="branchgraph-session", daemon=True)
-        self._reader.start()
+        self._open_transactions: dict[int, weakref.ref[object]] = {}
+        self._channel = Channel(address, cluster.config)
+        self._stream = Stream(address, self)
+        opening = OpenSession(token=cluster.config.token, lane=lane, pinger=self._channel.pinger)
+        self._stream.open(cluster.config.ca, opening.SerializeToString())
+
+    @property
+    def end(self) -> Error | None:
+        return self._stream.end
 
     def is_late(self) -> bool:
         """Too early to give up on its calls, but those sent now might have to be moved as well."""
@@ -150,28 +120,52 @@ class Session:
         """Raises unless requests can be sent. Until it returns, the node has received none."""
         if not self.greeted:
             self._await(self._settled.wait, deadline, patience)
-        if self.end is not None:
+        elif not self._waiters:
+            self._stream.take_news()
+        if self._stream.end is not None:
             raise self._end_error()
 
     def ask(self, request: Request, deadline: float, patience: float) -> Reply:
-        return self.receive(self.send(request, deadline), deadline, patience)
+        return self.receive(self.send(request, deadline, blocking=True), deadline, patience)
 
-    def send(self, request: Request, deadline: float) -> Waiter:
-        """Sends a request, after the greeting."""
+    def send(self, request: Request, deadline: float, blocking: bool) -> Waiter:
+        """Sends a request, after the greeting. `blocking` says that `receive` follows at once."""
         request.id = number = next(self._ids)
         left = deadline - monotonic()
         # The node gets less time than the client, so that its answer arrives.
         request.timeout_millis = max(1, int(1000 * (left - min(left / 4, 0.25))))
-        batch = _batch_of(request)
-        self._waiters[number] = waiter = Waiter(number, len(batch))
-        if self.end is None:
-            self._outbox.put((batch, caller.is_hurried()))
+        size = request.ByteSize()
+        if size > _REQUEST_BYTES_MAX:
+            raise InvalidArgument("a request holds at most 95 MiB; ask for less")
+        waiter = Waiter(number, size, blocking and self._may_use_socket(request.transaction))
+        try:
+            self._waiters[number] = waiter
+            send = self._stream.send_now if waiter.listens else self._stream.queue
+            send(request, caller.is_hurried())
+        except BaseException:
+            self._waiters.pop(number, None)
+            raise
         return waiter
+
+    def _may_use_socket(self, transaction: int) -> bool:
+        """Ctrl-C, which only the main thread gets, must not end the stream under other work."""
+        others = len(self._open_transactions) - (transaction in self._open_transactions)
+        return (
+            not (others or self._waiters)
+            or threading.current_thread() is not threading.main_thread()
+            or self._stream.is_read_by_caller()  # A signal's handler, for which nobody would read.
+        )
 
     def receive(self, waiter: Waiter, deadline: float, patience: float) -> Reply:
         try:
-            if self.end is None and waiter.reply is None:
-                self._await(waiter.wait, deadline, patience)
+            if self._stream.end is None and waiter.reply is None:
+                if waiter.listens:
+                    self._stream.listen(
+                        waiter.has_reply, min(_WAIT_SLICE, (deadline - monotonic()) / 2)
+                    )
+                if waiter.reply is None:
+                    self._stream.call_reader()
+                    self._await(waiter.wait, deadline, patience)
                 caller.released()
         finally:
             self._waiters.pop(waiter.number, None)
@@ -179,23 +173,35 @@ class Session:
             raise waiter.refusal or self._end_error()
         return waiter.reply
 
-    def roll_back(self, transaction: int) -> None:
+    def keep_open(self, transaction: int, holder: object) -> None:
+        """Renews a transaction between its requests, until it ends or its holder is forgotten."""
+        # A `__del__` would run for every transaction, and a Ctrl-C that falls into one is lost.
+        self._open_transactions[transaction] = weakref.ref(
+            holder, lambda _: self.roll_back(transaction, urgent=True)
+        )
+        if not self._channel.is_pinging:
+            self._channel.keep_pinging()
+
+    def forget(self, transaction: int) -> None:
+        self._open_transactions.pop(transaction, None)
+
+    def roll_back(self, transaction: int, urgent: bool) -> None:
         """Takes no lock and does not wait, so a finalizer may call it."""
-        if self.end is None:
-            request = Request(transaction=transaction)
-            request.rollback.SetInParent()
-            self._outbox.put((_batch_of(request), False))
+        self.forget(transaction)
+        request = Request(transaction=transaction)
+        request.rollback.SetInParent()
+        if urgent:
+            self._stream.queue(request)
+        else:
+            self._stream.send_with_next(request)
 
     def call(
         self, method: str, request: Message, reply: type[M], deadline: float, patience: float
     ) -> M:
         """One attempt at a unary call, after the greeting."""
-        try:
-            future = self._channel.unary_unary(f"/branchgraph.v1.{method}").future(
-                request.SerializeToString(), timeout=deadline - monotonic(), metadata=self._headers
-            )
-        except ValueError:  # The channel has just been closed.
-            raise self._end_error() from None
+        future = self._channel.start(method, request.SerializeToString(), deadline - monotonic())
+        if future is None:
+            raise self._end_error()
         done = threading.Event()
         future.add_done_callback(lambda _: done.set())
         slow_at = monotonic() + SLOW * patience / SILENT_AFTER
@@ -210,23 +216,24 @@ class Session:
         try:
             self._await(wait, deadline, patience)
             return reply.FromString(future.result())
-        except grpc.RpcError as failure:
-            if failure.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
-                raise self._timed_out() from None
-            raise from_rpc(self.address, failure) from None
+        except (grpc.RpcError, NodeLost) as failure:
+            error = failure if isinstance(failure, NodeLost) else self._translate(failure)
+            if isinstance(error, NodeLost):
+                self._channel.reconnect()
+            raise error from None
         except grpc.FutureCancelledError:
             raise self._end_error() from None
         finally:
             future.cancel()
 
-    def close(self, cause: Error) -> None:
-        self._abort(cause)
-        if threading.current_thread() is not self._reader:
-            self._reader.join(1)
+    def _translate(self, failure: grpc.RpcError) -> Error:
+        if failure.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
+            return self._timed_out()
+        return from_rpc(self.address, failure)
 
-    def _abort(self, cause: Error) -> None:
-        self.end = self.end or cause
-        self._stream.cancel()
+    def close(self, cause: Error) -> None:
+        self._stream.abort(cause)
+        self._stream.await_closing()
 
     def _has_alternative(self) -> bool:
         return self._cluster.has_alternative_to(self.address)
@@ -239,7 +246,7 @@ class Session:
 
     def _await(self, wait: Callable[[float], bool], deadline: float, patience: float) -> None:
         deadline -= 0.02  # The error is due within the timeout, not just after it.
-        while not wait(max(0, min(deadline - monotonic(), 0.1))):
+        while not wait(max(0, min(deadline - monotonic(), _WAIT_SLICE))):
             now = monotonic()
             if now >= deadline:
                 raise self._timed_out()
@@ -251,7 +258,7 @@ class Session:
     def _ping_if_due(self) -> None:
         if self._pinged_at is None and monotonic() - self._heard_at > _PING_WHEN_WAITING:
             self._pinged_at = monotonic()
-            self._outbox.put((_PING, False))
+            self._stream.queue(None)
 
     def _is_frozen(self, patience: float) -> bool:
         """Whether the node has been silent for that long, and another could take over."""
@@ -276,7 +283,7 @@ class Session:
             if second is None or (second.end and second.opened_at < self._heard_at):
                 second = self._second_line = Session(self.address, self._lane, self._cluster)
         if self.end is not None:
-            second._abort(self.end)
+            second._stream.abort(self.end)
         return second
 
     def _silence(self) -> float:
@@ -287,7 +294,7 @@ class Session:
         # One message may take as long as a call.
         limit = max(_DEAD_AFTER, self._cluster.config.timeout if self._is_only_slow() else 0)
         if self._silence() > limit:
-            self._abort(NodeLost.at(self.address, f"it has been silent for {limit:.0f} s"))
+            self._stream.abort(NodeLost.at(self.address, f"it has been silent for {limit:.0f} s"))
 
     def _is_only_slow(self) -> bool:
         second = self._second_line
@@ -298,56 +305,25 @@ class Session:
         end = self.end or NodeLost.at(self.address, "the connection was closed")
         return type(end)(str(end))
 
-    def _batches(self) -> Iterator[bytes]:
-        """Runs on gRPC's sender thread. Serialized batches merge by concatenation."""
-        while True:
-            began = monotonic()
-            try:
-                first = self._outbox.get(timeout=_PING_WHEN_IDLE)
-            except Empty:
-                # If this thread was held up, so was the reader, which may have an answer waiting.
-                if monotonic() - began < 2 * _PING_WHEN_IDLE:
-                    self._check_alive()
-                self._pinged_at = self._pinged_at or monotonic()
-                first = _PING, False
-            if first is None:
-                return
-            gathered, hurried = bytearray(first[0]), first[1]
-            while gathered and len(gathered) < _BATCH_BYTES and not self._outbox.empty():
-                more = self._outbox.get()
-                if more is None:
-                    return
-                if more[0] == _PING:  # It only gets its answer if it travels alone.
-                    yield self._dated(_PING)
-                gathered += more[0]
-                hurried |= more[1]
-            if gathered and not hurried:
-                gathered += _PATIENT
-            yield self._dated(bytes(gathered))
+    def expects_replies(self) -> bool:
+        return bool(self._waiters) or self._pinged_at is not None
 
-    def _dated(self, batch: bytes) -> bytes:
-        if self._clock_offset is None:
-            return batch
-        now = self._clock_offset + int(monotonic() * _STAMPS_PER_SECOND)
-        return batch + Requests(now=now).SerializeToString()
+    def on_idle(self, held_up: bool) -> None:
+        # If the sender was held up, so was the reader, which may have an answer waiting.
+        if not held_up:
+            self._check_alive()
+        self._pinged_at = self._pinged_at or monotonic()
+        self._stream.queue(None)
 
-    def _read(self) -> None:
-        try:
-            for replies in self._stream:
-                self._receive(replies)
-        except grpc.RpcError as failure:
-            self.end = self.end or self._blame(from_rpc(self.address, failure))
-        finally:
-            self.end = self.end or NodeLost.at(self.address, "it ended the session")
-            self._outbox.put(None)
-            self._settled.set()
-            for number in list(self._waiters):
-                self._hand_over(number, None)
-            self._channel.close()
-            if self._second_line is not None:
-                self._second_line._abort(self.end)
-            if self.greeted:
-                self._cluster.keep_in_touch()
+    def on_end(self, cause: Error) -> None:
+        self._settled.set()
+        for number in list(self._waiters):
+            self._hand_over(number, None)
+        self._channel.close()
+        if self._second_line is not None:
+            self._second_line._stream.abort(cause)
+        if self.greeted:
+            self._cluster.keep_in_touch()
 
     def _blame(self, error: Error) -> Error:
         """A node ends the stream over a message that it has no room for, and cannot say which.
@@ -361,11 +337,13 @@ class Session:
             large[0].refusal = error
         return NodeLost.at(self.address, f"it ended the session over a request: {error}")
 
-    def _receive(self, replies: Replies) -> None:
+    def on_replies(self, replies: Replies) -> None:
+        if replies.HasField("end"):
+            self._stream.abort(self._blame(from_problem(replies.end)))
+            return
         self._heard_at = monotonic()
         self._pinged_at = None
         self.cluster_now = max(self.cluster_now, replies.now)
-        self._clock_offset = replies.now - int(self._heard_at * _STAMPS_PER_SECOND)
         self.draining |= replies.draining
         self._cut_off = replies.cut_off
         self._cluster.learn(self.address, replies)
@@ -380,20 +358,3 @@ class Session:
         if waiter is not None:
             waiter.reply = reply
             waiter.ready.release()
-
-
-def _batch_of(request: Request) -> bytes:
-    batch = Requests(requests=(request,)).SerializeToString()
-    if len(batch) > _REQUEST_BYTES_MAX:
-        raise InvalidArgument("a request holds at most 95 MiB; ask for less")
-    return batch
-
-
-def _open_channel(address: str, config: Config) -> Any:
-    global _grpc_process
-    _grpc_process = os.getpid()
-    target = f"dns:///{address}"
-    if not config.ca:
-        return grpc.insecure_channel(target, _CHANNEL_OPTIONS)
-    credentials = grpc.ssl_channel_credentials(config.ca.encode())
-    return grpc.secure_channel(target, credentials, _CHANNEL_OPTIONS)

@@ -1,0 +1,123 @@
+"""A session's socket, which carries frames: a length in four bytes, and then a message."""
+
+import functools
+import os
+import selectors
+import socket
+import ssl
+import threading
+import weakref
+from collections import deque
+from contextlib import suppress
+
+_PREFACE = b"BGS1"
+_CONNECT_TIMEOUT = 20.0
+_FRAME_BYTES_MAX = 128 << 20
+# No less than a TLS record, so that nothing stays behind where a selector cannot see it.
+_READ_BYTES = 64 << 10
+_NOT_NOW = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+_all: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
+
+
+class FrameSocket:
+    """Any thread may call it. Reads and writes do not block; the waits hold no lock.
+
+    Every method raises OSError or ValueError once the socket is broken or closed.
+    """
+
+    def __init__(self, address: str, ca: str) -> None:
+        self._socket = _connect(address, ca)
+        self._lock = threading.RLock()
+        self._busy = False
+        self._unsent: deque[bytes | memoryview] = deque()
+        self._received = bytearray()
+        self._readable = selectors.DefaultSelector()
+        self._readable.register(self._socket, selectors.EVENT_READ)
+
+    def write(self, message: bytes | None) -> bool:
+        """Queues a frame, if one is given, and sends what it can. Says whether all has gone."""
+        with self._lock:
+            self._enter()
+            unsent = self._unsent
+            if message is not None:
+                unsent.append(len(message).to_bytes(4, "big") + message)
+            try:
+                while unsent:
+                    sent = self._socket.send(unsent[0])
+                    first = unsent.popleft()
+                    if sent < len(first):
+                        unsent.appendleft(memoryview(first)[sent:])
+            except _NOT_NOW:
+                pass
+            self._busy = False
+            return not unsent
+
+    def read(self) -> list[bytes]:
+        """Takes some of what has arrived, and returns the messages that this completes."""
+        with self._lock:
+            self._enter()
+            received = self._received
+            try:
+                piece = self._socket.recv(_READ_BYTES)
+                if not piece:
+                    raise ConnectionResetError("it ended the session")
+                received += piece
+            except _NOT_NOW:
+                pass
+            messages = []
+            while len(received) >= (end := 4 + int.from_bytes(received[:4], "big")):
+                messages.append(bytes(received[4:end]))
+                del received[:end]
+            if end > _FRAME_BYTES_MAX:
+                raise ConnectionError("it is no Branchgraph node, or `ca` is wrong in the config")
+            self._busy = False
+            return messages
+
+    def await_readable(self, seconds: float) -> bool:
+        return bool(self._readable.select(seconds))
+
+    def await_writable(self, seconds: float) -> None:
+        with selectors.DefaultSelector() as writable:
+            writable.register(self._socket, selectors.EVENT_WRITE)
+            writable.select(seconds)
+
+    def close(self) -> None:
+        with self._lock:
+            with suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)  # This wakes those who wait.
+            self._socket.close()
+            self._readable.close()
+
+    def _enter(self) -> None:
+        """A call that was interrupted, or is being so by a signal's handler, may lose bytes."""
+        if self._busy:
+            raise ConnectionAbortedError("a call was interrupted")
+        self._busy = True
+
+
+def _connect(address: str, ca: str) -> socket.socket:
+    host, _, port = address.rpartition(":")
+    host = host.strip("[]")
+    with socket.create_connection((host, int(port)), _CONNECT_TIMEOUT) as plain:
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        plain.sendall(_PREFACE)
+        ready = _trusting(ca).wrap_socket(plain, server_hostname=host) if ca else plain.dup()
+    ready.setblocking(False)
+    _all.add(ready)
+    return ready
+
+
+@functools.cache
+def _trusting(ca: str) -> ssl.SSLContext:
+    return ssl.create_default_context(cadata=ca)
+
+
+def _close_parents_sockets() -> None:
+    """Otherwise a node would not notice that the parent has died."""
+    for each in list(_all):
+        each.close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_parents_sockets)

@@ -1,0 +1,31 @@
+"""Sessions under TLS, which a cluster on loopback does not use by default."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from cluster import Cluster
+
+import branchgraph
+
+
+def test_large_messages_pass_and_a_node_of_another_authority_is_refused(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster", "--nodes", "1", "--node-option=--tls")
+    try:
+        content = os.urandom(12 << 20)
+        main = cluster.connect().branch("main")
+        main.run(lambda tx: tx.set_content("root", content))
+        root = main.run(lambda tx: tx.get("root", content=True))
+        assert root is not None and root.content == content
+
+        cluster._command("certs", "--dir", str(tmp_path / "other"), "other.invalid")
+        other = tmp_path / "other/client.json"
+        ca = json.loads(other.read_text())["ca"]
+        other.write_text(json.dumps({**json.loads(cluster.config.read_text()), "ca": ca}))
+        with pytest.raises(branchgraph.Unavailable, match="certificate"):
+            branchgraph.connect(other).branch("main")
+    finally:
+        cluster.down()
+        shutil.rmtree(Path("/dev/shm", (cluster.folder / "run/memory").read_text()))
