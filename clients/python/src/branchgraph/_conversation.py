@@ -58,6 +58,11 @@ class Route:
         with self._lock:
             self.own_last = max(self.own_last, stamp)
 
+    def identify(self, commit: Commit, now: int) -> None:
+        commit.own_last, commit.id_is_new = self.own_last, True
+        id = commit.id
+        id.client, id.sequence, id.sent = self.nodes.client_id, next(self.nodes.sequence), now
+
     def lane_at(self, node: Node) -> int:
         """The node's lane that leads the branch, or 0 for any."""
         return self._lane if node.address == self.hint else 0
@@ -158,11 +163,11 @@ class Conversation:
         begun, self._begun = self._begun, None
         reply = self._persist(edits, operation, begun, attempts or Attempts(self._route.nodes))
         self._observed = True
-        if reply.query.edits and self._anchor is None:
+        if reply.HasField("query") and reply.query.edits and self._anchor is None:
             self._anchor = reply.query.anchor
         self.snapshot = reply.snapshot or self.snapshot
         self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
-        if reply.entities.props_cursor and not operation.get.props_cursor:
+        if reply.HasField("entities") and reply.entities.props_cursor and not operation.get.props_cursor:
             self._fetch_props(reply.entities, operation)
         return reply
 
@@ -302,12 +307,8 @@ class Conversation:
             self._checked(self._noted(session.ask(piece, attempts.deadline, patience), session))
         last.transaction = self._id
         last.snapshot_unseen = not self.snapshot_seen
-        if last.HasField("commit"):
-            last.commit.own_last = self._route.own_last
-            last.commit.id_is_new = True
-            last.commit.id.client = self._route.nodes.client_id
-            last.commit.id.sequence = next(self._route.nodes.sequence)
-            last.commit.id.sent = session.cluster_now
+        if operation is _COMMIT:
+            self._route.identify(last.commit, session.cluster_now)
             self.ended()
             if self._anchor is not None:
                 self._sent = last

@@ -125,7 +125,7 @@ class Transaction:
         while len(entities) < len(wanted):
             batch = wanted[len(entities) : len(entities) + _IDS_PER_REQUEST]
             get = Get(ids=batch, content=bool(content), links=bool(links))
-            for found in self._ask(Request(get=get, edits_seen=seen)).entities.found:
+            for found in self._ask(Request(get=get, edits_seen=seen)).entities.found[:]:
                 if found.HasField("entity"):
                     outgoing = self._all_links(found, seen) if links else None
                     entities.append(_values.decode_entity(found.entity, content, outgoing))
@@ -134,7 +134,7 @@ class Transaction:
         return entities
 
     def _all_links(self, found: Found, edits_seen: int) -> list[Link]:
-        links = list(map(_values.decode_link, found.links.links))
+        links = list(map(_values.decode_link, found.links.links[:]))
         if found.links.cursor:
             rest = _listing(found.entity.id, None, edits_seen, incoming=False)
             rest.links.cursor = found.links.cursor

@@ -2,7 +2,7 @@
 
 import operator
 import reprlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from math import ceil, isfinite
@@ -20,6 +20,10 @@ Props = Mapping[str, Any]
 
 INTEGER_MAX = 2**63 - 1
 _CONTENT_BYTES_MAX = 16 << 20
+# The usual type comes first, since asking an abstract class is slow.
+_MAPPINGS = (dict, Mapping)
+_ITERABLES = (list, Iterable)
+_STRINGS = (str, bytes)
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,11 +64,13 @@ def decode_entity(
 
 
 def decode_link(link: graph_pb2.Link) -> Link:
-    return Link(link.source, link.type, link.target, link.key, decode_props(link.props))
+    props = decode_props(link.props) if link.props else {}
+    return Link(link.source, link.type, link.target, link.key, props)
 
 
-def decode_props(props: Iterable[graph_pb2.Prop]) -> dict[str, Any]:
-    return {prop.name: decode_value(prop.value) for prop in props}
+def decode_props(props: Sequence[graph_pb2.Prop]) -> dict[str, Any]:
+    # Iterating over protobuf's own container ends in an exception, which costs more than a copy.
+    return {prop.name: decode_value(prop.value) for prop in props[:]}
 
 
 def decode_value(value: graph_pb2.Value) -> Any:
@@ -79,7 +85,7 @@ def encode_props(
 ) -> None:
     if props is None:
         return
-    if not isinstance(props, Mapping):
+    if not isinstance(props, _MAPPINGS):
         raise refusal("props", props, "a dict")
     for name, value in props.items():
         prop = into.add(name=text("a prop's name", name))
@@ -136,7 +142,7 @@ def text(what: str, value: object) -> str:
 
 
 def texts(what: str, values: object) -> list[str]:
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+    if isinstance(values, _STRINGS) or not isinstance(values, _ITERABLES):
         raise refusal(f"the list of {what.removeprefix('the ')}", values, "a list of str")
     return [text(f"one of {what}", value) for value in values]
 
