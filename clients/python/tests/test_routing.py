@@ -11,7 +11,7 @@ from stub_node import StubServer
 
 from branchgraph import Branch, Unavailable, _nodes, _pace, connect
 from branchgraph._nodes import Attempts
-from branchgraph.v1 import branches_pb2, compare_pb2, graph_pb2
+from branchgraph.v1 import branches_pb2, graph_pb2
 from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests
 
 OVERLOADED = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, overloaded=True, message="overloaded")
@@ -152,12 +152,3 @@ def test_the_time_is_shared_among_nodes_that_have_not_failed(stubs: list[Stub]) 
         shares.append(round((attempts.attempt_deadline() - time.monotonic()) / 10_000, 2))
         attempts.failed(node)
     assert (len(asked), shares) == (3, [0.25, 0.5, 1])
-
-
-def test_a_revision_from_an_earlier_release_has_its_time(
-    stubs: list[Stub], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    main = led_by_first(stubs)
-    page = compare_pb2.Revisions(revisions=[compare_pb2.Revision(unix_millis=86_400_000)])
-    monkeypatch.setattr(main._nodes, "call", lambda *_: page)
-    assert [revision.time.day for revision in main.history("a")] == [2]

@@ -15,7 +15,6 @@ from branchgraph._errors import (
     Expired,
     InvalidArgument,
     NodeLost,
-    Unimplemented,
 )
 from branchgraph._inherited import InheritedFrames
 from branchgraph._log import Commit
@@ -25,7 +24,7 @@ from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
 from branchgraph.v1.commits_pb2 import CommitInfo, LogRequest
-from branchgraph.v1.compare_pb2 import Selection, Snapshot
+from branchgraph.v1.compare_pb2 import Snapshot
 from branchgraph.v1.frames_pb2 import Frame
 from branchgraph.v1.merge_pb2 import CommitRange, MergeRequest
 from branchgraph.v1.transactions_pb2 import Begin, Request
@@ -71,7 +70,7 @@ class Branch:
         self.owner: str | None = info.owner or None
         """The user who forked it, if one is known."""
         self._info = info
-        self._ref = info.ref or info.name  # A cluster that is yet to be upgraded gives no ref.
+        self._ref = info.ref
         self._database = database
         self._route = route
         self._nodes = route.nodes
@@ -279,7 +278,7 @@ class Branch:
         `types` limits it to entities of those types, their links, and links of those types.
         `props` limits it to those props, of entities that both sides have.
         """
-        only = self._selection(types, props)
+        only = _compare.selection(types, props)
         after = self._other(other)._snapshot(other_at)
         return self._keeping_open(_compare.diff(self._nodes, self._snapshot(at), after, only))
 
@@ -306,7 +305,7 @@ class Branch:
             dry_run=bool(dry_run),
             from_fork_point=bool(from_fork_point),
             allow_unrelated=bool(allow_unrelated),
-            only=self._selection(types, props),
+            only=_compare.selection(types, props),
         )
         return self._merge(self._other(target), request, prefer, message)[0]
 
@@ -345,8 +344,6 @@ class Branch:
 
         Raises MergeConflict as a merge does. A later merge still brings the other commits.
         """
-        if _changes.is_earlier_release(self._nodes):
-            raise Unimplemented("this cluster would merge all commits; upgrade it first")
         request = MergeRequest(pick=self._range(stamp, until), dry_run=bool(dry_run))
         return self._merge(self._other(into), request, prefer, message)[0]
 
@@ -453,12 +450,6 @@ class Branch:
             strong=isolation == "strong",
             message=_message(message),
         )
-
-    def _selection(self, types: Iterable[str] | None, props: Iterable[str] | None) -> Selection:
-        only = _compare.selection(types, props)
-        if only.ByteSize() and _changes.is_earlier_release(self._nodes):
-            raise Unimplemented("this cluster would ignore `types` and `props`; upgrade it first")
-        return only
 
     def _stamp(self, when: When | None) -> int:
         return 0 if when is None else self.stamp_of(when)

@@ -9,13 +9,11 @@ from google.protobuf.message import Message
 
 from branchgraph._errors import (
     Conflict,
-    Denied,
     Error,
     Expired,
     InvalidArgument,
     OutcomeUnknown,
     Unavailable,
-    Unimplemented,
 )
 from branchgraph._nodes import Attempts, Nodes, is_idempotent
 from branchgraph._session import M
@@ -96,16 +94,5 @@ def named(nodes: Nodes, name: str) -> Change:
     return Change(nodes, int(parts[1], 16), int(parts[2], 16))
 
 
-def is_earlier_release(nodes: Nodes) -> bool:
-    """Whether the cluster's release is from before tickets."""
-    try:
-        return not _begin(Attempts(nodes)).version
-    except Denied:
-        return False
-
-
 def _begin(attempts: Attempts) -> pb.Ticket:
-    try:
-        return attempts.send("Changes/BeginChange", pb.BeginChangeRequest(), pb.Ticket)
-    except Unimplemented:  # A cluster that is yet to be upgraded goes by the id alone.
-        return pb.Ticket()
+    return attempts.send("Changes/BeginChange", pb.BeginChangeRequest(), pb.Ticket)

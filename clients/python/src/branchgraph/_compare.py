@@ -165,7 +165,7 @@ def history(nodes: Nodes, branch: str, id: str) -> Iterator[Revision]:
         page = nodes.call("Compare/History", request, compare_pb2.Revisions)
         for revision in page.revisions:
             change = _entity_change(revision.change)
-            micros = revision.unix_micros or 1000 * revision.unix_millis  # From an earlier release.
+            micros = revision.unix_micros
             time = datetime.fromtimestamp(micros / 1e6, timezone.utc)
             yield Revision(
                 revision.stamp,

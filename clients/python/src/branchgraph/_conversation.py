@@ -167,7 +167,11 @@ class Conversation:
             self._anchor = reply.query.anchor
         self.snapshot = reply.snapshot or self.snapshot
         self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
-        if reply.HasField("entities") and reply.entities.props_cursor and not operation.get.props_cursor:
+        if (
+            reply.HasField("entities")
+            and reply.entities.props_cursor
+            and not operation.get.props_cursor
+        ):
             self._fetch_props(reply.entities, operation)
         return reply
 
