@@ -61,7 +61,7 @@ public final class Gateway {
     this.clock = clock;
     this.router = router;
 
-    reader = new ViewReader(router, cache, heap);
+    reader = new ViewReader(rpc, router, cache, heap);
     views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader));
     Outcomes outcomes = new Outcomes(router);
     Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);

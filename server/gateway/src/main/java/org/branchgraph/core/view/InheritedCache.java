@@ -1,14 +1,15 @@
 package org.branchgraph.core.view;
 
 import com.google.common.base.Suppliers;
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.branchgraph.core.graph.CompactPage;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Slice;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.store.ByteCache;
@@ -21,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  *
  * <p>An entry lies in a {@link ByteCache}, in chunks. The key of the first is a hash of the layer
- * and the span, plus a small number that tells its versions apart. The other chunks are keyed by a
- * serial number that no other entry has, so an entry is read whole or not at all.
+ * and the span. The other chunks are keyed by a serial number that no other entry has, so an entry
+ * is read whole or not at all.
+ *
+ * <p>Forks that were made one by one may each see another version of a busy entity. Those after the
+ * first are keyed by the stamp from which they hold as well, and a directory lists these stamps.
  *
  * <pre>
- * entry = from(8) until(8) serial(8) layer(4) count(4) four offsets(4 each) span resume records
+ * entry = from(8) until(8) serial(8) layer(4) length of the entry(4) bounds page
  * </pre>
  */
 public final class InheritedCache {
@@ -33,8 +37,8 @@ public final class InheritedCache {
   private static final int FILTER_BYTES_MIN = 4 << 20;
 
   private static final int FILTERS_SHARE = 24;
-  private static final int VERSIONS_MAX = 8;
-  private static final int USUAL_ENTRY_BYTES = 256;
+  private static final int VERSIONS_MAX = 256;
+  private static final int USUAL_ENTRY_BYTES = 192;
   private static final int CHUNK_BYTES = 2 << 10;
   private static final int CHUNK_BITS = 12;
   private static final int ENTRY_BYTES_MAX = 4 << 20;
@@ -47,12 +51,11 @@ public final class InheritedCache {
   private static final int UNTIL = 8;
   private static final int SERIAL = 16;
   private static final int LAYER = 24;
-  private static final int COUNT = 28;
-  private static final int SPAN_TO = 32;
-  private static final int RESUME = 36;
-  private static final int RECORDS = 40;
-  private static final int END = 44;
-  private static final int HEADER_BYTES = 48;
+  private static final int LENGTH = 28;
+  private static final int BOUNDS = 32;
+
+  /** Set in the key of a directory, and in no hash. */
+  private static final long DIRECTORY = 1L << 62;
 
   private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
@@ -75,7 +78,7 @@ public final class InheritedCache {
         Suppliers.memoize(
             () -> new ByteCache(Arena.ofAuto(), bytes, CHUNK_BYTES, USUAL_ENTRY_BYTES));
     int entries = HashCommon.nextPowerOfTwo(Math.clamp(bytes / USUAL_ENTRY_BYTES, 8, 1 << 28));
-    doorkeeper = Suppliers.memoize(() -> new Doorkeeper(entries / 2));
+    doorkeeper = Suppliers.memoize(() -> new Doorkeeper(entries / 4));
   }
 
   /** A revival may have taken back commits that the pages show. */
@@ -90,39 +93,40 @@ public final class InheritedCache {
 
   /** As {@link #get}, from the page of a span that contains this one. */
   @Nullable Page getWithin(Layer layer, Span outer, Span span) {
-    Scratch scratch = SCRATCH.get();
-    long hash = hash(layer, outer);
-    for (int version = 0; version < VERSIONS_MAX; version++) {
-      if (!chunks.get().read(hash + version, true, scratch.clear())) {
-        return null;
-      }
-      byte[] first = scratch.array();
-      if (isOf(first, layer, outer)
-          && longAt(first, FROM) <= layer.stamp()
-          && layer.stamp() <= longAt(first, UNTIL)) {
-        return cut(scratch, layer, outer, span);
-      }
+    Scratch first = SCRATCH.get();
+    byte[] bounds = outer.packedBounds();
+    long hash = hash(layer, bounds);
+    if (!chunks.get().read(hash, true, first.clear())) {
+      return null;
     }
-    return null;
+    boolean found =
+        serves(first, layer, bounds)
+            || (readOtherVersion(hash, layer.stamp(), first) && serves(first, layer, bounds));
+    return found ? cut(first, BOUNDS + bounds.length, layer, outer, span) : null;
+  }
+
+  /** Reads the first chunk of the last version that began at or before the stamp. */
+  private boolean readOtherVersion(long hash, long stamp, Scratch into) {
+    if (!chunks.get().read(hash | DIRECTORY, true, into.clear())) {
+      return false;
+    }
+    long best = -1;
+    for (int at = 0; at < into.size(); at += Long.BYTES) {
+      long from = longAt(into.array(), at);
+      best = from <= stamp ? Math.max(best, from) : best;
+    }
+    return best >= 0 && chunks.get().read(versionKey(hash, best), true, into.clear());
   }
 
   /** Given an entry's first chunk, which often has all of the span. */
-  private @Nullable Page cut(Scratch first, Layer layer, Span outer, Span span) {
+  private @Nullable Page cut(Scratch first, int pageAt, Layer layer, Span outer, Span span) {
     byte[] entry = first.array();
-    Page part = Pages.copyIfPassed(entry, intAt(entry, RECORDS), first.size(), span);
-    if (part != null) {
-      return part;
+    int length = intAt(entry, LENGTH);
+    Page part = new CompactPage(entry, pageAt, first.size()).expandPart(outer, span);
+    if (part == null && withOtherChunks(first) instanceof byte[] whole) {
+      part = new CompactPage(whole, pageAt, length).expandPart(outer, span);
     }
-    int end = intAt(entry, END);
-    if (end > first.size() && (entry = withOtherChunks(first)) == null) {
-      return null;
-    }
-    int resume = intAt(entry, RESUME);
-    int records = intAt(entry, RECORDS);
-    ByteString next = ByteString.copyFrom(entry, resume, records - resume);
-    part = Pages.within(Pages.of(entry, records, end, intAt(entry, COUNT), next), span);
-    part = end > first.size() ? part : Pages.detached(part);
-    if (!outer.isWithinEntity() && end - records - part.bytes() > SURPLUS_BYTES_MAX) {
+    if (part != null && !outer.isWithinEntity() && length - part.bytes() > SURPLUS_BYTES_MAX) {
       put(layer, span, part, longAt(entry, FROM), longAt(entry, UNTIL));
     }
     return part;
@@ -130,7 +134,7 @@ public final class InheritedCache {
 
   private byte @Nullable [] withOtherChunks(Scratch first) {
     Scratch entry = new Scratch();
-    entry.extend(intAt(first.array(), END));
+    entry.extend(intAt(first.array(), LENGTH));
     entry.clear().append(first.array(), 0, first.size());
     while (entry.size() < entry.array().length) {
       if (!chunks.get().read(chunkKey(entry.array(), entry.size()), true, entry)) {
@@ -140,59 +144,79 @@ public final class InheritedCache {
     return entry.array();
   }
 
-  /** As {@link #put}, unless the cache is full and the span has not been missed before. */
-  void offer(Layer layer, Span span, Page page, long from, long until) {
-    long hash = hash(layer, span);
-    if (!chunks.get().isFull(hash) || doorkeeper.get().admits(hash)) {
-      put(layer, span, page, from, until);
-    }
+  /** False if the cache is full, and the span has not been missed before. */
+  boolean admits(Layer layer, Span span) {
+    long hash = hash(layer, span.packedBounds());
+    return !chunks.get().isFull(hash) || doorkeeper.get().admits(hash);
   }
 
   void put(Layer layer, Span span, Page page, long from, long until) {
-    int spanTo = HEADER_BYTES + span.getFrom().size();
-    int resume = spanTo + span.getTo().size();
-    int records = resume + page.getResume().size();
-    if (records > CHUNK_BYTES || page.bytes() > entryBytesMax - records) {
+    if (page.bytes() <= entryBytesMax) {
+      put(layer, span, CompactPage.of(page, span), from, until);
+    }
+  }
+
+  void put(Layer layer, Span span, CompactPage page, long from, long until) {
+    byte[] bounds = span.packedBounds();
+    int pageAt = BOUNDS + bounds.length;
+    if (pageAt > CHUNK_BYTES || page.bytes() > entryBytesMax - pageAt) {
       return;
     }
-    ByteBuffer entry = ByteBuffer.allocate(records + page.bytes());
+    ByteBuffer entry = ByteBuffer.allocate(pageAt + page.bytes());
     entry.putLong(from).putLong(until).putLong(serials.incrementAndGet());
-    entry.putInt(layer.id()).putInt(page.getCount());
-    entry.putInt(spanTo).putInt(resume).putInt(records).putInt(entry.capacity());
-    span.getFrom().copyTo(entry);
-    span.getTo().copyTo(entry);
-    page.getResume().copyTo(entry);
-    page.getRecords().copyTo(entry);
+    page.copyTo(entry.putInt(layer.id()).putInt(entry.capacity()).put(bounds));
+
     byte[] bytes = entry.array();
     for (int at = (bytes.length - 1) & -CHUNK_BYTES; at >= 0; at -= CHUNK_BYTES) {
-      long key = at == 0 ? placeFor(layer, span, from, until) : chunkKey(bytes, at);
+      long key = at == 0 ? placeFor(layer, bounds, from, until) : chunkKey(bytes, at);
       chunks.get().put(key, bytes, at, Math.min(bytes.length, at + CHUNK_BYTES));
     }
   }
 
-  /** That of an entry of the same version, or else a free one, or else that of the oldest. */
-  private long placeFor(Layer layer, Span span, long from, long until) {
+  /** The span's own key, unless another version has that. */
+  private long placeFor(Layer layer, byte[] bounds, long from, long until) {
     Scratch other = SCRATCH.get();
-    long hash = hash(layer, span);
-    long oldest = hash;
-    long oldestSerial = Long.MAX_VALUE;
-    for (int version = 0; version < VERSIONS_MAX; version++) {
-      if (!chunks.get().read(hash + version, false, other.clear())
-          || !isOf(other.array(), layer, span)
-          || (from <= longAt(other.array(), FROM) && longAt(other.array(), UNTIL) <= until)) {
-        return hash + version;
-      } else if (longAt(other.array(), SERIAL) < oldestSerial) {
-        oldestSerial = longAt(other.array(), SERIAL);
-        oldest = hash + version;
-      }
+    long hash = hash(layer, bounds);
+    if (!chunks.get().read(hash, false, other.clear())
+        || !isOf(other, layer, bounds)
+        || (from <= longAt(other.array(), UNTIL) && longAt(other.array(), FROM) <= until)) {
+      return hash;
     }
-    return oldest;
+    addToDirectory(hash, from);
+    return versionKey(hash, from);
   }
 
-  private boolean isOf(byte[] entry, Layer layer, Span span) {
+  /** The latest comes first. Threads may race, which costs a miss at worst. */
+  private void addToDirectory(long hash, long from) {
+    Scratch before = SCRATCH.get().clear();
+    chunks.get().read(hash | DIRECTORY, false, before);
+    int bytes = Math.min(before.size() + Long.BYTES, VERSIONS_MAX * Long.BYTES);
+    ByteBuffer stamps = ByteBuffer.allocate(bytes).putLong(from);
+    for (int at = 0; at < before.size() && stamps.hasRemaining(); at += Long.BYTES) {
+      if (longAt(before.array(), at) != from) {
+        stamps.putLong(longAt(before.array(), at));
+      }
+    }
+    chunks.get().put(hash | DIRECTORY, stamps.array(), 0, stamps.position());
+  }
+
+  private boolean serves(Scratch entry, Layer layer, byte[] bounds) {
+    return isOf(entry, layer, bounds)
+        && longAt(entry.array(), FROM) <= layer.stamp()
+        && layer.stamp() <= longAt(entry.array(), UNTIL);
+  }
+
+  private boolean isOf(Scratch first, Layer layer, byte[] bounds) {
+    byte[] entry = first.array();
+    int end = BOUNDS + bounds.length;
     return longAt(entry, SERIAL) > forgottenSerial
         && intAt(entry, LAYER) == layer.id()
-        && span.hasBounds(entry, HEADER_BYTES, intAt(entry, SPAN_TO), intAt(entry, RESUME));
+        && end <= first.size()
+        && Arrays.equals(entry, BOUNDS, end, bounds, 0, bounds.length);
+  }
+
+  private static long versionKey(long hash, long from) {
+    return HashCommon.murmurHash3(hash ^ HashCommon.murmurHash3(from)) >>> 2;
   }
 
   /** Negative, as no hash is. */
@@ -200,8 +224,8 @@ public final class InheritedCache {
     return ~(longAt(entry, SERIAL) << CHUNK_BITS | offset / CHUNK_BYTES);
   }
 
-  private static long hash(Layer layer, Span span) {
-    return HashCommon.murmurHash3(span.wideHash() + layer.id()) >>> 2;
+  private static long hash(Layer layer, byte[] bounds) {
+    return HashCommon.murmurHash3(Keys.wideHash(bounds, 0, bounds.length) + layer.id()) >>> 2;
   }
 
   private static int intAt(byte[] entry, int offset) {

@@ -1,5 +1,7 @@
 package org.branchgraph.core.view;
 
+import static org.branchgraph.core.shard.PointAnswer.Refused.SCAN_INSTEAD;
+
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,10 +14,17 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerPages;
+import org.branchgraph.core.shard.PointAnswer;
+import org.branchgraph.core.shard.PointAnswer.Found;
 import org.jspecify.annotations.Nullable;
 
-/** One read of the layers below a branch. It asks them for what the cache lacks. */
+/**
+ * One read of the layers below a branch. It asks them for what the cache lacks: for a few entities
+ * by point reads, all in one round, and otherwise by scans.
+ */
 public final class InheritedRead {
   /** In a larger read, such as an import's checks, the rest of each entity is unlikely to help. */
   private static final int WIDENED_SPANS_MAX = 16;
@@ -26,12 +35,20 @@ public final class InheritedRead {
   /** As with a shard's reply, the spans after so many bytes are left for the next read. */
   private static final int CACHED_BYTES_MAX = 2 << 20;
 
+  /** No memory is drawn for point reads until they are answered. */
+  private static final int POINTS_MAX = 32;
+
   /** Where the layers' records come from. */
   interface Source {
     LayerFilters.Filter filter(Layer layer);
 
     /** Says that single entities were not in the cache, and are being read from the last layer. */
     void missed(Layer layer);
+
+    Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit);
+
+    /** Whether the caller has, or can at once draw, the memory to hold so much in all. */
+    boolean tryCover(long weight);
 
     ScanQueue.Scan scan(Layer layer, List<Span> spans, int limit);
 
@@ -40,18 +57,33 @@ public final class InheritedRead {
 
   private record Asked(int depth, List<Integer> indexes) {}
 
+  private record Point(int depth, int index) {}
+
   private final List<Layer> layers;
   private final List<Span> wanted;
+  private final int limit;
   private final @Nullable InheritedCache cache;
+  private final Source source;
 
   /** One cached page of an entity's body and outgoing links serves its reads and its edits. */
   private final Span[] spans;
 
   private final Page[] pages;
+
+  /**
+   * The indexes of the spans that the cache lacks, and of those that it lacks of the last layer.
+   */
+  private final List<Integer> missing = new ArrayList<>(0);
+
+  private List<Integer> missingInLast = missing;
+
+  /** Says whether the point reads have given all pages. Null if none were made. */
+  private @Nullable Promise<Boolean> points;
+
   private final Queue<Asked> asked = new ArrayDeque<>(0);
 
-  /** Null if the cache had everything. */
-  private final @Nullable ScanQueue replies;
+  /** Null unless scans were started. */
+  private @Nullable ScanQueue replies;
 
   private long cachedBytes;
   private long repliedBytes;
@@ -64,10 +96,11 @@ public final class InheritedRead {
       Source source) {
     this.layers = layers;
     this.wanted = wanted;
+    this.limit = limit;
     this.cache = cache;
+    this.source = source;
     spans = new Span[wanted.size()];
     pages = new Page[wanted.size()];
-    List<Integer> missing = new ArrayList<>(0);
     for (int i = 0; i < spans.length; i++) {
       spans[i] = wanted.get(i);
       pages[i] = Pages.EMPTY;
@@ -76,7 +109,9 @@ public final class InheritedRead {
         missing.add(i);
       }
     }
-    replies = missing.isEmpty() ? null : start(missing, limit, source);
+    if (!missing.isEmpty()) {
+      start();
+    }
   }
 
   long cachedWeight() {
@@ -88,12 +123,85 @@ public final class InheritedRead {
     return repliedBytes;
   }
 
-  private @Nullable ScanQueue start(List<Integer> missing, int limit, Source source) {
+  private void start() {
     int last = layers.size() - 1;
-    List<Integer> missingInLast = last == 0 ? missing : new ArrayList<>(missing);
     if (last > 0) {
+      missingInLast = new ArrayList<>(missing);
       missingInLast.removeIf(index -> takeFromCache(last, index));
     }
+
+    if (listPoints() instanceof List<Point> listed) {
+      points = readPoints(listed);
+    } else {
+      startScans();
+    }
+    if (cache != null
+        && !missingInLast.isEmpty()
+        && !layers.get(last).isUnborn()
+        && spans[missingInLast.getFirst()].isWithinEntity()) {
+      source.missed(layers.get(last));
+    }
+  }
+
+  /** The farthest layer's come first. Null if the read is one for scans. */
+  private @Nullable List<Point> listPoints() {
+    if (cache == null || spans.length > WIDENED_SPANS_MAX) {
+      return null;
+    }
+    List<Point> listed = new ArrayList<>(missing.size());
+    for (int depth = layers.size() - 1; depth >= 0; depth--) {
+      for (int index : toAskAt(depth)) {
+        if (listed.size() == POINTS_MAX || !PointReader.canRead(layers.get(depth), spans[index])) {
+          return null;
+        }
+        listed.add(new Point(depth, index));
+      }
+    }
+    return listed;
+  }
+
+  private Promise<Boolean> readPoints(List<Point> listed) {
+    List<Promise<PointAnswer>> answers = new ArrayList<>(listed.size());
+    for (Point point : listed) {
+      boolean farthest = point.depth() == layers.size() - 1;
+      int most = isWidened(point.index()) ? WIDENED_LIMIT : limit;
+      answers.add(
+          source
+              .point(layers.get(point.depth()), spans[point.index()], farthest, most)
+              .map(this::paidFor));
+    }
+    return Promise.all(answers).map(all -> foldPoints(listed, all));
+  }
+
+  /** Only a scan can wait for memory. */
+  private PointAnswer paidFor(PointAnswer answer) {
+    repliedBytes += answer instanceof Found found ? found.page().expandedBytes() : 0;
+    return source.tryCover(Pages.COPIES * (cachedBytes + repliedBytes)) ? answer : SCAN_INSTEAD;
+  }
+
+  private boolean foldPoints(List<Point> listed, List<PointAnswer> answers) {
+    if (answers.contains(SCAN_INSTEAD)) {
+      return false;
+    }
+    for (int i = 0; i < listed.size(); i++) {
+      int depth = listed.get(i).depth();
+      int index = listed.get(i).index();
+      Found found = (Found) answers.get(i);
+      Page own = found.page().expand(spans[index]);
+      if (depth < layers.size() - 1) {
+        pages[index] = Pages.visible(own, pages[index]);
+        remember(depth, index, found.from(), found.until());
+      } else {
+        pages[index] = own;
+        if (cache != null && cache.admits(layers.get(depth), spans[index])) {
+          cache.put(layers.get(depth), spans[index], found.page(), found.from(), found.until());
+        }
+      }
+    }
+    return true;
+  }
+
+  private void startScans() {
     Iterator<ScanQueue.Scan> scans =
         new AbstractIterator<>() {
           private int depth = layers.size();
@@ -101,30 +209,27 @@ public final class InheritedRead {
           @Override
           protected ScanQueue.@Nullable Scan computeNext() {
             while (--depth >= 0) {
-              Layer layer = layers.get(depth);
-              List<Integer> indexes =
-                  layer.isUnborn()
-                      ? List.of()
-                      : depth == last ? missingInLast : mayBeIn(source.filter(layer), missing);
+              List<Integer> indexes = toAskAt(depth);
               if (!indexes.isEmpty()) {
-                return scan(depth, indexes, limit, source);
+                return scan(depth, indexes);
               }
             }
             return endOfData();
           }
         };
-    ScanQueue started = scans.hasNext() ? source.start(scans) : null;
-    if (cache != null
-        && !missingInLast.isEmpty()
-        && !layers.get(last).isUnborn()
-        && spans[missingInLast.getFirst()].isWithinEntity()) {
-      source.missed(layers.get(last));
+    replies = scans.hasNext() ? source.start(scans) : null;
+  }
+
+  private List<Integer> toAskAt(int depth) {
+    Layer layer = layers.get(depth);
+    if (layer.isUnborn()) {
+      return List.of();
     }
-    return started;
+    return depth == layers.size() - 1 ? missingInLast : mayBeIn(source.filter(layer));
   }
 
   /** Those of the spans that the layer may have records in, unless they are left unread anyway. */
-  private List<Integer> mayBeIn(LayerFilters.Filter filter, List<Integer> missing) {
+  private List<Integer> mayBeIn(LayerFilters.Filter filter) {
     if (filter.isEmpty()) {
       return List.of();
     }
@@ -134,7 +239,7 @@ public final class InheritedRead {
   }
 
   /** Asks only as far as the farther layers have been read. */
-  private ScanQueue.Scan scan(int depth, List<Integer> indexes, int limit, Source source) {
+  private ScanQueue.Scan scan(int depth, List<Integer> indexes) {
     List<Span> some = new ArrayList<>(indexes.size());
     boolean widened = false;
     for (int index : indexes) {
@@ -147,6 +252,10 @@ public final class InheritedRead {
 
   /** Waits for the layers, and returns one page of live records for each span. */
   public List<Page> await() {
+    if (points != null && !points.await()) {
+      points = null;
+      startScans();
+    }
     while (replies != null && replies.hasNext()) {
       LayerPages reply = replies.next();
       Asked each = asked.remove();
@@ -155,10 +264,31 @@ public final class InheritedRead {
         Page own = reply.pages().get(i);
         repliedBytes += own.bytes();
         pages[index] = Pages.visible(Pages.inheritable(own), pages[index]);
-        remember(each.depth(), index, own, reply.validUntil());
+        remember(each.depth(), index, Pages.newest(own), reply.validUntil());
       }
       replies.folded(Arrays.asList(pages), Arrays.asList(spans));
     }
+    return narrowed();
+  }
+
+  /** As {@link #await}, for a caller without a fiber. It starts one only for scans. */
+  Promise<List<Page>> result(Lane lane) {
+    if (points == null) {
+      return replies == null ? Promise.of(narrowed()) : lane.spawn(this::await);
+    }
+    Promise<List<Page>> result = new Promise<>();
+    points.onDone(
+        done -> {
+          if (done.failure() == null && done.await()) {
+            result.complete(narrowed());
+          } else {
+            result.follow(lane.spawn(this::await));
+          }
+        });
+    return result;
+  }
+
+  private List<Page> narrowed() {
     for (int i = 0; i < pages.length; i++) {
       if (isWidened(i)) {
         spans[i] = wanted.get(i);
@@ -218,15 +348,15 @@ public final class InheritedRead {
   }
 
   /** The nearest layer answers a repeated read in one look-up; the farthest serves all forks. */
-  private void remember(int depth, int index, Page own, long validUntil) {
+  private void remember(int depth, int index, long newest, long validUntil) {
     Span span = spans[index];
     if (cache != null
         && (depth == 0 || depth == layers.size() - 1)
         && span.isWithinEntity()
-        && !pages[index].isUnread(span)) {
+        && !pages[index].isUnread(span)
+        && cache.admits(layers.get(depth), span)) {
       long below = depth + 1 < layers.size() ? layers.get(depth + 1).stamp() : 0;
-      long from = Math.max(below, Pages.newest(own));
-      cache.offer(layers.get(depth), span, pages[index], from, validUntil);
+      cache.put(layers.get(depth), span, pages[index], Math.max(below, newest), validUntil);
     }
   }
 }

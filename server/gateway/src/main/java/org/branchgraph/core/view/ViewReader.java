@@ -18,9 +18,13 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.PointAnswer;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
 
@@ -32,10 +36,12 @@ public final class ViewReader {
   private final LayerReader layers;
   private final InheritedCache cache;
   private final SpareReader spare;
+  private final PointReader points;
 
-  public ViewReader(Router router, InheritedCache cache, HeapBudget heap) {
+  public ViewReader(Rpc rpc, Router router, InheritedCache cache, HeapBudget heap) {
     this.cache = cache;
     layers = new LayerReader(router, heap);
+    points = new PointReader(rpc, router);
     spare = new SpareReader(router.lane(), layers, heap);
   }
 
@@ -119,38 +125,77 @@ public final class ViewReader {
   public InheritedRead inherited(
       List<Layer> below, List<Span> spans, int limit, boolean content, Deadline deadline) {
     Fiber.giveWayIfDue();
-    InheritedRead.Source source =
-        new InheritedRead.Source() {
-          @Override
-          public LayerFilters.Filter filter(Layer layer) {
-            return filterOf(layer);
-          }
-
-          @Override
-          public void missed(Layer layer) {
-            cache.readAhead.missed(layer, spare);
-          }
-
-          @Override
-          public ScanQueue.Scan scan(Layer layer, List<Span> missing, int most) {
-            // What is asked for often is in the gateways' caches, so the replicas' would only miss.
-            ScanSpec spec = layer.spec(most, content).setUncached(true).build();
-            Router.Patience patience =
-                !missing.getFirst().isWithinEntity() ? PATIENT : content ? HEDGED : POOLED;
-            return new ScanQueue.Scan(spec, missing, patience);
-          }
-
-          @Override
-          public ScanQueue start(Iterator<ScanQueue.Scan> scans) {
-            return new ScanQueue(layers, scans, below.size(), deadline);
-          }
-        };
+    Replicas source = new Replicas(below.size(), content, deadline);
     return deadline
         .account()
         .fetch(
             () -> new InheritedRead(below, spans, limit, content ? null : cache, source),
             InheritedRead::cachedWeight,
             deadline);
+  }
+
+  /**
+   * As {@link #inherited} without content, for a caller that has no fiber. The result is done at
+   * once if the cache has all, and fails if the caller's account cannot cover that without a wait.
+   */
+  public Promise<List<Page>> fetchInherited(
+      List<Layer> below, List<Span> spans, int limit, Deadline deadline) {
+    try {
+      Replicas source = new Replicas(below.size(), false, deadline);
+      InheritedRead read = new InheritedRead(below, spans, limit, cache, source);
+      return source.tryCover(read.cachedWeight())
+          ? read.result(deadline.lane())
+          : Promise.failed(Failure.Kind.UNAVAILABLE.because("this node is short of memory"));
+    } catch (Failure failure) {
+      return Promise.failed(failure);
+    }
+  }
+
+  /** The way to the replicas, for one read. */
+  private final class Replicas implements InheritedRead.Source {
+    private final int depth;
+    private final boolean content;
+    private final Deadline deadline;
+
+    Replicas(int depth, boolean content, Deadline deadline) {
+      this.depth = depth;
+      this.content = content;
+      this.deadline = deadline;
+    }
+
+    @Override
+    public LayerFilters.Filter filter(Layer layer) {
+      return filterOf(layer);
+    }
+
+    @Override
+    public void missed(Layer layer) {
+      cache.readAhead.missed(layer, spare);
+    }
+
+    @Override
+    public Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit) {
+      return points.read(layer, span, liveOnly, limit, deadline);
+    }
+
+    @Override
+    public boolean tryCover(long weight) {
+      return deadline.account().tryCover(weight);
+    }
+
+    @Override
+    public ScanQueue.Scan scan(Layer layer, List<Span> missing, int limit) {
+      // What is asked for often is in the gateways' caches, so the replicas' rows would only miss.
+      ScanSpec spec = layer.spec(limit, content).setUncached(true).build();
+      Router.Patience patience =
+          !missing.getFirst().isWithinEntity() ? PATIENT : content ? HEDGED : POOLED;
+      return new ScanQueue.Scan(spec, missing, patience);
+    }
+
+    @Override
+    public ScanQueue start(Iterator<ScanQueue.Scan> scans) {
+      return new ScanQueue(layers, scans, depth, deadline);
+    }
   }
 
   private LayerFilters.Filter filterOf(Layer layer) {

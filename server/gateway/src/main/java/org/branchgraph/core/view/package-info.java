@@ -9,7 +9,8 @@
  * <p>{@code LayerReader} reads one layer from its shards, and charges the reply to the caller.
  * {@code ScanQueue} reads many, a few at a time, so that the memory of a read does not grow with
  * the depth of its fork. {@code InheritedRead} first takes what it can from {@code InheritedCache},
- * and leaves out the layers that {@code LayerFilters} know to have nothing.
+ * and leaves out the layers that {@code LayerFilters} know to have nothing. What it then lacks of a
+ * few entities goes through {@code PointReader}, in one round and without a fiber.
  *
  * <p>Readers belong to one lane. The cache and the filters belong to the node and are thread-safe.
  * They are filled in the background through {@code SpareReader}, which never waits for memory.

@@ -12,6 +12,8 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.PointAnswer;
 import org.junit.jupiter.api.Test;
 
 class InheritedReadTest {
@@ -44,6 +46,16 @@ class InheritedReadTest {
 
     @Override
     public void missed(Layer layer) {}
+
+    @Override
+    public Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit) {
+      throw new AssertionError("the cache has all that there is");
+    }
+
+    @Override
+    public boolean tryCover(long weight) {
+      return true;
+    }
 
     @Override
     public ScanQueue.Scan scan(Layer layer, List<Span> spans, int limit) {

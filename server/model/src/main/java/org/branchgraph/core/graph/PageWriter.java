@@ -42,7 +42,7 @@ public final class PageWriter {
     return at + bytesOf(keyLength, valueLength);
   }
 
-  private static int putHeader(byte[] into, int at, int keyLength, int valueLength, long stamp) {
+  static int putHeader(byte[] into, int at, int keyLength, int valueLength, long stamp) {
     Slice.SHORT.set(into, at, (short) keyLength);
     Slice.INT.set(into, at + PageCursor.VALUE_LENGTH_OFFSET, valueLength);
     Slice.LONG.set(into, at + PageCursor.STAMP_OFFSET, stamp);

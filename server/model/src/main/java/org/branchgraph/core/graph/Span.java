@@ -116,15 +116,31 @@ public final class Span {
     return partOffset > 0 && from.length == partOffset + 1 && to.length == partOffset + 1;
   }
 
-  /** Of both bounds. */
-  public long wideHash() {
-    return Keys.wideHash(from, 0, from.length) * 31 + Keys.wideHash(to, 0, to.length);
+  /** Whether it is whole parts of one entity, or all of its keys with some prefix, and no more. */
+  public boolean isPoint() {
+    return isWithinEntity() && since == 0 && type == null && differsOnlyInLastByte();
   }
 
-  /** Whether its bounds are the bytes between these three offsets. */
-  public boolean hasBounds(byte[] array, int start, int middle, int end) {
-    return Arrays.equals(from, 0, from.length, array, start, middle)
-        && Arrays.equals(to, 0, to.length, array, middle, end);
+  private boolean differsOnlyInLastByte() {
+    return from.length == to.length && Arrays.mismatch(from, to) == Math.max(0, to.length - 1);
+  }
+
+  /** Both bounds, as {@code length of from(2) from to}. Of a point's end it has the last byte. */
+  public byte[] packedBounds() {
+    int end = differsOnlyInLastByte() ? 1 : to.length;
+    byte[] packed = new byte[Short.BYTES + from.length + end];
+    Slice.SHORT.set(packed, 0, (short) from.length);
+    System.arraycopy(from, 0, packed, Short.BYTES, from.length);
+    System.arraycopy(to, to.length - end, packed, packed.length - end, end);
+    return packed;
+  }
+
+  /** The {@linkplain #isPoint point} that has these {@link #packedBounds}. */
+  public static Span unpack(byte[] packed) {
+    byte[] from = Arrays.copyOfRange(packed, Short.BYTES, packed.length - 1);
+    byte[] to = from.clone();
+    to[to.length - 1] = packed[packed.length - 1];
+    return new Span(from, to);
   }
 
   /** A read of one layer leaves out the versions at or below this stamp. */

@@ -3,6 +3,7 @@ package org.branchgraph.core.runtime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A result that comes later. It belongs to one lane. The first completion wins. */
@@ -34,6 +35,46 @@ public final class Promise<T> {
       values.add(promise.await());
     }
     return values;
+  }
+
+  /** As {@link #awaitAll}, without a wait. */
+  public static <T> Promise<List<T>> all(List<Promise<T>> promises) {
+    Promise<List<T>> result = new Promise<>();
+    collect(promises, new ArrayList<>(promises.size()), result);
+    return result;
+  }
+
+  private static <T> void collect(
+      List<Promise<T>> promises, List<T> values, Promise<List<T>> result) {
+    while (values.size() < promises.size()) {
+      Promise<T> next = promises.get(values.size());
+      if (next.failure != null) {
+        result.fail(next.failure);
+        return;
+      } else if (next.value == null) {
+        next.onDone(unused -> collect(promises, values, result));
+        return;
+      }
+      values.add(next.value);
+    }
+    result.complete(values);
+  }
+
+  /** What the function makes of the value. It runs as a listener does, and must not throw. */
+  public <R> Promise<R> map(Function<T, R> function) {
+    if (value != null) {
+      return of(function.apply(value));
+    }
+    Promise<R> result = new Promise<>();
+    onDone(
+        done -> {
+          if (done.failure != null) {
+            result.fail(done.failure);
+          } else {
+            result.complete(function.apply(done.await()));
+          }
+        });
+    return result;
   }
 
   public boolean isDone() {

@@ -28,6 +28,7 @@ import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.cache.AnswerCache;
 import org.branchgraph.core.shard.cache.RecentPast;
 import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.cache.Rows;
@@ -62,6 +63,7 @@ public final class Replica implements StateMachine {
   public final Locks locks = new Locks();
   public final ShardState state;
   public final Rows rows;
+  public final AnswerCache answers;
   public final Headroom headroom;
   public final LongConsumer tokenCheck;
   public final TypeIndex types;
@@ -112,6 +114,7 @@ public final class Replica implements StateMachine {
     this.tokenCheck = tokenCheck;
     openedNanos = lane.nanos();
     rows = new Rows(this, cache, past);
+    answers = new AnswerCache(cache);
     types = new TypeIndex(this, typeLists);
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
@@ -424,6 +427,7 @@ public final class Replica implements StateMachine {
     restores++;
     follow(leadingNode);
     rows.forget();
+    answers.forget();
     state.forget();
   }
 
@@ -431,6 +435,7 @@ public final class Replica implements StateMachine {
   public void restored() {
     restores++;
     rows.forget();
+    answers.forget();
     state.load();
   }
 

@@ -24,6 +24,7 @@ import org.branchgraph.core.shard.leader.IdChecks;
 import org.branchgraph.core.shard.leader.Leader;
 import org.branchgraph.core.shard.leader.ReadLeases;
 import org.branchgraph.core.shard.leader.Recovery;
+import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Outcomes;
@@ -93,6 +94,8 @@ public final class Replicas {
 
   private void serve() {
     rpc.serveSteps(ShardCalls.GET, (shard, request) -> get(shard).reads().get(request));
+    PointReads points = new PointReads(rpc.lane(), replicas::get);
+    rpc.serveSteps(ShardCalls.POINT_READS, (slot, call) -> points.serve(call));
     rpc.serve(
         ShardCalls.SCAN,
         (shard, request) ->

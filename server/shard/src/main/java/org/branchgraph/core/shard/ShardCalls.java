@@ -1,6 +1,7 @@
 package org.branchgraph.core.shard;
 
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import org.branchgraph.core.net.Method;
 
@@ -11,6 +12,10 @@ public final class ShardCalls {
 
   public static final Method<ScanLayerRequest, LayerPagesMessage> SCAN =
       new Method<>("shard.scan", ScanLayerRequest.parser(), LayerPagesMessage.parser());
+
+  /** {@link PointRead}s for any shards on the slot's lane, and their {@link PointAnswer}s. */
+  public static final Method<BytesValue, BytesValue> POINT_READS =
+      new Method<>("shard.point-reads", BytesValue.parser(), BytesValue.parser());
 
   /** Commits, or prepares if there are other participants. The only call not safe to repeat. */
   public static final Method<CommitRequest, Stamped> COMMIT =

@@ -7,10 +7,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
-import org.branchgraph.core.net.Method;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.route.LeaderReports;
 import org.branchgraph.sim.Seeds;
@@ -33,7 +33,7 @@ class InheritedReadsTest {
     play(
         basin -> {
           SimBranch fork = basin.main.fork("fork");
-          int reads = basin.count(ShardCalls.SCAN, () -> basin.requireWhole(fork, 0));
+          int reads = basin.count(InheritedReadsTest::isRead, () -> basin.requireWhole(fork, 0));
           // The simulation gives even seeds a cache of a few KiB.
           if (basin.world.seed() % 2 == 0) {
             assertThat(reads)
@@ -123,12 +123,17 @@ class InheritedReadsTest {
                 tx.set(HUB, Map.of("level", tx.number(HUB, "level") + 1));
                 tx.commit();
               };
-          assertThat(basin.count(LeaderReports.WHO_LEADS, raise)).isZero();
+          assertThat(basin.count(frame -> Frames.calls(frame, LeaderReports.WHO_LEADS), raise))
+              .isZero();
         });
   }
 
   private static void play(Consumer<Basin> scene) {
     Seeds.run(4, world -> scene.accept(new Basin(world)));
+  }
+
+  private static boolean isRead(byte[] frame) {
+    return Frames.calls(frame, ShardCalls.POINT_READS) || Frames.calls(frame, ShardCalls.SCAN);
   }
 
   private static String id(int index) {
@@ -190,22 +195,18 @@ class InheritedReadsTest {
           .network()
           .tap(
               (from, to, frame) ->
-                  to.equals(node)
-                          && Frames.calls(frame, ShardCalls.SCAN)
-                          && Frames.slot(frame) == shard
-                      ? 600
-                      : 0);
+                  to.equals(node) && isRead(frame) && Frames.slot(frame) == shard ? 600 : 0);
     }
 
     /** How many such calls the gateway makes to the shard of {@code main} meanwhile. */
-    int count(Method<?, ?> method, Runnable work) {
+    int count(Predicate<byte[]> kind, Runnable work) {
       int[] calls = {0};
       Runnable stop =
           world
               .network()
               .tap(
                   (from, to, frame) -> {
-                    boolean counts = from.equals(gateway.address()) && Frames.calls(frame, method);
+                    boolean counts = from.equals(gateway.address()) && kind.test(frame);
                     calls[0] += counts && Frames.slot(frame) == shard ? 1 : 0;
                     return 0;
                   });

@@ -22,7 +22,9 @@ public final class RowCache {
     /** The key of a live header, which is a fraction of its row. */
     HEADER_KEY,
     /** A page of a {@link LayerFilter}. */
-    FILTER
+    FILTER,
+    /** An entry of an {@link AnswerCache}. */
+    ANSWER
   }
 
   private record Weighed(ChunkedRow row, int bytes) {}

@@ -298,7 +298,10 @@ public final class ReplicaReads {
   }
 
   /** Whether {@link #awaitSettled} would return at once. */
-  private boolean isSettled(int layer, List<Span> spans, long stamp) {
+  boolean isSettled(int layer, List<Span> spans, long stamp) {
+    if (stamp <= replica.state.safe(layer)) {
+      return true;
+    }
     LayerHolds.requireReadable(replica.state.layer(layer), stamp);
     return promises(stamp) && pendingAt(Footprint.ofReads(layer, spans), stamp) == null;
   }

@@ -5,6 +5,8 @@
  * pages. A few entities are read on the replica's lane, from their rows. A scan runs on a worker,
  * and is void if a split or a snapshot came between.
  *
+ * <p>{@link PointReads} serves what forks inherit of single entities, mostly from its last answers.
+ *
  * <p>A commit also asks whether what it read has changed, and needs the answer in the step that
  * stamps it. Scanning a frame's million records there would hold the lane for longer than an
  * election timeout. So a {@link ReadWatch} has workers search the past, while {@link Watches} shows
