@@ -70,6 +70,10 @@ public final class SimNode implements Server {
     return Invariants.present(node, "a node that was started").gateway();
   }
 
+  public long directRequests() {
+    return Invariants.present(node, "a node that was started").directRequests();
+  }
+
   /** For its later starts. */
   public void warmUpWith(WarmUp next) {
     warmUp = next;

@@ -90,9 +90,12 @@ final class HeldLinks {
     if (snapshot.stamp() >= held.getStamp()) {
       return newer(recent, first);
     }
-    return snapshot.stamp() >= held.getUnchangedSince()
-        ? Pages.EMPTY
-        : undone(recent, held.getStamp());
+    return isAheadOf(held, snapshot.stamp()) ? undone(recent, held.getStamp()) : Pages.EMPTY;
+  }
+
+  /** Whether the held list may have changes that a snapshot at the stamp lacks. */
+  static boolean isAheadOf(LinksVersion held, long stamp) {
+    return stamp < held.getStamp() && stamp < held.getUnchangedSince();
   }
 
   private @Nullable Page newer(Span recent, Page first) {
