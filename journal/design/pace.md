@@ -35,6 +35,7 @@ A scenario makes a blocking call every 7 ms on average, so by the rule above it 
 
 Two things changed. A thread is hurried only while three in four of its calls follow the last answer within 1 ms. And a lane gathers while most of its requests are patient.
 A plain majority has a trap: on the beat a waiting caller sends a fraction of what it would, and so stays in the minority. While a lane gathers, it therefore counts each hurried request four times.
+Later requests of a transaction that was begun in a callback are hurried too, or such a loop would outvote itself.
 The price is that one tight loop on a lane which others keep busy goes at the pace of the beat.
 
 ## Trials with flat sessions

@@ -43,3 +43,8 @@ Three parts had counted on a decision being applied within moments.
 A follower that meets an undecided prepare no longer waits for it, but sends the reader to the leader.
 
 Choosing the follower that is furthest on does not work in a quiet group, where all are level before each entry. They now stand in a line, and one that is late goes to its end.
+
+## Flat appends
+
+Flat log entries, appends and acknowledgements were estimated to save 6 to 10 µs of a packed commit. With [flat sessions](flat-sessions.md) and a beat of 6 ms, one profile of `packed.json` on a busy machine had 315 µs a commit.
+Raft's own code took 21 of them, and its messages' building, encoding and parsing 4. So they were not built. Sending to clients took 45, and the sync threads 36.

@@ -22,7 +22,7 @@ abstract class Call {
   final Caller caller = Caller.current();
 
   /** Whether a slower answer would hold up the caller's next call. */
-  final boolean hurried;
+  boolean hurried;
 
   /** Whether the node may have received the request. */
   boolean sent;

@@ -222,6 +222,8 @@ final class Connection {
       return result;
     } catch (IOException e) {
       failure = e;
+    } catch (RuntimeException e) {
+      failure = new IOException(e); // Its buffers are in no known state.
     } finally {
       lock.unlock();
     }

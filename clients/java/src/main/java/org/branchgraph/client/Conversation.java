@@ -41,6 +41,10 @@ final class Conversation {
   private @Nullable BranchgraphException failure;
   private long id;
   private boolean observed;
+
+  /** Whether its first request was hurried. A callback that sends a later one cannot tell. */
+  private boolean inLoop;
+
   private volatile long calledAt = System.nanoTime();
   private volatile long snapshot;
   private volatile long snapshotAgeMillis;
@@ -333,6 +337,8 @@ final class Conversation {
             !observed || rerunnable || writes(request) ? attempts.patience() : STAYS);
         this.node = node;
         this.last = last;
+        inLoop |= hurried && request.hasBegin();
+        hurried |= inLoop;
       }
 
       @Override

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.Entities;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +108,25 @@ class BlockingCallersTest {
     for (Future<Long> commit : commits) {
       assertThatThrownBy(commit::get).hasCauseInstanceOf(OutcomeUnknownException.class);
     }
+  }
+
+  @Test
+  void allRequestsOfATransactionThatACallbackBeganAreHurried() {
+    var attached = new CompletableFuture<Boolean>();
+    Reply.Builder read = Reply.newBuilder().setSnapshot(1).setEntities(Entities.getDefaultInstance());
+    node.script = request -> attached.join() && request.hasGet() ? read : echo(request);
+    var second =
+        deleting(2)
+            .commitAsync()
+            .thenCompose(
+                stamp -> branch.runAsync(Isolation.STRONG, tx -> tx.getManyAsync(List.of(), false).thenRun(() -> tx.delete("3"))));
+    attached.complete(true);
+    // A join could run the callback on this thread.
+    while (!second.isDone()) {
+      Thread.yield();
+    }
+
+    assertThat(node.hurried).hasSize(2);
   }
 
   private Transaction deleting(long number) {

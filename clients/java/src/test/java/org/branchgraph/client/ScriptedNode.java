@@ -37,6 +37,7 @@ final class ScriptedNode implements AutoCloseable {
   final List<Request> received = new CopyOnWriteArrayList<>();
   volatile Function<Request, Reply.Builder> script = request -> committed(1);
   final List<String> lanesAskedFor = new CopyOnWriteArrayList<>();
+  final List<Request> hurried = new CopyOnWriteArrayList<>();
   final Semaphore sessionsOpened = new Semaphore(0);
   volatile boolean draining;
   volatile List<String> peers = List.of();
@@ -97,6 +98,9 @@ final class ScriptedNode implements AutoCloseable {
             .addAllPartners(partners);
     for (Request request : requests.getRequestsList()) {
       received.add(request);
+      if (!requests.getPatient()) {
+ hurried.add(request);
+}
       if (request.hasRollback()) {
         continue;
       }
