@@ -1,6 +1,5 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.Entities;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.Entities;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.junit.jupiter.api.AfterEach;
@@ -113,13 +113,17 @@ class BlockingCallersTest {
   @Test
   void allRequestsOfATransactionThatACallbackBeganAreHurried() {
     var attached = new CompletableFuture<Boolean>();
-    Reply.Builder read = Reply.newBuilder().setSnapshot(1).setEntities(Entities.getDefaultInstance());
+    Reply.Builder read =
+        Reply.newBuilder().setSnapshot(1).setEntities(Entities.getDefaultInstance());
     node.script = request -> attached.join() && request.hasGet() ? read : echo(request);
     var second =
         deleting(2)
             .commitAsync()
             .thenCompose(
-                stamp -> branch.runAsync(Isolation.STRONG, tx -> tx.getManyAsync(List.of(), false).thenRun(() -> tx.delete("3"))));
+                stamp ->
+                    branch.runAsync(
+                        Isolation.STRONG,
+                        tx -> tx.getManyAsync(List.of(), false).thenRun(() -> tx.delete("3"))));
     attached.complete(true);
     // A join could run the callback on this thread.
     while (!second.isDone()) {

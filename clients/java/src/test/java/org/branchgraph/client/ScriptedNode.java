@@ -99,8 +99,8 @@ final class ScriptedNode implements AutoCloseable {
     for (Request request : requests.getRequestsList()) {
       received.add(request);
       if (!requests.getPatient()) {
- hurried.add(request);
-}
+        hurried.add(request);
+      }
       if (request.hasRollback()) {
         continue;
       }

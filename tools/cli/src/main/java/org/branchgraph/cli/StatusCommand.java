@@ -67,7 +67,7 @@ final class StatusCommand extends ClientCommand {
       text += "\n" + BranchUsages.table("BUSIEST", busiest);
       text += "\n" + BranchUsages.table("LARGEST", largest);
     }
-    output.result(json, text + console(status));
+    output.result(json, text + console(status, db));
   }
 
   private static String recent(ClusterStatus status) {
@@ -192,11 +192,11 @@ final class StatusCommand extends ClientCommand {
     return section(table, shown.size(), status.getShardsCount(), "shards");
   }
 
-  private static String console(ClusterStatus status) {
+  private static String console(ClusterStatus status, Database db) {
     return status.getNodesList().stream()
         .filter(node -> node.getState() == NodeStatus.State.UP)
         .findFirst()
-        .map(node -> "\n" + ConsoleAddress.line(node.getAddress()))
+        .map(node -> "\n" + ConsoleAddress.line(node.getAddress(), db.config()))
         .orElse("");
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
+import org.branchgraph.client.Config;
 import org.branchgraph.local.ClusterMemory;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
@@ -133,7 +134,8 @@ final class UpCommand implements Callable<Integer> {
     TextTable table = new TextTable("NODE", "ADDRESS", "PID", "FOLDER");
     started.forEach(node -> table.row(node.name(), node.address(), node.pid(), node.dir()));
     String config = cluster.clientConfig().toString();
-    String console = ConsoleAddress.line(started.getFirst().address());
+    String console =
+        ConsoleAddress.line(started.getFirst().address(), Config.load(cluster.clientConfig()));
     output.result(
         new Result(started, config),
         table + "Serving. Clients connect with " + config + "\n" + console);
