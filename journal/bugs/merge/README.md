@@ -23,6 +23,7 @@
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
 | [removed-link-that-was-not-there](removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
+| [reset-ignores-remains](reset-ignores-remains.md) | A merge kept what a reset had undone, if it had been collected in between |
 | [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](restored-merges-differ.md) | Two kinds of merge differ after a restore |
 | [restored-partner-doubts-a-deletion](restored-partner-doubts-a-deletion.md) | A restored partner doubted a deletion that passed through a study |

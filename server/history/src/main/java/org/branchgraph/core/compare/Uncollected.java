@@ -239,7 +239,8 @@ public final class Uncollected {
     return live.build(page.getResume());
   }
 
-  private Version withContent(View view, Version remains, Deadline deadline) {
+  /** The remains of a content record, with that content. */
+  public Version withContent(View view, Version remains, Deadline deadline) {
     if (Remains.hasContent(remains)) {
       return remains;
     }

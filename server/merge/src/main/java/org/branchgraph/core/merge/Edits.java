@@ -54,6 +54,14 @@ final class Edits {
     outcome.write(version);
   }
 
+  /** Takes a record of a body, or the outgoing one of a link. It counts neither. */
+  void writeAtBothEnds(Version record) {
+    write(Records.detached(record));
+    if (!Keys.part(record.getKey()).isBody()) {
+      write(record.toBuilder().setKey(Keys.mirrorOf(record.getKey())).build());
+    }
+  }
+
   /** See {@link Outcome#keep}. */
   void keep(ByteString key) {
     outcome.keep(key);

@@ -222,8 +222,12 @@ final class Merge {
 
   private Edits reset(View source, Outcome outcome) {
     Edits edits = new Edits(outcome);
-    Delta back = new Delta(gateway, targetRead.get(), source, Part::isOwned);
-    new Reset(Side.of(gateway, source, deadline), edits).write(pages(back, deadline).iterator());
+    Delta back = new Delta(gateway, targetRead.get(), source, Part::isOwned).withRemains();
+    new Reset(
+            Side.of(gateway, source, deadline),
+            remains -> uncollected.withContent(source, remains, deadline.get()),
+            edits)
+        .write(pages(back, deadline).iterator());
     return edits;
   }
 

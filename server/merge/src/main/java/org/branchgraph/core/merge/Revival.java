@@ -92,7 +92,7 @@ final class Revival {
       some.stream()
           .filter(link -> !present.contains(link.getKey()))
           .filter(link -> !gone.contains(Keys.entity(link.getKey())))
-          .forEach(link -> writeAtBothEnds(Remains.of(link, 0)));
+          .forEach(link -> edits.writeAtBothEnds(Remains.of(link, 0)));
     }
   }
 
@@ -134,7 +134,7 @@ final class Revival {
         }
       } else if (ends(record).stream().anyMatch(gone::contains)) {
         edits.count(0, standing == Standing.LIVE ? -1 : 0);
-        writeAtBothEnds(Records.tombstone(record.getKey()));
+        edits.writeAtBothEnds(Records.tombstone(record.getKey()));
       } else if (standing == Standing.LIVE) {
         ends(record).stream()
             .filter(id -> standings.get(id) != Standing.LIVE)
@@ -150,7 +150,7 @@ final class Revival {
     merged.forEach(
         Sides.links(deleted),
         false,
-        links -> links.forEach(each -> writeAtBothEnds(Records.tombstone(each.getKey()))));
+        links -> links.forEach(each -> edits.writeAtBothEnds(Records.tombstone(each.getKey()))));
   }
 
   /** A header keeps the name of the sweep that took it from the source. */
@@ -164,7 +164,7 @@ final class Revival {
     for (Version record : records) {
       Version header = headers.getOrDefault(record.getKey(), Version.getDefaultInstance());
       // Any snapshot of the target may have an entity that leads to it.
-      writeAtBothEnds(
+      edits.writeAtBothEnds(
           Remains.of(record.toBuilder().clearStamp().build(), 0, Remains.sweep(header)));
     }
   }
@@ -176,7 +176,7 @@ final class Revival {
     for (Version link : links) {
       String target = ends(link).getLast();
       if (gone.contains(target)) {
-        writeAtBothEnds(Records.tombstone(link.getKey()));
+        edits.writeAtBothEnds(Records.tombstone(link.getKey()));
         continue;
       }
       edits.link(link.getKey(), link.getValue());
@@ -211,13 +211,6 @@ final class Revival {
     } else if (!owner.equals(lastUncounted)) {
       lastUncounted = owner;
       edits.count(-1, 0);
-    }
-  }
-
-  private void writeAtBothEnds(Version record) {
-    edits.write(Records.detached(record));
-    if (!Keys.part(record.getKey()).isBody()) {
-      edits.write(record.toBuilder().setKey(Keys.mirrorOf(record.getKey())).build());
     }
   }
 

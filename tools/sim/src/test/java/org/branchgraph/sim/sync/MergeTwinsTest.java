@@ -30,14 +30,19 @@ class MergeTwinsTest {
 
   @Test
   void withRevertsPicksAndRebases() {
-    play(true, false, true);
+    play(true, false, true, false);
+  }
+
+  @Test
+  void withResets() {
+    play(true, false, true, true);
   }
 
   private static void play(boolean withPartner, boolean varied) {
-    play(withPartner, varied, false);
+    play(withPartner, varied, false, false);
   }
 
-  private static void play(boolean withPartner, boolean varied, boolean replays) {
+  private static void play(boolean withPartner, boolean varied, boolean replays, boolean resets) {
     LongAdder merges = new LongAdder();
     LongAdder compared = new LongAdder();
     Seeds.run(
@@ -47,7 +52,7 @@ class MergeTwinsTest {
           try {
             for (int step = 0; step < 100; step++) {
               if (replays && world.chance(0.3)) {
-                twins.takeRandomReplay();
+                twins.takeRandomReplay(resets);
               } else {
                 twins.takeRandomStep();
               }

@@ -135,8 +135,8 @@ final class Twins {
     }
   }
 
-  /** Rebases a branch, or makes a commit that is later reverted or picked. */
-  void takeRandomReplay() {
+  /** Rebases a branch, or makes a commit that is later reverted, picked or undone by a reset. */
+  void takeRandomReplay(boolean resets) {
     Place place = world.pick(places);
     String branch = world.pick(place.writable());
     Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
@@ -158,6 +158,13 @@ final class Twins {
               CommitRange.newBuilder().setAfter(before).setLast(tag(place, branch)).build(),
               twin.build()));
       steps.add("that is commit " + (place.commits.size() - 1));
+    } else if (resets && world.chance(0.5)) {
+      Made made = world.pick(place.commits);
+      steps.add(
+          "reset %s to before commit %s".formatted(made.branch(), place.commits.indexOf(made)));
+      new Commits(place.site).reset(made.branch(), made.range().getAfter());
+      new Commits(plain).reset(made.branch(), made.twin().getAfter());
+      assertAlike(place, made.branch());
     } else {
       Made made = world.pick(place.commits);
       boolean reverts = made.branch().equals(branch);
@@ -287,6 +294,7 @@ final class Twins {
     } else {
       // A base may lack such an entity, where the twin's has the old one with the same values.
       assertThat(Sets.difference(conflicts, twins))
+          .as("beyond the twin's %s", twins)
           .allMatch(
               extra ->
                   madeAgain.contains(extra.getId()) && extra.getBase().equals("(bases differ)"));

@@ -2,11 +2,13 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
@@ -147,6 +149,90 @@ class UndoTest {
           assertThat(site.graph("main")).isEqualTo(whole);
           site.assertSound();
         });
+  }
+
+  @Test
+  void aResetAlsoUndoesWhatHasBeenCollectedSince() {
+    playWithCollection(
+        site -> {
+          var merges = new Merges(site);
+          site.branch("main").fork("wet");
+          merges.draw("wet", "root>dam", "root>lake");
+          long planned = tag(site, "wet");
+          merges.draw("wet", "dam>lake", "root>weir");
+          merges.merge("wet", "main");
+          merges.cut("wet", "root", "dam");
+          merges.cut("wet", "root", "weir");
+          site.age();
+          assertThat(site.graph("wet").entities()).containsOnlyKeys("root", "lake");
+
+          assertThat(new Commits(site).reset("wet", planned))
+              .returns(1L, MergeResult::getEntities)
+              .returns(1L, MergeResult::getLinks);
+          merges.merge("wet", "main");
+          assertThat(site.digest("main")).isEqualTo(site.digest("wet", planned));
+        });
+  }
+
+  @Test
+  void aResetDoesNotDeleteWhatWasOnlyCollectedThen() {
+    playWithCollection(
+        site -> {
+          var merges = new Merges(site);
+          site.branch("main")
+              .write(tx -> tx.put("dam", "Dam", Map.of(), ByteString.copyFromUtf8("plans")));
+          site.branch("main").write(tx -> tx.link("root", "to", "dam"));
+          merges.cut("main", "root", "dam");
+          site.branch("main").fork("wet");
+          site.age();
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root");
+          long collected = tag(site, "main");
+          merges.draw("main", "root>dam");
+          new Commits(site).reset("main", collected);
+          site.age();
+
+          site.branch("wet").write(tx -> tx.link("root", "owns", "dam"));
+          assertThat(merges.merge("wet", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  @Test
+  void twoResetsBringBackTheSameEntity() {
+    playWithCollection(
+        site -> {
+          site.populate("main", "dam", 1);
+          long whole = tag(site, "main");
+          site.branch("main").write(tx -> tx.unlink("root", "contains", "dam0"));
+          site.age();
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root");
+          site.branch("main").forkAt("wet", whole);
+          site.tag("wet", "whole", whole);
+          new Commits(site).rebase("wet", Side.NEITHER);
+          for (String branch : List.of("main", "wet", "main", "wet")) {
+            new Commits(site).reset(branch, whole);
+          }
+          site.branch("wet").write(tx -> tx.set("dam0", Map.of("flow", 7)));
+
+          assertThat(new Merges(site).merge("wet", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  private static void playWithCollection(Consumer<Site> script) {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withRetention(10_000));
+          script.accept(site);
+          site.assertSound();
+        });
+  }
+
+  private static long tag(Site site, String branch) {
+    long stamp = site.branch(branch).latestStamp();
+    site.tag(branch, "then", stamp);
+    return stamp;
   }
 
   @Test
