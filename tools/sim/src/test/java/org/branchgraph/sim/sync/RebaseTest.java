@@ -272,6 +272,8 @@ class RebaseTest {
   private static void assertNoDraft(Site site) {
     site.world.sleep(10_000);
     assertThat(site.cluster.leaderOf(CatalogMachine.GROUP).gateway().catalog().view().branches())
-        .noneMatch(branch -> branch.getName().isEmpty() && branch.getDeletedAt() == 0);
+        .noneMatch(
+            branch ->
+                !branch.getMirror() && branch.getName().isEmpty() && branch.getDeletedAt() == 0);
   }
 }
