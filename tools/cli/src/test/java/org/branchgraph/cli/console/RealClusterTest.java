@@ -47,6 +47,7 @@ class RealClusterTest {
       diff(browser);
       reusedName(browser, db);
       closeValues(browser, db);
+      log(browser, db);
       longIds(browser, db);
       partialDiff(browser, db);
       browser.visit("usage?filter=many");
@@ -119,6 +120,22 @@ class RealClusterTest {
     assertThat(printed).endsWith(" UTC");
     browser.visit("entity?branch=close&id=sea&at=" + URLEncoder.encode(printed, UTF_8));
     browser.awaitText("As of " + printed, "-0.0");
+  }
+
+  private static void log(Browser browser, Database db) {
+    Branch close = db.branch("close");
+    edit(close.withMessage(MARKUP), tx -> tx.set("sea", Map.of("tide", -1)));
+    for (int tide : IntStream.range(0, 100).toArray()) {
+      edit(close.withMessage("Tide " + tide), tx -> tx.set("sea", Map.of("tide", tide)));
+    }
+    browser.visit("log?branch=close");
+    browser.awaitText("Commits of close", "Tide 99", "Load more");
+    browser.click("main .stack > .tools button");
+    browser.type("main input[type=search]", "img");
+    browser.awaitText(MARKUP);
+    assertThat(browser.count("main img")).isZero();
+    browser.click("main td a");
+    browser.awaitText("1 entity and 0 links differ", "tide");
   }
 
   private static void longIds(Browser browser, Database db) {
