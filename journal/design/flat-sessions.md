@@ -22,6 +22,21 @@ The I/O thread does not listen again after each blocking call: the JDK applies a
 
 gRPC's stream feeds the same `ClientSession`. It lost three workarounds: moving its connection to the session's lane, suppressing empty flushes, and replies that wrote themselves into its buffers.
 
+## Measured
+
+Today (ef4a378d) and ac3efe3f ran in turn, three times, with fresh seeds, on a virtual machine of 32 EPYC cores. The three clusters of a run were side by side on one disk, with 50,000 entities, and were measured for 15 s after 45 s, so the compiler was still at work.
+The later commit also has the [beat of 6 ms](pace.md) and unrelated fixes, so the frames were not timed alone; a prototype of them alone had gained 14%. In the third pair the host was overbooked: the processors waited for 60 and 165 s, against under 3 s in the others.
+All checks passed, and nothing was refused.
+
+| | Today | Flat sessions |
+| --- | --- | --- |
+| `packed.json`: the nodes' µs a commit | 300; 215; 313 | 193; 194; 308 |
+| The same: the generator's µs a commit | 245; 222; 298 | 193; 192; 289 |
+| The same: edit p99, ms | 23; 12; 19 | 13; 14; 92 |
+| One waiting client: commits a second | 442; 460; 296 | 647; 703; 237 |
+| The same: its µs a commit | 751; 750; 1,113 | 359; 318; 1,093 |
+| 16 waiting clients: commits a second | 4,780; 7,570; 4,560 | 8,690; 8,720; 3,320 |
+
 ## What it costs
 
 - A session over gRPC now changes threads twice for each message, unless its connection happens to be on its lane. That was not timed.
