@@ -119,13 +119,13 @@ A shard that lacks a mark counts as having lost something even if it was idle, a
 
 A partner had the same fault. With an incoming sync between its snapshots, its mirror lacked records for good, in 8 of 8 seeds. So publishing marks the mirror's shards too, at the same price for each round of up to 1,000 runs.
 So does each call that stores chunks, for the shards that those lie on, since the snapshots may fall within one long sync.
-A loss quarantines their mirrors, as a revival does. Reads cannot afford the check, so the sync janitor makes it for all marked shards once in each era.
+A loss quarantines their mirrors, as a revival does. Readers [check a shard before they use it](../bugs/sync/mirror-read-before-its-check.md). For what nobody reads, the sync janitor checks all marked shards once in each era.
 Its first version found nothing in 7 of 8 seeds, because the node's copy of the catalog was still behind. Every check now refreshes that.
 
 ## What it does not cover
 
-- A read of such a mirror between the partner's start and the janitor's check, which waits for all marked shards to have leaders.
-- Writable branches are not quarantined, as they are after a revival. They lack what their shards' snapshots lack, and so does a fork of a damaged mirror.
+- A partner whose nodes are all resumed with their memory, from different moments. No era begins, so a lane may remember a mark that the shard no longer has.
+- Writable branches are not quarantined, as they are after a revival. They lack what their shards' snapshots lack. Only the forks of a damaged mirror are.
 
 ## Tests
 

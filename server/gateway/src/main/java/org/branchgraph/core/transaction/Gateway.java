@@ -32,6 +32,7 @@ import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
 import org.branchgraph.core.transaction.snapshot.SnapshotFloor;
 import org.branchgraph.core.view.InheritedCache;
 import org.branchgraph.core.view.Liveness;
+import org.branchgraph.core.view.MirrorChecks;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
@@ -62,8 +63,9 @@ public final class Gateway {
     this.clock = clock;
     this.router = router;
 
-    reader = new ViewReader(rpc, router, cache, heap);
-    views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader));
+    MirrorChecks mirrors = new MirrorChecks(rpc, router, catalog, clock);
+    reader = new ViewReader(rpc, router, cache, heap, mirrors);
+    views = new Views(router, catalog, clock, new Liveness(rpc, catalog, clock, reader), mirrors);
     Outcomes outcomes = new Outcomes(router);
     Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);
     ShardWindows shardWindows = new ShardWindows(router);

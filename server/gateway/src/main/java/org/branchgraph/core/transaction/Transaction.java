@@ -327,7 +327,7 @@ public final class Transaction extends Bag.Member {
    * stays where it is, since what was found may be incomplete at any other stamp.
    */
   public <T> Optional<T> search(PropSearch search, Function<View, Optional<T>> ask) {
-    fixSnapshot();
+    snapshots.views().checkMirrors(branch(), fixSnapshot(), deadline());
     if (snapshot instanceof FixedSnapshot fixed) {
       Optional<T> found = ask.apply(fixed.view());
       fixed.views().requireStillKept(fixed.branch(), fixed.view());

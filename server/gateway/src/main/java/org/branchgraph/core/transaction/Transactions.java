@@ -197,6 +197,7 @@ public final class Transactions {
         mirrorAgeMillis = views.catchUp(begin.getFreshOnly(), deadline);
       }
       branch = views.branch(ref, deadline);
+      views.requireWhole(branch, Long.MAX_VALUE, deadline);
     } else if (kind != Transaction.Kind.SYSTEM && begin.getAt() != 0) {
       views.requireLive(branch, deadline);
       branch = Pins.holderOf(catalog.view(), branch, begin.getAt());

@@ -9,7 +9,7 @@ import org.branchgraph.core.shard.ScanSpec;
  * @param pinned the horizon does not apply
  */
 public record Layer(int id, long stamp, long settledAt, boolean pinned) {
-  private static final long ALWAYS = 1;
+  static final long ALWAYS = 1;
 
   /** A fork's layer at or before the fork, when it has nothing, so that any replica can say so. */
   static Layer unborn(int id, long stamp) {

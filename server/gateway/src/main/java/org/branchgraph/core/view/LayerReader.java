@@ -60,8 +60,10 @@ public final class LayerReader {
 
   private final Router router;
   private final HeapBudget heap;
+  private final MirrorChecks mirrors;
 
-  LayerReader(Router router, HeapBudget heap) {
+  LayerReader(Router router, HeapBudget heap, MirrorChecks mirrors) {
+    this.mirrors = mirrors;
     this.heap = heap;
     this.router = router;
   }
@@ -170,6 +172,11 @@ public final class LayerReader {
         map -> {
           Call call =
               (shard, some, room) -> {
+                if (spec.getSettledAt() > Layer.ALWAYS) {
+                  long position = some.getFirst().position(spec.getLayer());
+                  mirrors.beforeRead(
+                      spec.getLayer(), spec.getSettledAt(), shard, position, deadline);
+                }
                 ScanSpec.Builder bounded = spec.toBuilder().setRoom(room);
                 if (spec.hasCatalogVersion()) {
                   bounded.setCatalogVersion(map.version());

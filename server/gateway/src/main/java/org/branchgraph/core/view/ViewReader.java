@@ -38,9 +38,10 @@ public final class ViewReader {
   private final SpareReader spare;
   private final PointReader points;
 
-  public ViewReader(Rpc rpc, Router router, InheritedCache cache, HeapBudget heap) {
+  public ViewReader(
+      Rpc rpc, Router router, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
     this.cache = cache;
-    layers = new LayerReader(router, heap);
+    layers = new LayerReader(router, heap, mirrors);
     points = new PointReader(rpc, router);
     spare = new SpareReader(router.lane(), layers, heap);
   }

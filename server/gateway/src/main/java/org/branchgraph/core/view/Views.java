@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.List;
+import java.util.Objects;
 import org.branchgraph.api.Begin;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
@@ -37,8 +38,11 @@ public final class Views {
   private final Clock clock;
   private final Barriers barriers;
   private final Liveness liveness;
+  private final MirrorChecks mirrors;
 
-  public Views(Router router, Catalog catalog, Clock clock, Liveness liveness) {
+  public Views(
+      Router router, Catalog catalog, Clock clock, Liveness liveness, MirrorChecks mirrors) {
+    this.mirrors = mirrors;
     this.liveness = liveness;
     this.catalog = catalog;
     this.clock = clock;
@@ -75,6 +79,7 @@ public final class Views {
             && branch.getDeletedAt() == 0
             && !branch.getMirror()
             && !Quarantine.covers(branch)
+            && !mirrors.isDue(branch)
             && begin.getAt() == 0
             && isIssued(begin.getAfter())
             && isIssued(begin.getOwnLast())
@@ -120,9 +125,25 @@ public final class Views {
 
   /** See {@link Quarantine}. Asks the catalog only if this node's copy says no. */
   public void requireWhole(Branch branch, long stamp, Deadline deadline) {
-    if (Quarantine.covers(branch) && stamp > branch.getQuarantinedAbove()) {
+    Branch row = branch;
+    if (mirrors.isDue(branch)) {
+      mirrors.check(branch, stamp, false, deadline);
+      // This check, or another at the same time, may have quarantined it.
+      row = Objects.requireNonNullElse(BranchRef.of(branch).in(catalog.view()), branch);
+    }
+    if (Quarantine.covers(row) && stamp > row.getQuarantinedAbove()) {
       catalog.refreshIfReachable(deadline.within(QUARANTINE_REFRESH_MILLIS));
       Quarantine.requireWhole(branch(BranchRef.of(branch), deadline), stamp);
+    }
+  }
+
+  /** For work that rests on all shards of the branch's mirrors. See {@link MirrorChecks}. */
+  public void checkMirrors(Branch branch, long stamp, Deadline deadline) {
+    if (mirrors.isDue(branch) && !mirrors.check(branch, stamp, true, deadline)) {
+      if (BranchRef.of(branch).in(catalog.view()) instanceof Branch row) {
+        Quarantine.requireWhole(row, stamp);
+      }
+      throw MirrorChecks.wentBack();
     }
   }
 

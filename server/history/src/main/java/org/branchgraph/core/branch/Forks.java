@@ -76,6 +76,7 @@ public record Forks(Gateway gateway) {
                 BranchRef.requested(request.getParent(), request.getParentGeneration()), deadline);
     Branch parent = Pins.holderOf(gateway.catalog().view(), asked, request.getAt());
     Layer point = closedAt(parent, request.getAt(), deadline);
+    gateway.views().checkMirrors(parent, point.stamp(), deadline);
     if (parent.getMirror()) {
       overtake(caller, request, parent, point.stamp(), deadline);
     }

@@ -165,9 +165,11 @@ public final class Snapshots {
       catalog = requireRetained(read, deadline);
     }
     for (Snapshot snapshot : read) {
-      if (!branch(catalog, snapshot.getBranch()).getMirror()) {
+      Branch branch = branch(catalog, snapshot.getBranch());
+      if (!branch.getMirror()) {
         gateway.views().requirePast(snapshot.getStamp());
       }
+      gateway.views().checkMirrors(branch, snapshot.getStamp(), deadline);
     }
     T result = work.apply(catalog);
     requireRetained(read, deadline);
@@ -182,8 +184,12 @@ public final class Snapshots {
           describe(branch(catalog, lost.getBranch()), lost.getStamp())
               + " is past retention; a tag keeps a stamp for longer");
     }
-    read.forEach(
-        each -> Quarantine.requireWhole(branch(catalog, each.getBranch()), each.getStamp()));
+    for (Snapshot each : read) {
+      Branch branch = branch(catalog, each.getBranch());
+      if (!Quarantine.isAcceptedWithFork(catalog, branch, each.getStamp())) {
+        Quarantine.requireWhole(branch, each.getStamp());
+      }
+    }
     return catalog;
   }
 

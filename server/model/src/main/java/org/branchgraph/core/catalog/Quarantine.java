@@ -2,6 +2,8 @@ package org.branchgraph.core.catalog;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -48,6 +50,25 @@ public final class Quarantine {
     }
   }
 
+  /** As {@link #impose}, for only the branches that inherit a mirror's damaged snapshot. */
+  public static void imposeBelowMirrors(Catalog.Update update, Map<Shard, Long> kept) {
+    RevivedMirrors shards = new RevivedMirrors(update.unguarded(), kept);
+    List<Branch> writable = update.branches().filter(each -> !each.getMirror()).toList();
+    ListMultimap<Integer, Branch> forks = Multimaps.index(writable, Branch::getParent);
+    Deque<Branch> damaged = new ArrayDeque<>(writable);
+    damaged.removeIf(each -> !isForkOfDamaged(update.unguarded(), shards, each));
+    while (damaged.poll() instanceof Branch branch) {
+      update.put(branch.toBuilder().setQuarantinedAbove(NO_STAMP));
+      damaged.addAll(forks.get(branch.getId()));
+    }
+  }
+
+  private static boolean isForkOfDamaged(CatalogView catalog, RevivedMirrors shards, Branch fork) {
+    return catalog.branch(fork.getParent()) instanceof Branch parent
+        && parent.getMirror()
+        && shards.mayLack(parent, fork.getSettledAt());
+  }
+
   private static boolean isSpool(Branch layer) {
     return layer.getMirror() && layer.getEpoch() == 0 && layer.getDeletedAt() == 0;
   }
@@ -66,9 +87,7 @@ public final class Quarantine {
       long inherited = known.getOrDefault(each.getParent(), NO_LOSS);
       boolean copyIsPartial =
           (each.getRestoredAt() != 0 && own < each.getSettledAt())
-              || (catalog.branch(each.getParent()) instanceof Branch parent
-                  && parent.getMirror()
-                  && shards.mayLack(parent, each.getSettledAt()));
+              || isForkOfDamaged(catalog, shards, each);
       long stamp = inherited < each.getForkedAt() ? inherited : Math.max(own, each.getForkedAt());
       known.put(each.getId(), copyIsPartial ? NO_STAMP : Math.max(NO_STAMP, stamp));
     }
@@ -78,6 +97,17 @@ public final class Quarantine {
   public static void accept(Catalog.Update update, Branch branch) {
     update.put(branch.toBuilder().clearQuarantinedAbove());
     update.remove(Table.PINS, branch.getId() + PIN);
+  }
+
+  /** A mirror that a sync has replaced cannot be accepted itself, but its forks still need it. */
+  public static boolean isAcceptedWithFork(CatalogView catalog, Branch mirror, long stamp) {
+    return covers(mirror)
+        && mirror.getMirror()
+        && mirror.getDeletedAt() != 0
+        && catalog
+            .branches()
+            .filter(fork -> fork.getParent() == mirror.getId() && fork.getForkedAt() == stamp)
+            .anyMatch(fork -> !fork.getMirror() && !covers(fork));
   }
 
   public static boolean covers(Branch branch) {

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source is put back from snapshots of its running machines, with or without their memory. */
 class RunningCopiesTest {
-  private static final SimSpec SPREAD =
+  static final SimSpec SPREAD =
       SimSpec.of(2).withShards(4, 1).withRules(rules -> rules.setReplicas(1).setBalance(false));
 
   private static final Table<OwnTimelines> TIMELINES =

@@ -1,0 +1,210 @@
+package org.branchgraph.core.view;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import static org.branchgraph.core.shard.route.Router.Patience.HEDGED;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.SentMarks;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.shard.route.Router;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one lane from reading a mirror on a shard that is older than the catalog. See {@link
+ * ShardMarks}.
+ *
+ * <p>A shard serves a snapshot only once a replica has shown the mark of the sync that brought it.
+ * Any replica will do, so a node that is cut off can ask its own. If that lacks the mark the leader
+ * decides, and a loss quarantines the mirror and its forks. Answers are kept for the clock's era.
+ */
+public final class MirrorChecks {
+  private static final int BRANCHES_REMEMBERED = 1 << 16;
+  private static final long REFRESH_MILLIS = 1000;
+
+  private final Rpc rpc;
+  private final Router router;
+  private final Catalog catalog;
+  private final Clock clock;
+
+  /** The highest mark that each shard has shown. */
+  private final Int2LongMap shown = new Int2LongOpenHashMap();
+
+  /** The branches whose ancestors need no more checks, each with the version that made its row. */
+  private final Int2LongMap cleared = new Int2LongOpenHashMap();
+
+  private long era;
+  private @Nullable SentMarks marks;
+  private long marksVersion;
+
+  public MirrorChecks(Rpc rpc, Router router, Catalog catalog, Clock clock) {
+    this.rpc = rpc;
+    this.router = router;
+    this.catalog = catalog;
+    this.clock = clock;
+    cleared.defaultReturnValue(-1);
+  }
+
+  /** Whether the branch needs a {@link #check}. Never waits. */
+  boolean isDue(Branch branch) {
+    followEra();
+    return branch.getMirror() || !isCleared(branch);
+  }
+
+  static Failure wentBack() {
+    return UNAVAILABLE.because("a shard has gone back in time; try again");
+  }
+
+  /**
+   * Checks the mirrors among the branch and its ancestors. False if that has put a loss on record.
+   *
+   * @param everyShard otherwise those out of reach are left to {@link #beforeRead}
+   */
+  boolean check(Branch branch, long stamp, boolean everyShard, Deadline deadline) {
+    long began = era;
+    CatalogView map = catalog.view();
+    Walk walk = new Walk(map, everyShard, deadline);
+    if (branch.getMirror()) {
+      walk.check(branch, settledAt(branch, stamp));
+    }
+    List<Branch> line = new ArrayList<>();
+    Branch child = branch;
+    while (!isCleared(child) && map.branch(child.getParent()) instanceof Branch parent) {
+      line.add(child);
+      if (parent.getMirror()) {
+        walk.check(parent, child.getSettledAt());
+      }
+      child = parent;
+    }
+    if (cleared.size() > BRANCHES_REMEMBERED) {
+      cleared.clear();
+    }
+    if (walk.whole && !walk.skipped && began == clock.era()) {
+      line.forEach(each -> cleared.put(each.getId(), each.getCreatedIn()));
+    }
+    return walk.whole;
+  }
+
+  /** One check's way through a branch's mirrors. */
+  private final class Walk {
+    private final CatalogView map;
+    private final boolean everyShard;
+    private final Deadline deadline;
+    private boolean whole = true;
+    private boolean skipped;
+
+    Walk(CatalogView map, boolean everyShard, Deadline deadline) {
+      this.map = map;
+      this.everyShard = everyShard;
+      this.deadline = deadline;
+    }
+
+    void check(Branch mirror, long settledAt) {
+      List<Shard> shards = new ArrayList<>(map.shardsOf(mirror.getId()));
+      shards.removeIf(shard -> hasShown(shard, settledAt));
+      if (!everyShard) {
+        skipped |=
+            shards.removeIf(each -> router.members(each.getId()).stream().noneMatch(rpc::reaches));
+      }
+      whole &= shards.isEmpty() || ask(mirror.getId(), shards, settledAt, deadline);
+    }
+  }
+
+  /** For each request to a shard, of which the position is any that the request reads. */
+  void beforeRead(int layer, long settledAt, int shard, long position, Deadline deadline) {
+    CatalogView map = catalog.view();
+    if (map.branch(layer) instanceof Branch branch && branch.getMirror()) {
+      followEra();
+      Shard listed = map.shardAt(position);
+      // A node that is cut off may know of a split that its catalog lacks.
+      Shard row = listed.getId() == shard ? listed : listed.toBuilder().setId(shard).build();
+      if (!hasShown(row, settledAt) && !ask(layer, List.of(row), settledAt, deadline)) {
+        throw wentBack();
+      }
+    }
+  }
+
+  private void followEra() {
+    if (era != clock.era()) {
+      era = clock.era();
+      shown.clear();
+      cleared.clear();
+    }
+  }
+
+  private boolean isCleared(Branch branch) {
+    return branch.getParent() == 0 || cleared.get(branch.getId()) == branch.getCreatedIn();
+  }
+
+  /** That of the first snapshot from the stamp on, or else of the last. */
+  private static long settledAt(Branch mirror, long stamp) {
+    long settledAt = 0;
+    for (Published each : mirror.getPublishedList()) {
+      settledAt = each.getSettledAt();
+      if (each.getStamp() >= stamp) {
+        break;
+      }
+    }
+    return settledAt;
+  }
+
+  /** The catalog expects less after a recorded loss, and of what an earlier release received. */
+  private boolean hasShown(Shard shard, long settledAt) {
+    long mark = shown.get(shard.getId());
+    return mark >= settledAt || mark >= expectedOf(shard);
+  }
+
+  private long expectedOf(Shard shard) {
+    CatalogView map = catalog.view();
+    if (marks == null || marksVersion != map.version()) {
+      marksVersion = map.version();
+      marks = new SentMarks(map);
+    }
+    return marks.expectedOf(shard);
+  }
+
+  private boolean ask(int layer, List<Shard> shards, long settledAt, Deadline deadline) {
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    var answers =
+        Promise.awaitAll(
+            shards.stream()
+                .map(Shard::getId)
+                .map(
+                    id -> router.startReplicaCall(id, ShardCalls.STATUS, request, deadline, HEDGED))
+                .toList());
+    if (catalog.isInReach()) {
+      // A mark may be from after a loss, of which this node must then know.
+      catalog.refreshIfReachable(deadline.halfWithin(REFRESH_MILLIS));
+    }
+    for (int i = 0; i < shards.size(); i++) {
+      int id = shards.get(i).getId();
+      shown.put(id, Math.max(shown.get(id), answers.get(i).getSent()));
+    }
+    List<Shard> behind = shards.stream().filter(each -> !hasShown(each, settledAt)).toList();
+    return behind.isEmpty()
+        || new ShardMarks(router, catalog, clock)
+            .mark(
+                map -> map.shardsOf(layer).stream().filter(each -> isIn(behind, each)),
+                0,
+                deadline);
+  }
+
+  /** By position, since they may have been split meanwhile. */
+  private static boolean isIn(List<Shard> shards, Shard part) {
+    return shards.stream()
+        .anyMatch(each -> each.getFrom() < part.getTo() && part.getFrom() < each.getTo());
+  }
+}
