@@ -15,6 +15,6 @@ A commit that had only been undone then vanished, and a base with it.
 
 **A difference that is no bug.** One history had `(bases differ)` conflicts that its twin lacked. A fork had made an entity, which was collected and pruned before any other branch saw it, and later put the id again with the same values.
 Of a later merge's two bases, one had the new entity and one had none, so they did differ. Any entity that only one base has gives that conflict, also without collection (`MergeHistoryTest`). In the twin, merges had carried the old garbage into the other base, and its values agreed by chance.
-The twins now allow this label on an id that was used again after its collection, and nowhere else.
+The twins now allow this label only on the type, props and content of an id that was put after its remains were pruned, and only where the sides differ. A put on remains is an update, and must merge as its twin does.
 
 Letting a base that lacks the entity have no say would end the conflict, but misses one where that base had deleted it and both sides made it anew. A merge of the bases, as in Git, needs their own bases, which may be gone.

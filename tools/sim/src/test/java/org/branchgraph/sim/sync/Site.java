@@ -201,11 +201,14 @@ final class Site {
 
   /** Whether {@code main} still stores what the collector left of the entity. */
   boolean hasRemainsOf(String id) {
+    return hasRemainsOf("main", id);
+  }
+
+  boolean hasRemainsOf(String name, String id) {
     Gateway gateway = cluster.node(0).gateway();
-    View main =
+    View view =
         Snapshots.view(
-            gateway.catalog().view(),
-            Snapshots.of(branch("main").id(), branch("main").latestStamp()));
+            gateway.catalog().view(), Snapshots.of(branch(name).id(), branch(name).latestStamp()));
     List<Span> header = List.of(Spans.of(Keys.header(id)));
     return world
         .lane()
@@ -215,7 +218,7 @@ final class Site {
                 Remains.anyIn(
                     gateway
                         .reader()
-                        .readStored(main, header, 0, false, gateway.lane().deadline(5000))
+                        .readStored(view, header, 0, false, gateway.lane().deadline(5000))
                         .getFirst()))
         .await();
   }

@@ -49,7 +49,7 @@ final class Twins {
   private final List<Place> places;
   private final List<String> steps = new ArrayList<>();
 
-  /** Ids that were used again after their collection, which for the twin was an update. */
+  /** Ids that were used again after their remains were pruned. For the twin that was an update. */
   private final Set<String> madeAgain = new HashSet<>();
 
   private int names;
@@ -295,9 +295,10 @@ final class Twins {
       // A base may lack such an entity, where the twin's has the old one with the same values.
       assertThat(Sets.difference(conflicts, twins))
           .as("beyond the twin's %s", twins)
-          .allMatch(
-              extra ->
-                  madeAgain.contains(extra.getId()) && extra.getBase().equals("(bases differ)"));
+          .allMatch(extra -> madeAgain.contains(extra.getId()))
+          .allMatch(extra -> Set.of("type", "prop", "content").contains(extra.getKind()))
+          .allMatch(extra -> extra.getBase().equals("(bases differ)"))
+          .allMatch(extra -> !extra.getSource().equals(extra.getTarget()));
       for (MergeConflict extra : Sets.difference(twins, conflicts)) {
         boolean isGarbage =
             Stream.of(twinSource, target)
@@ -359,7 +360,7 @@ final class Twins {
                   };
               for (int left = world.random().nextInt(1, 4); left > 0; left--) {
                 if (varied && world.chance(0.25)) {
-                  putOnce(branch, graph, twin, editor);
+                  putOnce(place, branch, graph, twin, editor);
                 } else {
                   editOnce(graph, editor);
                 }
@@ -378,7 +379,7 @@ final class Twins {
    * create one id, since garbage that is pruned conflicts with nothing. A collected entity that had
    * links is not put, since only the twin would show them.
    */
-  private void putOnce(String branch, Graph graph, Graph twin, Edits editor) {
+  private void putOnce(Place place, String branch, Graph graph, Graph twin, Edits editor) {
     String id =
         world.chance(0.7)
             ? branch + "-" + world.random().nextInt(POOL)
@@ -386,7 +387,9 @@ final class Twins {
     int value = world.random().nextInt(3);
     if (!id.equals("root")
         && (graph.entities().containsKey(id) || twin.arcsAt(id, false, "to").isEmpty())) {
-      if (!graph.entities().containsKey(id) && twin.entities().containsKey(id)) {
+      if (!graph.entities().containsKey(id)
+          && twin.entities().containsKey(id)
+          && !place.site.hasRemainsOf(branch, id)) {
         madeAgain.add(id);
       }
       editor.put(id, "Type" + value, Map.of("flow", value), ByteString.copyFromUtf8("#" + value));
