@@ -48,3 +48,6 @@ The calls, from Python, with three nodes and the client on four heavily shared c
 | From a commit to its watcher | 37 ms | 95 ms |
 
 A watch asks every shard of its branch each time. That has not been timed on hundreds of shards.
+
+Reading `.changes` of every commit in a log took a diff for each. The Python client now fetches those of 50 neighbours as a watch would. For 1,000 small commits, in three alternating runs, that took 1.1, 0.87 and 0.87 s instead of 15.3, 12.8 and 10.5.
+Whoever wants only the newest commit's changes pays for all 50: 46 to 65 ms, the log included. Java's client still takes a diff for each.

@@ -3,6 +3,7 @@
 import signal
 import uuid
 from itertools import islice
+from unittest.mock import patch
 
 import pandas as pd
 import pytest
@@ -18,6 +19,7 @@ from branchgraph import (
     MergeConflict,
     NotFound,
 )
+from branchgraph._nodes import Nodes
 
 
 def set_flow(branch: Branch, flow: int, message: str | None = None) -> int:
@@ -51,6 +53,19 @@ def test_every_way_to_commit_takes_a_message(branch: Branch) -> None:
         branch.changes(first + 1)
     with pytest.raises(InvalidArgument, match="4,096"):
         set_flow(branch, 6, "x" * 5000)
+
+
+def test_the_changes_of_a_log_are_fetched_in_batches(branch: Branch) -> None:
+    stamps = [set_flow(branch, value) for value in range(10, 130)]
+    log = list(branch.log(since=stamps[0]))
+
+    with patch.object(Nodes, "call", autospec=True, side_effect=Nodes.call) as call:
+        changes = [commit.changes for commit in log]
+
+    assert call.call_count < len(log) * 3  # A diff takes three, and a slow node cuts a batch short.
+    assert changes == [list(branch.changes(stamp)) for stamp in stamps[:0:-1]]
+    assert [each.changes for each in branch.log(id="a", limit=3)] == changes[:3]
+    assert [each.changes for each in branch.log(author=log[0].author, limit=3)] == changes[:3]
 
 
 def test_a_commit_too_large_for_the_log_still_has_its_changes(branch: Branch) -> None:

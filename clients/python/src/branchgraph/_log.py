@@ -3,13 +3,13 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from time import sleep
 from typing import NamedTuple
 
 from branchgraph import _compare
 from branchgraph._compare import EntityChange, LinkChange
-from branchgraph._errors import Unavailable
+from branchgraph._errors import Expired, Unavailable
 from branchgraph._nodes import Nodes
 from branchgraph.v1 import commits_pb2 as pb
 from branchgraph.v1.compare_pb2 import Selection
@@ -18,6 +18,7 @@ Changes = Iterator[EntityChange | LinkChange]
 
 _PAGE_FIRST = 100
 _PAGE_MAX = 1000
+_CHANGES_AT_ONCE = 50
 _OUTAGE_PAUSE_SECONDS = 0.5
 _EPOCH = datetime.fromtimestamp(0, timezone.utc)
 
@@ -51,7 +52,10 @@ class Log(NamedTuple):
         while limit != 0:
             request.limit = size if limit is None else min(limit, _PAGE_MAX)
             page = self.nodes.call("Commits/Log", request, pb.LogPage)
-            yield from map(self._commit, page.commits)
+            # One entity's commits are no neighbours in the log.
+            at_once = 1 if request.id else _CHANGES_AT_ONCE
+            for start in range(0, len(page.commits), at_once):
+                yield from self._neighbours(page.commits[start : start + at_once], request.author)
             if not page.HasField("rest"):
                 return
             request, size = page.rest, _PAGE_MAX
@@ -65,17 +69,40 @@ class Log(NamedTuple):
             except Unavailable:
                 sleep(_OUTAGE_PAUSE_SECONDS)
             else:
-                yield from map(self._commit, page.commits)
+                yield from (_commit(info, self.changes_of) for info in page.commits)
                 request = page.rest
 
     def changes(self, stamp: int) -> Changes:
         request = pb.GetCommitRequest(branch=self.branch, stamp=stamp)
         return self.changes_of(self.nodes.call("Commits/GetCommit", request, pb.CommitInfo))
 
-    def _commit(self, info: pb.CommitInfo) -> Commit:
-        time = _EPOCH + timedelta(microseconds=info.unix_micros)
-        changes = partial(self.changes_of, info)
-        return Commit(info.stamp, time, info.author or None, info.message, changes)
+    def _neighbours(self, newest_first: list[pb.CommitInfo], author: str) -> Iterator[Commit]:
+        """The first of these commits that is asked for its changes fetches those of all."""
+
+        @cache
+        def with_changes() -> dict[int, pb.CommitInfo]:
+            request = pb.LogRequest(
+                branch=self.branch,
+                since=newest_first[-1].stamp_before,
+                author=author,
+                follow=True,
+                limit=len(newest_first),
+            )
+            try:
+                page = self.nodes.call("Commits/Log", request, pb.LogPage)
+            except Expired:  # That may hold only for the oldest of them.
+                return {}
+            return {info.stamp: info for info in page.commits}
+
+        def read(info: pb.CommitInfo) -> Changes:
+            return self.changes_of(with_changes().get(info.stamp, info))
+
+        return (_commit(info, read) for info in newest_first)
+
+
+def _commit(info: pb.CommitInfo, read_changes: Callable[[pb.CommitInfo], Changes]) -> Commit:
+    time = _EPOCH + timedelta(microseconds=info.unix_micros)
+    return Commit(info.stamp, time, info.author or None, info.message, partial(read_changes, info))
 
 
 def changes_of(nodes: Nodes, branch: str, commit: pb.CommitInfo) -> Changes:
