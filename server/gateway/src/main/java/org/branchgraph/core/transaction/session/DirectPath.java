@@ -67,10 +67,7 @@ public final class DirectPath {
 
   Promise<List<Page>> fetchInherited(
       Branch branch, List<Span> spans, int limit, Deadline deadline) {
-    List<Layer> below = reader.below(router.map(), branch);
-    return router
-        .lane()
-        .spawn(() -> reader.inherited(below, spans, limit, false, deadline).await());
+    return reader.fetchInherited(reader.below(router.map(), branch), spans, limit, deadline);
   }
 
   void serve(
