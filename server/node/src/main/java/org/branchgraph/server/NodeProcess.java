@@ -191,7 +191,6 @@ public final class NodeProcess {
     metrics.gauge("inherited_limit_bytes", "Most kept of inherited data", settings::inheritedBytes);
     metrics.total("write_stall_seconds", "Writers' waits for the store", store::stalledSeconds);
     metrics.total("remote_reads", "Reads sent to other nodes", node::remoteReads);
-    metrics.total("direct_requests", "Requests served by the direct path", node::directRequests);
     metrics.total("packets_received", "From peers and clients", new PacketCount()::received);
     new ShardMetrics(node).register(metrics);
     node.reportRefusals(metrics::refusals);

@@ -70,10 +70,6 @@ public final class SimNode implements Server {
     return Invariants.present(node, "a node that was started").gateway();
   }
 
-  public long directRequests() {
-    return Invariants.present(node, "a node that was started").directRequests();
-  }
-
   /** For its later starts. */
   public void warmUpWith(WarmUp next) {
     warmUp = next;

@@ -143,11 +143,6 @@ public final class Node {
     return gates.stream().mapToLong(gate -> gate.gateway().router().remoteReads()).sum();
   }
 
-  /** Any thread may ask. */
-  public long directRequests() {
-    return gates.stream().mapToLong(gate -> gate.gateway().sessions().directRequests()).sum();
-  }
-
   /** Fails until the node has joined. */
   public CompletableFuture<Figures> figures() {
     return control.submit(

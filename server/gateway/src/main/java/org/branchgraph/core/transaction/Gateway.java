@@ -21,7 +21,6 @@ import org.branchgraph.core.transaction.commit.ReplicaRoom;
 import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.ShardWindows;
 import org.branchgraph.core.transaction.commit.StartQueue;
-import org.branchgraph.core.transaction.session.DirectPath;
 import org.branchgraph.core.transaction.session.QueryEngine;
 import org.branchgraph.core.transaction.session.Referrals;
 import org.branchgraph.core.transaction.session.Sessions;
@@ -70,16 +69,6 @@ public final class Gateway {
     Fallbacks fallbacks = new Fallbacks(rpc, router, catalog);
     ShardWindows shardWindows = new ShardWindows(router);
     AddWindows addWindows = new AddWindows(rpc.lane());
-    Committer.Factory committers =
-        new Committer.Factory(
-            router,
-            clock,
-            views,
-            outcomes,
-            new Coordinator(rpc, outcomes),
-            new ReplicaRoom(rpc, router, heap),
-            shardWindows,
-            addWindows);
     transactions =
         new Transactions(
             rpc.lane(),
@@ -93,7 +82,15 @@ public final class Gateway {
                 router,
                 fallbacks,
                 new RollCall(fallbacks, clock)),
-            committers);
+            new Committer.Factory(
+                router,
+                clock,
+                views,
+                outcomes,
+                new Coordinator(rpc, outcomes),
+                new ReplicaRoom(rpc, router, heap),
+                shardWindows,
+                addWindows));
     Referrals referrals = new Referrals(rpc, router, catalog, fallbacks);
     sessions =
         new Sessions(
@@ -102,7 +99,6 @@ public final class Gateway {
             referrals,
             new TimeChecks(rpc, catalog, clock, referrals),
             new Resolver(catalog, views, outcomes),
-            new DirectPath(router, views, reader, committers),
             transactions,
             new StartQueue(
                 rpc.lane(), new LaneShares(rpc.lane(), recentUsers), shardWindows, addWindows),

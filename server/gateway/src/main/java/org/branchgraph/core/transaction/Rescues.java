@@ -56,18 +56,6 @@ public final class Rescues {
     this.transaction = transaction;
   }
 
-  /** Whether any entity's flag is among these records. */
-  public static boolean areNeededFor(List<Page> pages) {
-    for (Page page : pages) {
-      for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
-        if (isFlag(record)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   /** Rescues each entity whose flag is among these records. */
   public void rescue(Collection<Page> pages) {
     if (!transaction.holdsWhatItReads()) {

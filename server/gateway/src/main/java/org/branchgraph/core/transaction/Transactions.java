@@ -211,12 +211,6 @@ public final class Transactions {
     return transaction;
   }
 
-  /** As {@link #begin} for a client's transaction; null if that might wait or refuse. */
-  public @Nullable Transaction beginAtOnce(Begin begin, Transaction.Kind kind, Deadline deadline) {
-    Branch branch = views.branchAtOnce(begin);
-    return branch == null ? null : open(branch, begin, kind, deadline);
-  }
-
   private Transaction open(Branch branch, Begin begin, Transaction.Kind kind, Deadline deadline) {
     Transaction transaction =
         new Transaction(

@@ -35,7 +35,6 @@ import org.branchgraph.core.shard.ScanLayerRequest;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.route.Router;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one layer as it is stored, tombstones included. It spreads a read over the layer's shards,
@@ -82,8 +81,13 @@ public final class LayerReader {
       int limit,
       boolean content,
       Deadline deadline) {
-    LayerPages found = content ? null : getHere(layer, stamp, recent, spans, limit, deadline);
-    if (found != null) {
+    int shard = router.shardToRead(router.map(), spans.getFirst().position(layer));
+    Replica replica = content ? null : router.replicaHere(shard);
+    LayerPages found =
+        replica == null ? null : replica.reads().get(layer, stamp, recent, spans, limit);
+    if (found != null
+        && found.forgottenIn() <= router.map().version()
+        && deadline.account().tryCover(Pages.weight(found.pages()))) {
       return found;
     }
     GetRequest.Builder request =
@@ -94,20 +98,6 @@ public final class LayerReader {
             .setLimit(limit)
             .setContent(content);
     return get(request.build(), spans, deadline, IMPATIENT);
-  }
-
-  /** The same without content, if this lane's own replica can answer at once. */
-  public @Nullable LayerPages getHere(
-      int layer, long stamp, boolean recent, List<Span> spans, int limit, Deadline deadline) {
-    int shard = router.shardToRead(router.map(), spans.getFirst().position(layer));
-    Replica replica = router.replicaHere(shard);
-    LayerPages found =
-        replica == null ? null : replica.reads().get(layer, stamp, recent, spans, limit);
-    return found != null
-            && found.forgottenIn() <= router.map().version()
-            && deadline.account().tryCover(Pages.weight(found.pages()))
-        ? found
-        : null;
   }
 
   /**

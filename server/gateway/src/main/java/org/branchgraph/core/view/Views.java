@@ -7,7 +7,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.List;
 import java.util.Objects;
-import org.branchgraph.api.Begin;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -65,26 +64,6 @@ public final class Views {
       throw NOT_FOUND.because(name + " has been deleted");
     }
     return branch;
-  }
-
-  /**
-   * The branch, if the transaction can begin on its present without a wait or a question to
-   * anybody. That is the usual case of {@link #branch}, {@link #requireWhole} and {@link
-   * #requireIssued}.
-   */
-  public @Nullable Branch branchAtOnce(Begin begin) {
-    Branch branch =
-        BranchRef.requested(begin.getBranch(), begin.getGeneration()).in(catalog.view());
-    return branch != null
-            && branch.getDeletedAt() == 0
-            && !branch.getMirror()
-            && !Quarantine.covers(branch)
-            && !mirrors.isDue(branch)
-            && begin.getAt() == 0
-            && isIssued(begin.getAfter())
-            && isIssued(begin.getOwnLast())
-        ? branch
-        : null;
   }
 
   /** Asks the catalog only if this node's copy says no. The shards see to a yes that is too old. */
@@ -245,19 +224,10 @@ public final class Views {
     }
   }
 
-  /** Whether {@link #requireIssued} returns at once. */
-  public boolean isIssued(long stamp) {
-    return stamp == 0 || isPast(stamp);
-  }
-
-  public boolean isPast(long stamp) {
-    return stamp > 0 && stamp <= clock.now() + Stamps.MILLISECOND;
-  }
-
   /** For a client's stamp, which must not take a shard ahead of the clock. */
   public void awaitPast(long stamp, Deadline deadline) {
     requirePast(stamp);
-    for (int tries = 0; !isPast(stamp); tries++) {
+    for (int tries = 0; stamp > clock.now() + Stamps.MILLISECOND; tries++) {
       deadline.backOff(tries, aheadOfClock(stamp));
     }
   }

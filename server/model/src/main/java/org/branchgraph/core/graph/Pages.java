@@ -72,16 +72,6 @@ public final class Pages {
     return COPIES * bytes(pages);
   }
 
-  /** Whether each has all of its span. */
-  public static boolean areWhole(List<Page> pages) {
-    for (int i = 0; i < pages.size(); i++) {
-      if (!pages.get(i).isLast()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   public static long bytes(List<Page> pages) {
     long bytes = 0;
     for (int i = 0; i < pages.size(); i++) {

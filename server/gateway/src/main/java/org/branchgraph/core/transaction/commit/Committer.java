@@ -12,7 +12,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
@@ -23,12 +22,10 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
-import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.CommitRequest;
-import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Stamped;
 import org.branchgraph.core.shard.route.Bundles;
@@ -107,11 +104,20 @@ public final class Committer {
   }
 
   public long commit(CommitRequest.Builder whole, Caller author) {
+    whole.setToken(author.token());
+    attempts = Math.max(attempts, Attempt.beforeFirstOf(whole.getClaim()));
     for (int tries = 0; ; tries++) {
+      if (clock.isAgreed()) {
+        whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);
+      }
       long beganNanos = router.lane().nanos();
       try {
         return router.routed(
-            deadline, map -> attempt(map, nextAttempt(whole, author, map), author.user()));
+            deadline,
+            map -> {
+              permit(author, map, whole);
+              return attempt(map, whole.setAttempt(++attempts).build(), author.user());
+            });
       } catch (Failure failure) {
         if (failure.kind() == UNORDERED) {
           placeAfterAllAcknowledged(whole, tries, (router.lane().nanos() - beganNanos) / 1_000_000);
@@ -120,61 +126,6 @@ public final class Committer {
         }
         deadline.backOff(tries, failure);
       }
-    }
-  }
-
-  /**
-   * As {@link #commit}, for a small commit that lies on one shard, which this lane leads. It does
-   * not wait, and starts a fiber only if the first attempt fails. If it throws, it has sent
-   * nothing.
-   */
-  public Promise<Long> commitOn(Replica leader, CommitRequest.Builder whole, Caller author) {
-    requireTimeToSend();
-    CommitRequest first = nextAttempt(whole, author, router.map());
-    Promise<Long> stamp = new Promise<>();
-    router
-        .sendHere(leader.id(), ShardCalls.COMMIT, first, router.oneTry(deadline, 0, first))
-        .onDone(
-            reply -> {
-              if (reply.failure() == null) {
-                stamp.complete(reply.await().getStamp());
-                return;
-              }
-              Share sent = new Share(leader.id(), first);
-              Lane lane = router.lane();
-              // Queued, since the replica may be in the middle of losing its lead.
-              lane.execute(() -> stamp.follow(lane.spawn(() -> goOn(sent, reply, whole, author))));
-            });
-    return stamp;
-  }
-
-  private long goOn(
-      Share sent, Promise<Stamped> failed, CommitRequest.Builder whole, Caller author) {
-    try {
-      return conclude(Attempt.of(sent.request()), List.of(sent), List.of(failed));
-    } catch (Failure failure) {
-      if (!Set.of(UNORDERED, LOCKED, WRONG_REPLICA, Failure.Kind.WRONG_SHARD)
-          .contains(failure.kind())) {
-        throw failure;
-      }
-      deadline.backOff(0, failure);
-    }
-    retried = true;
-    return commit(whole, author);
-  }
-
-  private CommitRequest nextAttempt(CommitRequest.Builder whole, Caller author, CatalogView map) {
-    if (clock.isAgreed()) {
-      whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);
-    }
-    permit(author, map, whole);
-    attempts = Math.max(attempts, Attempt.beforeFirstOf(whole.getClaim())) + 1;
-    return whole.setToken(author.token()).setAttempt(attempts).build();
-  }
-
-  private void requireTimeToSend() {
-    if (deadline.passed()) {
-      throw UNAVAILABLE.because("the commit could not be sent in time; try again");
     }
   }
 
@@ -261,7 +212,9 @@ public final class Committer {
   private long send(List<Share> parts) {
     // Send nothing until every shard has a leader, so that a minority's refusal is certain.
     String[] leaders = leadersOf(parts);
-    requireTimeToSend();
+    if (deadline.passed()) {
+      throw UNAVAILABLE.because("the commit could not be sent in time; try again");
+    }
     List<Bundles.Call<CommitRequest>> calls = new ArrayList<>(leaders.length);
     for (int i = 0; i < leaders.length; i++) {
       calls.add(new Bundles.Call<>(leaders[i], parts.get(i).shard(), parts.get(i).request()));

@@ -38,16 +38,6 @@ record GetSpans(List<Span> entities, BitSet known, List<Span> recent) {
     return new GetSpans(entities, known, recent);
   }
 
-  /** The entities, and then the recent links. */
-  List<Span> ofOwnLayer() {
-    if (recent.isEmpty()) {
-      return entities;
-    }
-    List<Span> all = new ArrayList<>(entities);
-    all.addAll(recent);
-    return all;
-  }
-
   /** The most records to take from each span. */
   int limit() {
     return Math.max(ENTITY_RECORDS_MIN, GraphReader.PAGE_RECORDS / entities.size());

@@ -90,12 +90,9 @@ final class HeldLinks {
     if (snapshot.stamp() >= held.getStamp()) {
       return newer(recent, first);
     }
-    return isAheadOf(held, snapshot.stamp()) ? undone(recent, held.getStamp()) : Pages.EMPTY;
-  }
-
-  /** Whether the held list may have changes that a snapshot at the stamp lacks. */
-  static boolean isAheadOf(LinksVersion held, long stamp) {
-    return stamp < held.getStamp() && stamp < held.getUnchangedSince();
+    return snapshot.stamp() >= held.getUnchangedSince()
+        ? Pages.EMPTY
+        : undone(recent, held.getStamp());
   }
 
   private @Nullable Page newer(Span recent, Page first) {

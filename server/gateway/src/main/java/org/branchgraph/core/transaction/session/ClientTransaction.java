@@ -23,7 +23,6 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.LaneShares;
 import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.transaction.Transaction;
@@ -73,7 +72,6 @@ final class ClientTransaction {
   private long bytes;
   private boolean endsAfterProps;
   private boolean ageUnknown;
-  private boolean paid;
   private boolean busy;
   private boolean over;
 
@@ -112,18 +110,6 @@ final class ClientTransaction {
     return lateCommits > 0;
   }
 
-  Caller caller() {
-    return caller;
-  }
-
-  boolean isBusy() {
-    return busy;
-  }
-
-  boolean hasEdits() {
-    return edits > 0;
-  }
-
   boolean isOver() {
     return over;
   }
@@ -143,9 +129,12 @@ final class ClientTransaction {
     if (busy) {
       throw INVALID_ARGUMENT.because("a transaction takes one request at a time");
     }
-    Account requests = beginRequest();
-    try {
-      payFor(request, requests);
+    busy = true;
+    try (Account requests = account.forRequest()) {
+      if ((transaction == null && !account.tryTake(Weights.TRANSACTION))
+          || !requests.tryTake(Weights.ofOperation(request))) {
+        throw heap.shortage();
+      }
       // Before the first wait, since the edits are in memory already.
       long weight = request.getEditsCount() == 0 ? 0 : Weights.ofEdits(request.getEditsList());
       account.keep(weight);
@@ -153,92 +142,25 @@ final class ClientTransaction {
       abandonedAt = null;
       open.setDeadline(deadline.chargedTo(requests));
       buffer(open, request, weight);
-      showAsAsked(open, request);
+      if (!request.getSnapshotUnseen()) {
+        open.pinSnapshot();
+      }
+      open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
       // Read afterwards: a rollback may end the transaction while the operation waits.
       over = operateInTurn(open, request, late, reply) || over;
-      if (!request.hasCommit()) {
-        requireReadable(open);
+      if (!request.hasCommit() && open.snapshot() != 0) {
+        open.layers().requireUnerased();
+        Quarantine.requireWhole(open.layers().branch(), open.snapshot());
       }
-      describeSnapshot(open, reply);
+      long ageMillis = ageUnknown ? Long.MAX_VALUE : open.snapshotAgeMillis();
+      reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
     } catch (RuntimeException failure) {
       over = true;
       throw failure;
     } finally {
-      endRequest(requests);
+      busy = false;
+      releaseIfIdle();
     }
-  }
-
-  /** The account pays for the request until {@link #endRequest}. */
-  Account beginRequest() {
-    busy = true;
-    return account.forRequest();
-  }
-
-  /** For all but its edits. */
-  void payFor(Request request, Account requests) {
-    paid = paid || account.tryTake(Weights.TRANSACTION);
-    if (!paid || !requests.tryTake(Weights.ofOperation(request))) {
-      throw heap.shortage();
-    }
-  }
-
-  void endRequest(Account requests) {
-    requests.close();
-    busy = false;
-    releaseIfIdle();
-  }
-
-  /** Ready for a read that brings no edits; null if beginning it might wait. */
-  @Nullable Transaction readAtOnce(Request request, Deadline deadline) {
-    if (transaction == null && timeCheck.hasPassed()) {
-      transaction = transactions.beginAtOnce(request.getBegin(), kindFor(request), deadline);
-    }
-    Transaction open = transaction;
-    if (open != null) {
-      open.keepOn(account);
-      open.setDeadline(deadline);
-      showAsAsked(open, request);
-    }
-    return open;
-  }
-
-  /** Drafts the reply to such a read. If it throws, it has drafted nothing. */
-  void answerWith(Request request, Answer answer, ReplyDraft reply) {
-    Transaction open = Invariants.present(transaction, "an open transaction");
-    requireReadable(open);
-    over = ends(request, answer, reply) || over;
-    describeSnapshot(open, reply);
-  }
-
-  /** Ends a transaction without edits. False if it has yet to read, and so has no stamp to give. */
-  boolean commitNothing(ReplyDraft reply) {
-    Transaction open = transaction;
-    if (open == null || open.snapshot() == 0) {
-      return false;
-    }
-    reply.setCommitted(open.snapshot());
-    describeSnapshot(open, reply);
-    end();
-    return true;
-  }
-
-  private void showAsAsked(Transaction open, Request request) {
-    if (!request.getSnapshotUnseen()) {
-      open.pinSnapshot();
-    }
-    open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
-  }
-
-  private static void requireReadable(Transaction open) {
-    if (open.snapshot() != 0) {
-      open.layers().requireUnerased();
-      Quarantine.requireWhole(open.layers().branch(), open.snapshot());
-    }
-  }
-
-  private void describeSnapshot(Transaction open, ReplyDraft reply) {
-    long ageMillis = ageUnknown ? Long.MAX_VALUE : open.snapshotAgeMillis();
-    reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
   }
 
   private void releaseIfIdle() {
@@ -257,16 +179,12 @@ final class ClientTransaction {
     }
   }
 
-  private Transaction.Kind kindFor(Request request) {
+  private Transaction begin(Request request, Deadline deadline) {
     caller.require(Caller.Role.READER);
     boolean reads =
         (request.getLast() && request.getEditsCount() == 0 && !request.hasQuery())
             || !caller.role().includes(Caller.Role.WRITER);
-    return reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
-  }
-
-  private Transaction begin(Request request, Deadline deadline) {
-    Transaction.Kind kind = kindFor(request);
+    Transaction.Kind kind = reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
     Begin begin = request.getBegin();
     if (!begin.getStrong() && begin.getAt() == 0 && !request.hasCommit()) {
       ageUnknown = !timeCheck.passes(begin.getFreshOnly(), deadline);
@@ -421,10 +339,6 @@ final class ClientTransaction {
                   }));
     }
     return queries.serve(request, request.hasEditsSeen() ? request.getEditsSeen() : edits);
-  }
-
-  GraphReader reader() {
-    return reader(Invariants.present(transaction, "an open transaction"));
   }
 
   private GraphReader reader(Transaction open) {

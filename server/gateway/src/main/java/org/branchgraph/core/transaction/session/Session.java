@@ -16,7 +16,6 @@ import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Stamps;
@@ -50,7 +49,6 @@ public final class Session {
   private final Admission admission;
   private final Referrals referrals;
   private final Resolver resolver;
-  private final DirectPath direct;
   private final Supplier<ClientTransaction> transactions;
   private final Consumer<Session> whenClosed;
   private final Lane lane;
@@ -75,7 +73,6 @@ public final class Session {
       StartQueue starts,
       Referrals referrals,
       Resolver resolver,
-      DirectPath direct,
       Caller caller,
       Supplier<ClientTransaction> transactions,
       Consumer<ReplyBatch> client,
@@ -85,7 +82,6 @@ public final class Session {
     this.admission = admission;
     this.referrals = referrals;
     this.resolver = resolver;
-    this.direct = direct;
     this.transactions = transactions;
     this.whenClosed = whenClosed;
     this.caller = caller;
@@ -177,12 +173,11 @@ public final class Session {
   }
 
   /** One request, from its start to its reply. */
-  private final class Call implements DirectPath.Outcome {
+  private final class Call {
     private final Request request;
     private final boolean late;
     private final Deadline deadline;
     private final ReplyDraft reply;
-    private @Nullable ClientTransaction transaction;
 
     Call(Request request, boolean late, Deadline deadline) {
       this.request = request;
@@ -198,19 +193,14 @@ public final class Session {
         lane.start(this::resolve).onDone(done -> answer(done.failure()));
         return;
       }
-      ClientTransaction own;
+      ClientTransaction transaction;
       try {
-        own = transactionOf(request);
+        transaction = transactionOf(request);
       } catch (Failure refusal) {
         answer(refusal);
         return;
       }
-      transaction = own;
-      if (late) {
-        declined();
-      } else {
-        direct.serve(own, request, deadline, reply, this);
-      }
+      serveInFiber(transaction);
     }
 
     private void resolve() {
@@ -219,16 +209,13 @@ public final class Session {
       reply.setCommitted(resolver.resolve(request.getResolve(), deadline));
     }
 
-    @Override
-    public void declined() {
-      ClientTransaction own = Invariants.present(transaction, "a request's transaction");
-      lane.start(() -> own.serve(request, late, deadline, reply))
-          .onDone(done -> served(done.failure()));
+    private void serveInFiber(ClientTransaction transaction) {
+      lane.start(() -> transaction.serve(request, late, deadline, reply))
+          .onDone(done -> served(transaction, done.failure()));
     }
 
-    @Override
-    public void served(@Nullable Failure failure) {
-      if (transaction != null && transaction.isOver()) {
+    private void served(ClientTransaction transaction, @Nullable Failure failure) {
+      if (transaction.isOver()) {
         open.remove(request.getTransaction(), transaction);
       }
       if (failure == null && request.hasBegin()) {

@@ -9,7 +9,6 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.StartQueue;
@@ -24,7 +23,6 @@ public final class Sessions {
   private final Referrals referrals;
   private final TimeChecks timeChecks;
   private final Resolver resolver;
-  private final DirectPath direct;
   private final Transactions transactions;
   private final HeapBudget heap;
   private final QueryEngine.Factory queries;
@@ -39,7 +37,6 @@ public final class Sessions {
       Referrals referrals,
       TimeChecks timeChecks,
       Resolver resolver,
-      DirectPath direct,
       Transactions transactions,
       StartQueue starts,
       HeapBudget heap,
@@ -49,7 +46,6 @@ public final class Sessions {
     this.referrals = referrals;
     this.timeChecks = timeChecks;
     this.resolver = resolver;
-    this.direct = direct;
     this.transactions = transactions;
     this.heap = heap;
     this.queries = queries;
@@ -80,7 +76,6 @@ public final class Sessions {
             starts,
             referrals,
             resolver,
-            direct,
             caller,
             begin,
             replies,
@@ -88,11 +83,6 @@ public final class Sessions {
     open.add(session);
     session.greet();
     return session;
-  }
-
-  /** See {@link DirectPath#requestsServed}. */
-  public long directRequests() {
-    return direct.requestsServed();
   }
 
   /** Tells clients to begin their next transactions elsewhere. */

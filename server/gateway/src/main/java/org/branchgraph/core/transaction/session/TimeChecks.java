@@ -66,10 +66,6 @@ public final class TimeChecks {
     private Promise<Verdict> verdict = rounds.submit(Done.DONE);
     private boolean passed;
 
-    boolean hasPassed() {
-      return passed;
-    }
-
     /**
      * Waits until the clock is known to be right. False if this node is cut off, so that the age of
      * a weak snapshot is unknown.

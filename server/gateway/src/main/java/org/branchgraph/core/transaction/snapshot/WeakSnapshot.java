@@ -129,37 +129,6 @@ public final class WeakSnapshot implements Snapshot {
   }
 
   /**
-   * The branch's own layer, if this lane's replica can serve it at once and fresh. It counts as
-   * read only if it is {@linkplain #adopt adopted} in the same step.
-   */
-  public @Nullable LayerPages peek(List<Span> spans, int limit, Deadline deadline) {
-    boolean first = stamp == 0;
-    if (droppedBack
-        || present
-        || layers.branch().getReadableUntil() != 0
-        || (first && !era.enterAtOnce())) {
-      return null;
-    } else if (first) {
-      takenAt = clock.now();
-    }
-    long wanted = first ? freshEnough() : stamp;
-    LayerPages reply =
-        layers.reader().layers().getHere(layers.id(), wanted, first, spans, limit, deadline);
-    return reply == null
-            || reply.retired()
-            || !isOfThisEra(reply)
-            || lacksOldCommits(reply.stamp(), reply)
-        ? null
-        : reply;
-  }
-
-  public void adopt(LayerPages peeked) {
-    stamp = peeked.stamp();
-    oldest = stamp;
-    noteRead(peeked);
-  }
-
-  /**
    * What the branch has written in the span after the snapshot and up to a later stamp; null if
    * that is much, or cannot be learned at once.
    */

@@ -277,12 +277,6 @@ public final class Router {
     return reply;
   }
 
-  /** Sends a request once to this node's own replica, from which there is nothing to learn. */
-  public <Q extends MessageLite, R extends MessageLite> Promise<R> sendHere(
-      int shard, Method<Q, R> method, Q request, Deadline deadline) {
-    return rpc.call(rpc.self(), shard, method, request, deadline);
-  }
-
   /** For an answer about several shards: how one of them fared on that node. */
   public void noteReply(String node, int shard, @Nullable Failure failure) {
     feedback.noteForShard(peers.peer(node), shard, failure);

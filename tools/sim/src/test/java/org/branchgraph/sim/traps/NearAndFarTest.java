@@ -2,18 +2,13 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.branchgraph.api.Begin;
-import org.branchgraph.api.Commit;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.LinksVersion;
@@ -42,11 +37,10 @@ import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 
 /**
- * Twin forks get the same requests: one on the lane that leads it, where most take the direct path,
- * and the other through a node that has no replica of it. They must give the same replies, and
- * store the same records.
+ * Twin forks get the same requests: one on the lane that leads it, and the other through a node
+ * that has no replica of it. They must give the same replies, and store the same records.
  */
-class BothWaysTest {
+class NearAndFarTest {
   private static final String HUB = "hub";
   private static final List<String> IDS = List.of(HUB, "a", "ab", "b", "c", "é\0", "d");
   private static final int STEPS = 400;
@@ -56,30 +50,10 @@ class BothWaysTest {
     Seeds.run(12, world -> new Twins(world).run());
   }
 
-  /** The direct path must honour a new field or decline, or it would silently ignore it. */
-  @Test
-  void theDirectPathWasWrittenForAllFieldsOfARequest() {
-    assertThat(fieldsOf(Request.getDescriptor()))
-        .isEqualTo("id transaction begin edits timeout_millis last edits_seen snapshot_unseen");
-    assertThat(fieldsOf(Begin.getDescriptor()))
-        .isEqualTo(
-            "branch generation strong at after own_last retries stretches steady fresh_only message");
-    assertThat(fieldsOf(Commit.getDescriptor())).isEqualTo("id own_last id_is_new");
-    assertThat(fieldsOf(Get.getDescriptor())).isEqualTo("ids content links held props_cursor");
-  }
-
-  private static String fieldsOf(Descriptor message) {
-    return message.getFields().stream()
-        .filter(field -> field.getRealContainingOneof() == null)
-        .map(FieldDescriptor::getName)
-        .collect(Collectors.joining(" "));
-  }
-
   /** One fork, and what its client knows. */
   private static final class Twin {
     final SimBranch branch;
     final List<Long> stamps = new ArrayList<>();
-    int emptyCommits;
     final Map<String, LinksVersion> held = new HashMap<>();
 
     Twin(SimBranch branch) {
@@ -115,7 +89,6 @@ class BothWaysTest {
         }
         if (hops.size() > 1) {
           assertThat(tx.snapshot()).isEqualTo(tx.commit());
-          emptyCommits++;
         }
       } catch (ClientError error) {
         results.add(error.code() + ": " + error.getMessage());
@@ -138,7 +111,6 @@ class BothWaysTest {
     private final SimCluster cluster;
     private final Dice dice;
     private final Graph model = new Graph();
-    private final SimNode stranger;
     private final Twin near;
     private final Twin far;
 
@@ -158,7 +130,7 @@ class BothWaysTest {
       world.sleep(3000);
       near = new Twin(cluster.clientAtLeaderOf(forks::getFirst).branch(forks.getFirst()));
       List<String> replicas = cluster.shardOf(forks.getLast(), HUB).getReplicasList();
-      stranger =
+      SimNode stranger =
           cluster.nodes().stream()
               .filter(node -> !replicas.contains(node.name()))
               .findFirst()
@@ -177,11 +149,6 @@ class BothWaysTest {
         }
       }
       assertThat(near.stamps).hasSizeGreaterThan(STEPS / 10).isSorted();
-      assertThat(stranger.directRequests())
-          .as("only the ends of read transactions")
-          .isLessThanOrEqualTo(far.emptyCommits);
-      long direct = cluster.nodes().stream().mapToLong(SimNode::directRequests).sum();
-      assertThat(direct - near.emptyCommits - far.emptyCommits).isGreaterThan(STEPS / 4);
       assertThat(records(near)).isEqualTo(records(far));
     }
 
