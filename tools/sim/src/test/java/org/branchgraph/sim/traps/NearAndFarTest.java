@@ -1,5 +1,8 @@
 package org.branchgraph.sim.traps;
 
+import com.google.protobuf.ByteString;
+import org.branchgraph.api.ListLinks;
+import org.branchgraph.api.Found;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -44,6 +47,7 @@ class NearAndFarTest {
   private static final String HUB = "hub";
   private static final List<String> IDS = List.of(HUB, "a", "ab", "b", "c", "é\0", "d");
   private static final int STEPS = 400;
+  private static final int KEPT_LINKS_MIN = 64;
 
   @Test
   void theSameRequestsGiveTheSameRepliesAndRecords() {
@@ -81,9 +85,12 @@ class NearAndFarTest {
       try {
         for (Get hop : hops) {
           Reply reply = tx.send(request(hop, holding).setLast(hops.size() == 1));
-          results.add(List.of(reply.getEntities(), reply.hasLinksVersion()));
+          List<Found> found =
+              reply.getEntities().getFoundList().stream().map(each -> withAllLinks(each, tx)).toList();
+          results.add(found);
           assertThat(stamps).allMatch(stamp -> stamp <= reply.getSnapshot());
-          if (reply.hasLinksVersion()) {
+          if (found.stream().anyMatch(each -> each.hasChanges() || each.getLinks().getLinksCount() >= KEPT_LINKS_MIN)) {
+            assertThat(reply.hasLinksVersion()).isTrue();
             hop.getIdsList().forEach(id -> held.put(id, reply.getLinksVersion()));
           }
         }
@@ -95,6 +102,18 @@ class NearAndFarTest {
       }
       tx.rollback();
       return results;
+    }
+
+    /** Where a page ends depends on what its node has cached. */
+    private static Found withAllLinks(Found found, SimTransaction tx) {
+      ByteString cursor = found.getLinks().getCursor();
+      if (cursor.isEmpty()) {
+        return found;
+      }
+      Found.Builder whole = found.toBuilder();
+      ListLinks.Builder rest = ListLinks.newBuilder().setId(found.getEntity().getId()).setCursor(cursor);
+      whole.getLinksBuilder().clearCursor().addAllLinks(tx.links(rest));
+      return whole.build();
     }
 
     private Request.Builder request(Get get, boolean holding) {
