@@ -44,7 +44,7 @@ public final class Row {
   }
 
   static long newest(byte[] row) {
-    return ByteBuffer.wrap(row).getLong(0);
+    return (long) Slice.LONG.get(row, 0);
   }
 
   /** The row's records in the span and above the stamp, up to the limit. */
@@ -121,15 +121,17 @@ public final class Row {
   }
 
   static int count(byte[] row) {
-    return ByteBuffer.wrap(row).getInt(COUNT_OFFSET);
+    return (int) Slice.INT.get(row, COUNT_OFFSET);
   }
 
   private static int last(byte[] row) {
-    return ByteBuffer.wrap(row).getInt(LAST_OFFSET);
+    return (int) Slice.INT.get(row, LAST_OFFSET);
   }
 
   private static byte[] withHeader(byte[] row, long newest, int count, int last) {
-    ByteBuffer.wrap(row).putLong(newest).putInt(count).putInt(last);
+    Slice.LONG.set(row, 0, newest);
+    Slice.INT.set(row, COUNT_OFFSET, count);
+    Slice.INT.set(row, LAST_OFFSET, last);
     return row;
   }
 }
