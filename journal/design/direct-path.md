@@ -73,3 +73,6 @@ Each is an upper bound: the share of all samples that the code takes now.
 | A flat request for the leader: all of `Leader.commit` | 2.3 to 3.2% | 2.1% |
 | One buffer for an entry's commits: parsing entries on followers | 0.6% | 0.7% |
 | The store's writer and merger, in runs of two minutes | 2 to 4% | 1.1% |
+
+A quota of 80 forks a lane in place of 40 was tried once, without the direct path, on the night with 6 nodes, 72 forks and 4,900 commits a second: 410 µs a commit against 408.
+It was not checked that the forks stayed on one lane. The quota stays at 40.

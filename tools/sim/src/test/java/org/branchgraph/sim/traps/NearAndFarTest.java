@@ -1,10 +1,8 @@
 package org.branchgraph.sim.traps;
 
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.ListLinks;
-import org.branchgraph.api.Found;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,8 +11,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.LinksVersion;
+import org.branchgraph.api.ListLinks;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.graph.Limits;
@@ -86,10 +86,14 @@ class NearAndFarTest {
         for (Get hop : hops) {
           Reply reply = tx.send(request(hop, holding).setLast(hops.size() == 1));
           List<Found> found =
-              reply.getEntities().getFoundList().stream().map(each -> withAllLinks(each, tx)).toList();
+              reply.getEntities().getFoundList().stream()
+                  .map(each -> withAllLinks(each, tx))
+                  .toList();
           results.add(found);
           assertThat(stamps).allMatch(stamp -> stamp <= reply.getSnapshot());
-          if (found.stream().anyMatch(each -> each.hasChanges() || each.getLinks().getLinksCount() >= KEPT_LINKS_MIN)) {
+          if (found.stream()
+              .anyMatch(
+                  each -> each.hasChanges() || each.getLinks().getLinksCount() >= KEPT_LINKS_MIN)) {
             assertThat(reply.hasLinksVersion()).isTrue();
             hop.getIdsList().forEach(id -> held.put(id, reply.getLinksVersion()));
           }
@@ -111,7 +115,8 @@ class NearAndFarTest {
         return found;
       }
       Found.Builder whole = found.toBuilder();
-      ListLinks.Builder rest = ListLinks.newBuilder().setId(found.getEntity().getId()).setCursor(cursor);
+      ListLinks.Builder rest =
+          ListLinks.newBuilder().setId(found.getEntity().getId()).setCursor(cursor);
       whole.getLinksBuilder().clearCursor().addAllLinks(tx.links(rest));
       return whole.build();
     }
