@@ -35,7 +35,8 @@ Nodes had two cores each, and so ran with little inlining. All runs passed the b
 | The same, profiled | 643 | 655 | 420 | 590 | -6% | -14% |
 | `mix.json`, 1,024 waiting clients, 36 forks | 126 | 125 | 174 | 187 | | |
 
-The gateway is about a fifth of all samples, so the profiles put the gain at 1 to 2% of a node. The totals did not show even that.
+The gateway is about a fifth of all samples, so the profiles put the gain at 1 to 2% of a node. The totals cannot show so little:
+in another pair, a compaction that fell into one side's window of 30 s made most of a difference of 8%.
 
 ## The wrong guess
 
@@ -72,7 +73,7 @@ Each is an upper bound: the share of all samples that the code takes now.
 | Changing rows in place: all of `LayerRows.put`, of which the copying is a small part | 1.7 to 3.1% | 1.4% |
 | A flat request for the leader: all of `Leader.commit` | 2.3 to 3.2% | 2.1% |
 | One buffer for an entry's commits: parsing entries on followers | 0.6% | 0.7% |
-| The store's writer and merger, in runs of two minutes | 2 to 4% | 1.1% |
+| The store's writer and merger, in runs of two minutes | 2 to 7% | 1.1% |
 
 A quota of 80 forks a lane in place of 40 was tried once, without the direct path, on the night with 6 nodes, 72 forks and 4,900 commits a second: 410 µs a commit against 408.
 It was not checked that the forks stayed on one lane. The quota stays at 40.
