@@ -26,6 +26,7 @@
     <module>server/sync</module>
     <module>server/merge</module>
     <module>server/collector</module>
+    <module>server/image</module>
     <module>server/query</module>
     <module>server/assembly</module>
     <module>server/raft</module>
@@ -109,6 +110,11 @@
       <dependency>
         <groupId>org.branchgraph</groupId>
         <artifactId>branchgraph-collector</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-image</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

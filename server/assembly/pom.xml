@@ -23,6 +23,10 @@
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-image</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-query</artifactId>
     </dependency>
   </dependencies>

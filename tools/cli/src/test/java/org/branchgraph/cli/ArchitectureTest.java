@@ -28,7 +28,7 @@ class ArchitectureTest {
           List.of("graph", "catalog", "api"),
           List.of("shard", "view", "transaction"),
           List.of("cluster", "branch", "access"),
-          List.of("compare", "commits", "merge", "sync", "collector", "query"),
+          List.of("compare", "commits", "merge", "sync", "collector", "image", "query"),
           List.of("node"));
 
   private static final Pattern READS_THE_WORLD =

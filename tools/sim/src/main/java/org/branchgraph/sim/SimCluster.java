@@ -51,7 +51,9 @@ public final class SimCluster {
   private final SimSpec spec;
   private final SimReplication replication;
   private final List<SimNode> nodes = new ArrayList<>();
-  private boolean smallInheritedCaches;
+
+  /** 0 leaves it to the world. */
+  private long inheritedBytes;
 
   private SimCluster(World world, SimSpec spec) {
     this.world = world;
@@ -76,7 +78,12 @@ public final class SimCluster {
 
   /** On the nodes that are added afterwards, nearly every read of what a fork inherits misses. */
   public void keepInheritedCachesSmall() {
-    smallInheritedCaches = true;
+    limitInheritedBytes(SMALL_CACHE_BYTES / 2);
+  }
+
+  /** For the nodes that are added from now on. */
+  public void limitInheritedBytes(long bytes) {
+    inheritedBytes = bytes;
   }
 
   /** Starts one more node, without waiting for it. */
@@ -103,7 +110,7 @@ public final class SimCluster {
             Tokens.hash(ADMIN_TOKEN),
             Tokens.hash(Tokens.NODE_PREFIX + name),
             cacheBytes,
-            smallInheritedCaches ? SMALL_CACHE_BYTES / 2 : cacheBytes / 2);
+            inheritedBytes != 0 ? inheritedBytes : cacheBytes / 2);
     SimNode node =
         new SimNode(world.newHost(peerAddress(index)), settings, replication, spec.lanes());
     if (machine != null) {

@@ -26,6 +26,7 @@ import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.collector.Collector;
 import org.branchgraph.core.collector.fence.Gatekeeper;
+import org.branchgraph.core.image.Images;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Rpc;
@@ -111,6 +112,7 @@ public final class Node {
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
+    Images.install(gateway, services.replicas(), cache);
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
     Revocations revocations = new Revocations(access);
     catalog.watch(List.of(Table.TOKENS), revocations::forget);

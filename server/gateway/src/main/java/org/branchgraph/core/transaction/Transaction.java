@@ -197,7 +197,7 @@ public final class Transaction extends Bag.Member {
     }
   }
 
-  boolean isStrong() {
+  public boolean isStrong() {
     return begin.getStrong();
   }
 
@@ -303,7 +303,7 @@ public final class Transaction extends Bag.Member {
   }
 
   /** Whether reads show the snapshot with nothing added. */
-  boolean isPlain() {
+  public boolean isPlain() {
     return steps.isEmpty();
   }
 

@@ -30,6 +30,7 @@ import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.Writes;
 import org.branchgraph.core.transaction.commit.Committer;
 import org.branchgraph.core.transaction.plan.WriteSet;
+import org.branchgraph.core.transaction.read.LinkSource;
 import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
 import org.branchgraph.core.transaction.snapshot.SnapshotFloor;
 import org.branchgraph.core.view.BranchReader;
@@ -58,6 +59,7 @@ public final class Transactions {
   private final NavigableMap<Long, Deadline> leases = new TreeMap<>();
   private final Map<Integer, Long> forfeited = new HashMap<>();
   private long lastSequence;
+  private LinkSource.Factory linkSources = (reader, query, progress) -> LinkSource.of(reader);
 
   Transactions(
       Lane lane,
@@ -77,6 +79,15 @@ public final class Transactions {
     floor = snapshots.floor();
     name = lane.random().nextLong();
     openedNanos = lane.nanos();
+  }
+
+  /** Has traversals take their links from there. */
+  public void walkWith(LinkSource.Factory sources) {
+    linkSources = sources;
+  }
+
+  public LinkSource.Factory linkSources() {
+    return linkSources;
   }
 
   /** Runs one of the cluster's own transactions, and commits it unless the body did. */

@@ -61,12 +61,13 @@ public final class InheritedCache {
 
   final LayerFilters filters;
   final ReadAhead readAhead;
+  private final long bytesMax;
   private final int entryBytesMax;
   private final AtomicLong serials = new AtomicLong();
   private volatile long forgottenSerial;
 
   /** Made on first use, since most nodes of a large cluster serve no forks. */
-  private final Supplier<ByteCache> chunks;
+  private volatile Supplier<ByteCache> chunks;
 
   private final Supplier<Doorkeeper> doorkeeper;
 
@@ -74,11 +75,25 @@ public final class InheritedCache {
     filters = new LayerFilters(Math.max(FILTER_BYTES_MIN, bytes / FILTERS_SHARE));
     readAhead = new ReadAhead(this, bytes);
     entryBytesMax = (int) Math.min(ENTRY_BYTES_MAX, bytes / LARGEST_ENTRIES_MIN);
-    chunks =
-        Suppliers.memoize(
-            () -> new ByteCache(Arena.ofAuto(), bytes, CHUNK_BYTES, USUAL_ENTRY_BYTES));
+    bytesMax = bytes;
+    chunks = chunksOf(bytes);
     int entries = HashCommon.nextPowerOfTwo(Math.clamp(bytes / USUAL_ENTRY_BYTES, 8, 1 << 28));
     doorkeeper = Suppliers.memoize(() -> new Doorkeeper(entries / 4));
+  }
+
+  private static Supplier<ByteCache> chunksOf(long bytes) {
+    return Suppliers.memoize(
+        () -> new ByteCache(Arena.ofAuto(), bytes, CHUNK_BYTES, USUAL_ENTRY_BYTES));
+  }
+
+  /** What it may take together with the parts of images that its node holds. */
+  public long bytesMax() {
+    return bytesMax;
+  }
+
+  /** Empties it, and has it take so much from now on. */
+  public void resize(long bytes) {
+    chunks = chunksOf(bytes);
   }
 
   /** A revival may have taken back commits that the pages show. */

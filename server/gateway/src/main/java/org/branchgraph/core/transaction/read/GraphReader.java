@@ -17,6 +17,7 @@ import org.branchgraph.api.ListLinks;
 import org.branchgraph.api.ReadFrame;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Scan;
+import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Messages;
@@ -251,7 +252,15 @@ public final class GraphReader {
 
   /** A page of links for each span. Their sources are rescued. */
   List<Page> linkPages(List<Span> spans, boolean incoming, int limit) {
-    List<Page> pages = transaction.read(spans, limit, false);
+    return withSourcesRescued(transaction.read(spans, limit, false), incoming);
+  }
+
+  LinkSource linksFor(Traverse query, LinkSource.Progress progress) {
+    return transactions.linkSources().open(transaction, query, progress);
+  }
+
+  /** Takes pages of links. */
+  List<Page> withSourcesRescued(List<Page> pages, boolean incoming) {
     if (transaction.holdsWhatItReads()) {
       rescueSources(pages, incoming);
     }

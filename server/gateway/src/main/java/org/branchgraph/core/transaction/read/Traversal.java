@@ -20,7 +20,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.plan.RecordSource;
 
 /** A breadth-first walk along links, which reads many entities of a level at once. */
-final class Traversal {
+final class Traversal implements LinkSource.Progress {
   /** An id is held as text, and in both bounds of its span. */
   private static final int BYTES_PER_CHARACTER = 3;
 
@@ -28,6 +28,7 @@ final class Traversal {
 
   private final GraphReader reader;
   private final Traverse query;
+  private final LinkSource links;
   private final Account memory;
   private final long limit;
   private final long starts;
@@ -60,6 +61,7 @@ final class Traversal {
     query.getOtherStartsList().stream().filter(seen::add).forEach(nextLevel::add);
     starts = seen.size();
     descend();
+    links = reader.linksFor(query, this);
   }
 
   boolean isDone() {
@@ -85,23 +87,50 @@ final class Traversal {
     return page;
   }
 
+  @Override
+  public boolean hasReached(String id) {
+    return seen.contains(id);
+  }
+
+  @Override
+  public long idsLeft() {
+    return limit - reached();
+  }
+
+  @Override
+  public long depth() {
+    return depth - 1;
+  }
+
+  @Override
+  public long levelsLeft() {
+    return query.hasMaxDepth()
+        ? Integer.toUnsignedLong(query.getMaxDepth()) - depth
+        : Long.MAX_VALUE;
+  }
+
   void close() {
+    links.close();
     memory.close();
   }
 
   private void step(IdPage.Builder found) {
     // At first, no more is read than could still be needed.
-    int wanted = Math.clamp(limit - reached(), leastWanted, GraphReader.PAGE_RECORDS);
+    int wanted = Math.clamp(idsLeft(), leastWanted, GraphReader.PAGE_RECORDS);
     leastWanted = Math.min(2 * leastWanted, GraphReader.PAGE_RECORDS);
+    List<String> ids = new ArrayList<>();
     List<Span> spans = new ArrayList<>();
     String type = query.hasType() ? query.getType() : null;
     while (!isLevelDone() && spans.size() < Math.min(wanted, RecordSource.SPANS_PER_READ)) {
-      spans.add(
-          level.isEmpty()
-              ? unfinished.remove()
-              : Spans.links(level.remove(), query.getIncoming(), type));
+      if (level.isEmpty()) {
+        spans.add(unfinished.remove());
+      } else {
+        ids.add(level.remove());
+        spans.add(Spans.links(ids.getLast(), query.getIncoming(), type));
+      }
     }
-    List<Page> pages = reader.linkPages(spans, query.getIncoming(), wanted);
+    List<Page> pages =
+        reader.withSourcesRescued(links.read(ids, spans, wanted), query.getIncoming());
     long bytes = 0;
     for (int i = 0; i < spans.size(); i++) {
       for (PageCursor link = PageCursor.of(pages.get(i));
@@ -132,7 +161,8 @@ final class Traversal {
   }
 
   private void descend() {
-    if (!query.hasMaxDepth() || ++depth <= Integer.toUnsignedLong(query.getMaxDepth())) {
+    depth++;
+    if (levelsLeft() >= 0) {
       level = nextLevel;
     }
     nextLevel = new ArrayDeque<>();

@@ -290,7 +290,8 @@ public final class Router {
     return rpc.relays().call(node, shard, method, request, deadline);
   }
 
-  private void countRead(String node) {
+  /** For {@link #remoteReads}. */
+  public void countRead(String node) {
     if (!node.equals(rpc.self())) {
       remoteReads.setOpaque(remoteReads.getPlain() + 1);
     }

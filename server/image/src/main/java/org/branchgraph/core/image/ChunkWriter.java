@@ -1,0 +1,82 @@
+package org.branchgraph.core.image;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.store.Scratch;
+
+/** Packs lists as {@link Chunk} reads them. */
+final class ChunkWriter {
+  private final Scratch lists = new Scratch();
+  private final Scratch edgeBytes = new Scratch();
+  private final Scratch words = new Scratch();
+  private final Map<String, Integer> wordOffsets = new HashMap<>();
+  private final IntArrayList index = new IntArrayList();
+  private int count;
+
+  void add(SplitId id, List<Edge> edges) {
+    if (count++ % Chunk.LISTS_PER_BLOCK == 0) {
+      index.add((int) id.hash());
+      index.add(Chunk.HEADER_BYTES + lists.size());
+    }
+    edgeBytes.clear();
+    for (Edge edge : edges) {
+      boolean sameStem = edge.far().stem().equals(id.stem());
+      putVarint(edgeBytes, 2L * offsetOf(edge.type()) + (sameStem ? 0 : 1));
+      if (!sameStem) {
+        putVarint(edgeBytes, offsetOf(edge.far().stem()));
+      }
+      putVarint(edgeBytes, CodedOutputStream.encodeZigZag64(edge.far().number() - id.number()));
+    }
+    putByte(lists, 0);
+    putVarint(lists, offsetOf(id.stem()));
+    putVarint(lists, id.number());
+    putVarint(lists, edgeBytes.size());
+    lists.append(edgeBytes.array(), 0, edgeBytes.size());
+  }
+
+  int bytes() {
+    return Chunk.HEADER_BYTES + lists.size() + words.size() + Integer.BYTES * index.size();
+  }
+
+  ByteString build() {
+    int wordsStart = Chunk.HEADER_BYTES + lists.size();
+    ByteBuffer chunk = ByteBuffer.allocate(bytes());
+    chunk.putInt(wordsStart).putInt(wordsStart + words.size());
+    chunk.put(lists.array(), 0, lists.size()).put(words.array(), 0, words.size());
+    chunk.asIntBuffer().put(index.elements(), 0, index.size());
+    return UnsafeByteOperations.unsafeWrap(chunk.array());
+  }
+
+  private int offsetOf(String word) {
+    Integer offset = wordOffsets.get(word);
+    if (offset == null) {
+      offset = words.size();
+      wordOffsets.put(word, offset);
+      byte[] text = word.getBytes(UTF_8);
+      putVarint(words, text.length);
+      words.append(text, 0, text.length);
+    }
+    return offset;
+  }
+
+  private static void putVarint(Scratch into, long value) {
+    long rest = value;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      putByte(into, rest | 0x80);
+    }
+    putByte(into, rest);
+  }
+
+  private static void putByte(Scratch into, long value) {
+    int at = into.extend(1);
+    into.array()[at] = (byte) value;
+  }
+}

@@ -1,0 +1,33 @@
+package org.branchgraph.core.image;
+
+import com.google.protobuf.Empty;
+import org.branchgraph.core.net.Method;
+
+/** The calls between gateways, keepers, holders and replicas. */
+public final class ImageCalls {
+  /** One lane of each node keeps and holds images, so they need no locks. */
+  static final int SLOT = 1;
+
+  public static final Method<ImageDemand, ImageLayout> DEMAND =
+      new Method<>("image.demand", ImageDemand.parser(), ImageLayout.parser());
+  public static final Method<ExtractRequest, Extract> EXTRACT =
+      new Method<>("image.extract", ExtractRequest.parser(), Extract.parser());
+  public static final Method<WalkPart, PartLists> WALK =
+      new Method<>("image.walk", WalkPart.parser(), PartLists.parser());
+  static final Method<ReservePart, Empty> RESERVE =
+      new Method<>("image.reserve", ReservePart.parser(), Empty.parser());
+  static final Method<PutChunk, Empty> PUT =
+      new Method<>("image.put", PutChunk.parser(), Empty.parser());
+  static final Method<MarkChanged, Empty> MARK =
+      new Method<>("image.mark", MarkChanged.parser(), Empty.parser());
+  static final Method<PartName, Empty> RENEW =
+      new Method<>("image.renew", PartName.parser(), Empty.parser());
+  static final Method<PartName, Empty> RELEASE =
+      new Method<>("image.release", PartName.parser(), Empty.parser());
+
+  private ImageCalls() {}
+
+  static PartName partOf(ImageLayoutOrBuilder layout, int part) {
+    return PartName.newBuilder().setImage(layout.getImage()).setPart(part).build();
+  }
+}

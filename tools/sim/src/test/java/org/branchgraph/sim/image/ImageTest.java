@@ -1,0 +1,143 @@
+package org.branchgraph.sim.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.image.ImageCalls;
+import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.Frames;
+import org.junit.jupiter.api.Test;
+
+/** Walks are the same with an image as without. */
+class ImageTest {
+  private static final long HOUR = 3_600_000;
+
+  @Test
+  void forksAtOtherStampsAndOfForksWalkTheirOwnLinks() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR);
+          List<SimBranch> branches = new ArrayList<>(List.of(river.main, river.main.fork("early")));
+          long beforeImage = river.main.write(river::change);
+          river.main.write(river::change);
+          SimBranch imaged = imagedFork(river);
+          long firstEdit = imaged.write(river::change);
+          imaged.write(river::change);
+          SimBranch nested = imaged.fork("nested");
+          nested.write(river::change);
+          long between = river.main.write(river::change);
+          river.main.write(river::change);
+          branches.addAll(List.of(imaged, nested, river.main.fork("late")));
+          // The first round widens the image, and the second reads it in the new windows.
+          for (int round = 0; round < 2; round++) {
+            for (SimBranch branch : branches) {
+              River.requireAsListed(branch.weak(), River.whole(true));
+              River.requireAsListed(branch.strong(), River.whole(false));
+            }
+          }
+          River.requireAsListed(river.main.forkAt("between", between).weak(), River.whole(false));
+          River.requireAsListed(imaged.at(firstEdit), River.whole(false));
+          River.requireAsListed(imaged.at(beforeImage), River.whole(false));
+          SimTransaction editing = imaged.weak();
+          river.change(editing);
+          River.requireAsListed(editing, River.whole(false));
+        });
+  }
+
+  @Test
+  void anImageComesToServeALaterFork() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR);
+          imagedFork(river);
+          river.main.write(tx -> tx.set(River.id(1), Map.of("flow", 1)));
+          SimBranch later = river.main.fork("later");
+          boolean[] extracted = {false};
+          world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    extracted[0] |= Frames.calls(frame, ImageCalls.EXTRACT);
+                    return 0;
+                  });
+          river.awaitImage(later, false);
+          assertThat(extracted[0]).as("another image was built").isFalse();
+        });
+  }
+
+  @Test
+  void aStrongWalkConflictsWithALinkAddedOnItsWay() {
+    Seeds.run(
+        2,
+        world -> {
+          SimBranch fork = imagedFork(new River(world, HOUR));
+          SimTransaction walker = fork.strong();
+          walker.traverse(River.whole(false));
+          fork.write(tx -> tx.link(River.id(901), "near", River.id(5), "new", Map.of()));
+          walker.set(River.LAKE, Map.of("level", 1));
+          assertThatThrownBy(walker::commit).hasMessageContaining("CONFLICT");
+        });
+  }
+
+  @Test
+  void anImageIsBuiltAgainAfterItsNodesRestart() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR);
+          SimBranch fork = imagedFork(river);
+          for (SimNode node : river.cluster.nodes()) {
+            node.crash();
+            node.start();
+            world.await("the node", 60_000, node::isReady);
+            river.cluster.awaitHealthy();
+            River.requireAsListed(fork.weak(), river.anyWalk());
+          }
+          river.awaitImage(fork, false);
+        });
+  }
+
+  @Test
+  void walksAreRightUnderFaultsWhileMainChangesAndIsPruned() {
+    Seeds.run(
+        4,
+        world -> {
+          River river = new River(world, 30_000);
+          List<SimBranch> branches = new ArrayList<>(List.of(river.main, imagedFork(river)));
+          Nemesis nemesis = Nemesis.start(river.cluster, Nemesis.someFaults(world), 8000);
+          int compared = 0;
+          for (int step = 0; step < 30; step++) {
+            try {
+              world.pick(List.of(river.main, world.pick(branches))).write(river::change);
+              if (step % 3 == 0) {
+                branches.add(
+                    world.pick(List.of(river.main, world.pick(branches))).fork("f" + step));
+              }
+              River.requireAsListed(world.pick(branches).weak(), river.anyWalk());
+              compared++;
+            } catch (ClientError refused) {
+              world.sleep(2000);
+            }
+          }
+          nemesis.stop();
+          assertThat(compared).isGreaterThan(10);
+        });
+  }
+
+  private static SimBranch imagedFork(River river) {
+    SimBranch fork = river.main.fork("imaged");
+    river.awaitImage(fork, false);
+    river.awaitImage(fork, true);
+    return fork;
+  }
+}
