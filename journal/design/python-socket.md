@@ -18,9 +18,22 @@ sends what was queued, in batches, and one reads while replies are due and no ca
 | Compiled code can hold the interpreter past a lease | An idle gRPC connection still pings, and the node counts that for the session | TCP keepalive also answers for a stopped process |
 | A weak reader's end took a packet of its own | It leaves with the next request, or after 0.1 s | A strong one's goes at once, since others may wait for it |
 
+## What real signals showed
+
+Three things were worse than in 0.3.2, with `SIGALRM` in a loop of calls to one node. `test_interrupts.py` has a test for each.
+
+| The handler | What happened | Cause | Now |
+| --- | --- | --- | --- |
+| Raises `TimeoutError` | The program saw 4 of 30 | It is an `OSError`, so it passed for a broken socket and the call was tried again | Only an error with a number is the socket's. It sees 30 of 30 |
+| Waits for `commit_async()` | `OutcomeUnknown`, 4 of 4 | The interrupted thread was still named as the reader | The stream's own reader takes over from one that is overdue, within about a second |
+| Joins a thread that commits | 3 of 4 failed or hung | The same, or the interrupted thread held the socket's lock | The main thread keeps off a socket on which another thread has made a blocking call |
+
+A thread whose first call on a session comes during the handler can still meet that lock, and waits until the handler returns.
+
 ## Costs
 
 Python's `ssl` gives up the interpreter's lock for every 16 KiB. Beside a thread that computes in
-pure Python, a large message may so wait 5 ms for each record, where gRPC needed no lock. This was not measured.
+pure Python, a large message may so wait 5 ms for each record, where gRPC needed no lock. Reading 16 MiB under TLS
+then took 2 to 4 s on a busy machine, against 0.13 s in 0.3.2. Without TLS it took 0.3 s.
 
 An idle client hears that a node is draining up to a second later.

@@ -115,3 +115,68 @@ def test_a_signals_handler_can_commit_while_its_thread_waits_for_a_reply(branch:
 
     eventually(read_with_handler, AssertionError)
     assert props(branch, "b") == {"saved": True}
+
+
+@pytest.mark.parametrize("kind", [TimeoutError, ValueError])
+@pytest.mark.parametrize("place", ["await_readable", "read", "write"])
+def test_what_a_signals_handler_raises_is_not_taken_for_a_broken_socket(
+    branch: Branch, kind: type[Exception], place: str
+) -> None:
+    def ring() -> None:
+        raise kind("the program's own alarm")
+
+    with pytest.raises(kind, match="own alarm"):
+        read_until_handled(branch, place, ring)
+
+
+def test_a_signals_handler_can_wait_for_a_pipelined_commit(
+    cluster: Cluster, branch: Branch
+) -> None:
+    with cluster.connect(node=0) as db:
+        own = db.branch(branch.name)
+        own._route.lane_at = lambda node: 0  # type: ignore[method-assign]
+
+        def save() -> None:
+            tx = own.transaction("weak")
+            tx.set("b", {"saved": True})
+            tx.commit_async().result()
+
+        read_until_handled(own, "await_readable", save)
+    assert props(branch, "b") == {"saved": True}
+
+
+def test_the_main_thread_keeps_off_a_socket_that_other_threads_use(
+    cluster: Cluster, branch: Branch
+) -> None:
+    """A handler that joined them would otherwise wait for good, if it held the socket's lock."""
+    with cluster.connect(node=0) as db, ThreadPoolExecutor(1) as worker:
+        own = db.branch(branch.name)
+        own._route.lane_at = lambda node: 0  # type: ignore[method-assign]
+        worker.submit(props, own).result()
+        calls: list[str] = []
+        sys.setprofile(lambda frame, event, _: calls.append(frame.f_code.co_name))
+        try:
+            assert props(own) == {"flow": 1}
+        finally:
+            sys.setprofile(None)
+    assert "queue" in calls and "send_now" not in calls
+
+
+def read_until_handled(branch: Branch, place: str, handler: Callable[[], None]) -> None:
+    """Runs the handler once, as this thread enters that method of the socket."""
+    due = [handler]
+
+    def deliver(frame: FrameType, event: str, argument: object) -> None:
+        there = frame.f_code.co_name == place and frame.f_code.co_filename.endswith("_socket.py")
+        if due and there and frame.f_locals.get("seconds") != 0:
+            due.pop()()
+
+    def read() -> None:
+        sys.setprofile(deliver)
+        try:
+            branch.transaction("weak").get("a")
+        finally:
+            sys.setprofile(None)
+        assert not due
+
+    eventually(read, AssertionError)

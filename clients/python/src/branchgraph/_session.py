@@ -90,6 +90,7 @@ class Session:
         self.draining = False
         self.cluster_now = 0
         self._cut_off = False
+        self._serves_other_threads = False
         self._cluster = cluster
         self._heard_at = self.opened_at
         self._pinged_at: float | None = self.opened_at  # The greeting is awaited like a pong.
@@ -148,11 +149,13 @@ class Session:
         return waiter
 
     def _may_use_socket(self, transaction: int) -> bool:
-        """Ctrl-C, which only the main thread gets, must not end the stream under other work."""
+        """A signal, which only the main thread handles, must not end or hold up other work."""
+        if threading.current_thread() is not threading.main_thread():
+            self._serves_other_threads = True
+            return True
         others = len(self._open_transactions) - (transaction in self._open_transactions)
         return (
-            not (others or self._waiters)
-            or threading.current_thread() is not threading.main_thread()
+            not (others or self._waiters or self._serves_other_threads)
             or self._stream.is_read_by_caller()  # A signal's handler, for which nobody would read.
         )
 

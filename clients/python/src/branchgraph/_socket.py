@@ -1,5 +1,6 @@
 """A session's socket, which carries frames: a length in four bytes, and then a message."""
 
+import errno
 import functools
 import os
 import selectors
@@ -20,10 +21,15 @@ _NOT_NOW = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _all: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
 
 
+def is_from_socket(failure: BaseException) -> bool:
+    """A signal's handler may raise an OSError too, such as TimeoutError, but gives it no number."""
+    return isinstance(failure, OSError) and failure.errno is not None
+
+
 class FrameSocket:
     """Any thread may call it. Reads and writes do not block; the waits hold no lock.
 
-    Every method raises OSError or ValueError once the socket is broken or closed.
+    Every method raises an OSError with a number once the socket is broken or closed.
     """
 
     def __init__(self, address: str, ca: str) -> None:
@@ -59,23 +65,30 @@ class FrameSocket:
             self._enter()
             received = self._received
             try:
-                piece = self._socket.recv(_READ_BYTES)
-                if not piece:
-                    raise ConnectionResetError("it ended the session")
-                received += piece
+                self._receive()
+                # A poll between pieces would be one more chance to lose the interpreter's lock.
+                while len(received) < _frame_end(received) <= _FRAME_BYTES_MAX:
+                    self._receive()
             except _NOT_NOW:
                 pass
             messages = []
-            while len(received) >= (end := 4 + int.from_bytes(received[:4], "big")):
+            while len(received) >= (end := _frame_end(received)):
                 messages.append(bytes(received[4:end]))
                 del received[:end]
             if end > _FRAME_BYTES_MAX:
-                raise ConnectionError("it is no Branchgraph node, or `ca` is wrong in the config")
+                raise OSError(
+                    errno.EPROTO, "it is no Branchgraph node, or `ca` is wrong in the config"
+                )
             self._busy = False
             return messages
 
     def await_readable(self, seconds: float) -> bool:
-        return bool(self._readable.select(seconds))
+        try:
+            return bool(self._readable.select(seconds))
+        except ValueError:
+            if self._socket.fileno() >= 0:
+                raise
+            raise OSError(errno.EBADF, "the connection was closed") from None
 
     def await_writable(self, seconds: float) -> None:
         with selectors.DefaultSelector() as writable:
@@ -89,11 +102,21 @@ class FrameSocket:
             self._socket.close()
             self._readable.close()
 
+    def _receive(self) -> None:
+        piece = self._socket.recv(_READ_BYTES)
+        if not piece:
+            raise OSError(errno.ECONNRESET, "it ended the session")
+        self._received += piece
+
     def _enter(self) -> None:
         """A call that was interrupted, or is being so by a signal's handler, may lose bytes."""
         if self._busy:
-            raise ConnectionAbortedError("a call was interrupted")
+            raise OSError(errno.ECONNABORTED, "a call was interrupted")
         self._busy = True
+
+
+def _frame_end(received: bytearray) -> int:
+    return 4 + int.from_bytes(received[:4], "big")
 
 
 def _connect(address: str, ca: str) -> socket.socket:

@@ -10,7 +10,7 @@ from typing import Protocol
 from google.protobuf.message import DecodeError
 
 from branchgraph._errors import Error, NodeLost
-from branchgraph._socket import FrameSocket
+from branchgraph._socket import FrameSocket, is_from_socket
 from branchgraph.v1.transactions_pb2 import Replies, Request, Requests
 
 IDLE_TIME = 5.0
@@ -18,7 +18,11 @@ _NEWS_GAP = 1.0
 _LINGER_TIME = 0.1
 _BATCH_BYTES = 256 << 10
 _STAMPS_PER_SECOND = 250_000 << 14
-_BROKEN = (OSError, ValueError, DecodeError)
+
+
+def _is_breakage(failure: BaseException) -> bool:
+    """Anything else comes from a signal's handler, and must reach the program."""
+    return is_from_socket(failure) or isinstance(failure, DecodeError)
 
 
 class Owner(Protocol):
@@ -51,6 +55,7 @@ class Stream:
         self._sender_lingers = False
         # Its one entry names the thread that reads. No lock can be taken and noted in one step.
         self._listener: dict[None, int] = {}
+        self._listener_due = 0.0
         self._reader_calls: SimpleQueue[None] = SimpleQueue()
         self._sender = threading.Thread(target=self._send_all, name="branchgraph-send", daemon=True)
 
@@ -97,17 +102,17 @@ class Stream:
         try:
             if socket is None or self._listener.setdefault(None, thread) != thread:
                 return False
-            until = monotonic() + seconds
+            until = self._listener_due = monotonic() + seconds
             while not done() and socket.await_readable(seconds):
                 self._read(socket)
                 if (seconds := until - monotonic()) <= 0:
                     break
             self._stop_listening(thread)
-        except _BROKEN as failure:
-            self._fail(failure)
-        except BaseException:
+        except BaseException as failure:
             self._stop_listening(thread)
-            raise
+            if not _is_breakage(failure):
+                raise
+            self._fail(failure)
         return self.end is None
 
     def is_read_by_caller(self) -> bool:
@@ -118,7 +123,9 @@ class Stream:
         try:
             if self._socket is not None and self._socket.await_readable(0):
                 self.listen(lambda: False, 0)
-        except _BROKEN as failure:
+        except OSError as failure:
+            if not _is_breakage(failure):
+                raise
             self._fail(failure)
 
     def call_reader(self) -> None:
@@ -160,12 +167,13 @@ class Stream:
             return socket.write(batch.SerializeToString())
         except BaseException as failure:
             self._fail(failure)
-            if isinstance(failure, _BROKEN):
+            if _is_breakage(failure):
                 return True
             raise
 
     def _fail(self, failure: BaseException) -> None:
-        self.abort(NodeLost.at(self._address, str(failure) or "a call was interrupted"))
+        reason = getattr(failure, "strerror", None) or str(failure) or "a call was interrupted"
+        self.abort(NodeLost.at(self._address, reason))
 
     def _read_all(self, ca: str, opening: bytes) -> None:
         def is_quiet() -> bool:
@@ -181,6 +189,8 @@ class Stream:
                 try:
                     self._reader_calls.get(timeout=_NEWS_GAP)
                 except Empty:
+                    if monotonic() > self._listener_due:  # A signal's handler may be holding it up.
+                        self._listener.clear()
                     self.take_news()
         except Exception as failure:
             self._fail(failure)
