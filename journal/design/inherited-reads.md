@@ -1,6 +1,6 @@
 # Inherited reads, and asking who leads
 
-> Partly replaced. Misses now go to a few nodes that [gather them](pace.md), an option that is rejected below.
+> Partly replaced. Misses now go to a few nodes that [gather them](pace.md), as [point reads](point-reads.md). Both options are rejected below.
 
 **Problem.** At the customer's load a commit and its read made 0.95 remote reads of `main`, at 330 to 400 µs each. With the forks
 packed onto a few nodes, that was expected to be the night's largest cost. Over half of a strong transaction's calls only asked
