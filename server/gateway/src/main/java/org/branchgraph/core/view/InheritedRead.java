@@ -14,7 +14,6 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Fiber;
-import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerPages;
 import org.branchgraph.core.shard.PointAnswer;
@@ -268,27 +267,6 @@ public final class InheritedRead {
       }
       replies.folded(Arrays.asList(pages), Arrays.asList(spans));
     }
-    return narrowed();
-  }
-
-  /** As {@link #await}, for a caller without a fiber. It starts one only for scans. */
-  Promise<List<Page>> result(Lane lane) {
-    if (points == null) {
-      return replies == null ? Promise.of(narrowed()) : lane.spawn(this::await);
-    }
-    Promise<List<Page>> result = new Promise<>();
-    points.onDone(
-        done -> {
-          if (done.failure() == null && done.await()) {
-            result.complete(narrowed());
-          } else {
-            result.follow(lane.spawn(this::await));
-          }
-        });
-    return result;
-  }
-
-  private List<Page> narrowed() {
     for (int i = 0; i < pages.length; i++) {
       if (isWidened(i)) {
         spans[i] = wanted.get(i);

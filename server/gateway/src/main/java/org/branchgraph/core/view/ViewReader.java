@@ -20,7 +20,6 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
@@ -133,23 +132,6 @@ public final class ViewReader {
             () -> new InheritedRead(below, spans, limit, content ? null : cache, source),
             InheritedRead::cachedWeight,
             deadline);
-  }
-
-  /**
-   * As {@link #inherited} without content, for a caller that has no fiber. The result is done at
-   * once if the cache has all, and fails if the caller's account cannot cover that without a wait.
-   */
-  public Promise<List<Page>> fetchInherited(
-      List<Layer> below, List<Span> spans, int limit, Deadline deadline) {
-    try {
-      Replicas source = new Replicas(below.size(), false, deadline);
-      InheritedRead read = new InheritedRead(below, spans, limit, cache, source);
-      return source.tryCover(read.cachedWeight())
-          ? read.result(deadline.lane())
-          : Promise.failed(Failure.Kind.UNAVAILABLE.because("this node is short of memory"));
-    } catch (Failure failure) {
-      return Promise.failed(failure);
-    }
   }
 
   /** The way to the replicas, for one read. */
