@@ -477,9 +477,10 @@ public final class Hosting {
   }
 
   private @Nullable Member wanted(CatalogView view, Shard group) {
+    // This runs for every shard at every change of one, so the cheap test comes first.
     return mine(
         Changes.running(group, Changes.of(view, group.getId())).stream()
-            .filter(member -> !Roster.isLost(view, member)));
+            .filter(member -> member.getNode().equals(self) && !Roster.isLost(view, member)));
   }
 
   private @Nullable Member mine(Stream<Member> members) {
