@@ -30,6 +30,20 @@ Three things were worse than in 0.3.2, with `SIGALRM` in a loop of calls to one 
 
 A thread whose first call on a session comes during the handler can still meet that lock, and waits until the handler returns.
 
+## What it gained
+
+`clients/python/time-calls`, with 0.3.2's client and this one in turn against the same three nodes over TLS, for 4 s each, on a machine with a load average of 30 to 45:
+
+| µs of the client for a call | 0.3.2 | Now | Ratio of medians |
+| --- | --- | --- | --- |
+| At the night's pace | 2,302; 2,872; 2,089 | 582; 1,006; 666; 1,002 | 0.36 |
+| Waiting for each | 1,020; 2,008; 917 | 327; 470; 233; 591 | 0.39 |
+| 256 under way | 80; 114; 92 | 86; 90; 88; 93 | 0.97 |
+
+An earlier pair, before some conversions were thinned, gave 0.46 at the night's pace. The noise is too large to credit the difference to them.
+**Pipelined commits gained nothing**, since they already shared their wake-ups. Their profile is flat: a commit makes about 280 calls,
+through the future, its two conditions, `Attempts` and the building of the request. Only a shorter way through those would help.
+
 ## Costs
 
 Python's `ssl` gives up the interpreter's lock for every 16 KiB. Beside a thread that computes in

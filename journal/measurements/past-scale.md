@@ -243,3 +243,19 @@ None of the last column was run.
 | One fork | 62 ms on 256 shards, on 300 nodes | Linear in shards; 2,000 to 4,000 of 8 GiB | 0.5 to 1 s. A batch of forks pays that once |
 | A pass over 12 billion links | With 130,000 links a node: 1.3 s on 15 nodes, and 14 s on 300 | A node scans 150 times as many; enough heap for the mark | 4 minutes if the part that grows with the nodes does not grow with the links, and 70 if it does. The goal of 10 is not shown |
 | Sync of 50 million records | 116,000 a second from 50 nodes, and 56,000 from 300, to small partners that were crashing | One `sync` command, at those rates | 7 to 15 minutes, against a goal of 5 |
+
+## Release 0.3.0 across machines
+
+The builds were those that led to commit 880b21b. These are from virtual machines of 8 cores. Their speed differs by up to a factor of two and drifts, a round trip takes about 3 ms under load, and
+their network takes one or two cores of each, which are not counted. Latencies are in ms for weak edits, weak reads and strong transactions. Every check passed, except that the last run was ended before its checks.
+
+| Nodes | Offered a second | Release | µs a commit | Median | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 60 on 12 machines | 20,520 | 0.3.0 | 799 | 19, 8.9, 33 | 48, 31, 77 |
+| | | 0.2.0 | 1,297 | 15, 6.9, 21 | 63, 48, 80 |
+| 60 on 12 others | 20,520 | 0.3.0 | 813, with 0.2% refused | 23, 12, 41 | 108, 64, 199 |
+| | | 0.2.0 | 1,222 | 16, 8.0, 23 | 77, 57, 100 |
+| 600 on 40 machines | 68,000, ramped | 0.3.0 | 1,490 | 23, 10, 42 | 121, 67, 4,653 |
+| 600 on 40 machines | 205,000 at once | 0.3.0 | Overloaded: 93,000 a second commit | | Over 8,000 |
+
+Release 0.2.0 ran with half as many clients, since each of its clients connects to every node. No run held the limit of 50 ms for strong transactions. A commit makes 1.37 remote reads, and [the journal](roofline.md) accounts for its cost stage by stage.
