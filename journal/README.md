@@ -14,8 +14,12 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [contention](design/contention.md) | Strong transactions that take turns at hot entities. *Replaced* |
 | [conditions](design/conditions.md) | `require` and `add` on the leader, by the escrow method |
 | [staged-commits](design/staged-commits.md) | Commits larger than memory, and limiting an entity's size without a read |
+| [stuck-and-wide-commits](design/stuck-and-wide-commits.md) | Commits that meet a stuck shard, or have thousands |
+| [shared-leases](design/shared-leases.md) | Sharing a hot entity among its readers |
 | [freshness](design/freshness.md) | When a weak snapshot may be stale |
 | [reads-and-later-edits](design/reads-and-later-edits.md) | Which of its transaction's edits a read of several pages sees |
+| [indexes](design/indexes.md) | Indexes are supersets in memory |
+| [bolt](design/bolt.md) | Bolt is a translator on the node |
 | [queries](design/queries.md) | How Cypher is parsed, planned and run inside a transaction |
 
 ## The request path
@@ -30,6 +34,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |
 | [inherited-reads](design/inherited-reads.md) | Caching what forks inherit, and reading it ahead |
 | [long-entities](design/long-entities.md) | Sending only the changes to a long list of links |
+| [flat-sessions](design/flat-sessions.md) | Sessions as flat frames |
+| [direct-path](design/direct-path.md) | A way through the gateway without a fiber |
+| [thin-sockets](design/thin-sockets.md) | Sockets between nodes without a pipeline |
 | [compiler](design/compiler.md) | What the JIT compiler costs a small node |
 | [cold-nodes](design/cold-nodes.md) | Warming a new JVM before it leads busy shards |
 
@@ -38,6 +45,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | Entry | Subject |
 | --- | --- |
 | [overload](design/overload.md) | Keeping one leader's overload from spreading |
+| [fair-lanes](design/fair-lanes.md) | Sharing a lane between users |
 | [lane-steps](design/lane-steps.md) | Bounding the records that one step of a lane handles |
 | [heap-budget](design/heap-budget.md) | One memory budget for all requests |
 | [outside-the-budget](design/outside-the-budget.md) | Finding memory that no budget counts |
@@ -111,9 +119,12 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [named-sweeps](design/named-sweeps.md) | Telling pruned remains from a deletion |
 | [commit-stamps](design/commit-stamps.md) | Why copies keep the stamps of commits, and pruning leaves a trace of the last |
 | [global-snapshots](design/global-snapshots.md) | Merge bases across clusters and restores |
+| [commit-log](design/commit-log.md) | The log of commits is read from the shards' journals |
+| [undo-and-rebase](design/undo-and-rebase.md) | Undo, pick and rebase are kinds of merge |
 | [timelines](design/timelines.md) | Telling a cluster's histories apart |
 | [sync](design/sync.md) | Chunks as key ranges, and hashes as sums |
 | [own-layer-hashes](design/own-layer-hashes.md) | Syncing a fork without looking up its parent |
+| [backup-repository](design/backup-repository.md) | A repository of backups, and pruning mirrors |
 | [backup-chains](design/backup-chains.md) | Backups that restore to exactly their own state |
 
 ## Clients and tools
@@ -124,6 +135,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [client-cost](design/client-cost.md) | What a call costs the Java client |
 | [frames](design/frames.md) | pandas frames, and many commits from one Python thread |
 | [python-night](design/python-night.md) | Frames that cost what a fork has changed, and routing in Python |
+| [python-socket](design/python-socket.md) | The Python client on a socket of its own |
 | [python-exit](design/python-exit.md) | Finishing pipelined commits when Python exits |
 | [corrected-tables](design/corrected-tables.md) | An import as the difference between its rows and the branch |
 | [link-origins](design/link-origins.md) | A link stores the tables that list it |
@@ -150,8 +162,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [roofline](measurements/roofline.md) | What a commit of the night costs, beside the hardware's limits |
 | [measuring](measurements/measuring.md) | How the benchmark measures, and finds the highest rate |
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
+| [night-across-machines](measurements/night-across-machines.md) | The night across machines, with budgets for peers |
+| [night-by-role](measurements/night-by-role.md) | The night's cost, by role and stage |
 | [cost-of-stored-facts](measurements/cost-of-stored-facts.md) | What the fixes of 0.4.0 cost the night on 18 nodes |
-| [queries](measurements/queries.md) | Queries beside the older calls, before indexes and the image |
 | [queries](measurements/queries.md) | What queries cost in each client, beside the older calls |
 | [past-performance](measurements/past-performance.md) | The figures of 0.1.0 and 0.2.0 on one machine, beside PostgreSQL's |
 | [past-scale](measurements/past-scale.md) | The figures of 0.1.0 on up to 1,000 nodes |

@@ -4,6 +4,18 @@ All figures are µs of the nodes' processor time for one commit and its read, on
 "Before" is c971a13, which is 0.2.0 with the benchmark's `cache_share`. **The machines set the scale.** The same build cost 630 on one set of them and 1,150 to 1,360 on another, and a round trip took 3 ms under load.
 So only figures from the same machines compare.
 
+## Since 0.3.2
+
+[The night by role](night-by-role.md) has a newer account of the stages, and [this entry](night-across-machines.md) the runs on 60 and 600 nodes. The sections after this one are older.
+
+| Change | Gain by itself |
+| --- | --- |
+| [Gathering beside a blocking caller](../design/pace.md) | 385 to 186 µs on packed lanes with blocking callers, and nothing without |
+| [A longer beat](../design/pace.md) | 181 to 158 µs on packed lanes at 8 ms. It is 6, for the median edit's sake |
+| [Flat sessions](../design/flat-sessions.md) | Not timed apart from those two |
+| [A path without fibers](../design/direct-path.md) | 1 to 2%, so it was taken out |
+| [Python on a socket](../design/python-socket.md) | A call costs the client 0.36 to 0.46 of what it did |
+
 ## The floors
 
 Events cost, and bytes do not. On such machines, run cold, a wake-up takes about 40 µs, a packet with TLS 15 to 45 at each end, and a sync 100. A commit's copying, checksums and ciphers take under 1. Each floor is therefore a count.
