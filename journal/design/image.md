@@ -16,7 +16,7 @@ An image has one list for each entity: the types and far ends of its links in on
 | Who walks? | The holder walks ahead within its part and returns the lists. The gateway lays the fork's layers over them, and asks each part at most once a round | Sending the patch to the holder would need a second implementation of snapshots, read sets and rescues |
 | Forks at other stamps? | Nested windows of stamps, and one byte for each list: the first window in which it changes. A changed list is read from its shard | An image for each stamp takes memory without end. One set of changed entities would make the night's forks pay for what changed after them |
 | `main` itself? | The image only predicts the walk, and the predicted lists are read from the shards in one round | Following every commit of `main` would need a stamp that all shards have closed, for each walk |
-| When is it built? | Once gateways have missed one list for every 32 entities, which is a guess at equal cost | Building at each fork would charge users who never walk |
+| When is it built? | Once gateways have missed one list for every 32 entities, which is a guess at equal cost, and only if the layer is larger than the cache | Building at each fork would charge users who never walk |
 | Whose memory? | The holder's inherited cache lends up to 7/8 of its own, or 1/4 on a node that leads forks | A second setting to size |
 
 With ids that say nothing about the river, such as UUIDs, a holder cannot walk far ahead. A level then still asks no more nodes than there are parts. Depth-first numbers would help there, and are the next thing to try.
@@ -58,3 +58,9 @@ Calls to holders count as remote reads.
 | The slowest walk | 618 ms | 1,081 ms |
 
 Here a level without the image asks at most six nodes, one for each copyset. The calls to an image depend on its parts, which should be as many on 600 nodes. That has not been run.
+
+## A wrong guess
+
+An image was thought to do no harm on a small cluster. But where a gateway's cache holds the whole layer, a walk asks nobody, and the image adds calls and decoding.
+On three nodes with 30,000 reaches, a warm walk over all of them went from 112 to 351 ms, and a path of 2,000 from 7.5 to 13 (one run each, on two cores). Such a layer now gets no image.
+A short walk that is repeated in a larger layer still pays for calls that the cache would have spared.

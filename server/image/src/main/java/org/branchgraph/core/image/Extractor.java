@@ -59,16 +59,18 @@ final class Extractor {
     List<ChunkWriter> chunks = Stream.generate(ChunkWriter::new).limit(partition.parts()).toList();
     long next = request.getFrom();
     int pages = 0;
+    long recordBytes = 0;
     do {
       Span span = Spans.hashes(next, request.getTo());
       Page page = replica.reads().scan(spec, List.of(span)).pages().getFirst();
       long whole = page.isLast() ? request.getTo() : Keys.hash(page.getResume());
       lane.offload(() -> pack(page, whole, direction, partition, chunks)).await();
+      recordBytes += page.bytes();
       // An entity that fills a page by itself is left out.
       next = Math.max(whole, next + 1);
     } while (++pages < PAGES_PER_CALL
         && next < Math.min(request.getTo(), replica.shard().getTo() - Keys.firstPosition(layer)));
-    Extract.Builder reply = Extract.newBuilder().setNext(next);
+    Extract.Builder reply = Extract.newBuilder().setNext(next).setRecordBytes(recordBytes);
     chunks.forEach(chunk -> reply.addChunks(chunk.build()));
     return reply.build();
   }

@@ -51,11 +51,11 @@ public final class Images {
     rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc.lane(), replicas, gateway.heap())::extract);
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
       new Holder(rpc.lane(), cache.bytesMax(), cache::resize).serve(rpc);
-      serveAsKeeper(gateway, Holder.capacity(cache.bytesMax(), false));
+      serveAsKeeper(gateway, cache.bytesMax());
     }
   }
 
-  private static void serveAsKeeper(Gateway gateway, long partBytesMax) {
+  private static void serveAsKeeper(Gateway gateway, long cacheBytes) {
     Holders holders = new Holders(gateway.rpc());
     Widening.Changes changes =
         (spec, span, deadline) -> {
@@ -64,8 +64,7 @@ public final class Images {
           }
         };
     Function<ImageSubject, KeptImage> begin =
-        subject ->
-            new KeptImage(gateway.router(), gateway.catalog(), holders, changes, partBytesMax);
+        subject -> new KeptImage(gateway.router(), gateway.catalog(), holders, changes, cacheBytes);
     Map<ImageSubject, KeptImage> kept = new HashMap<>();
     gateway
         .rpc()

@@ -1,5 +1,7 @@
 package org.branchgraph.core.image;
 
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import com.google.common.collect.Range;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.runtime.Deadline;
@@ -37,7 +39,7 @@ final class KeptImage {
   private final Catalog catalog;
   private final Holders holders;
   private final Widening.Changes changes;
-  private final long partBytesMax;
+  private final long cacheBytes;
 
   private ImageLayout layout = ImageLayout.getDefaultInstance();
 
@@ -59,16 +61,12 @@ final class KeptImage {
   private Deadline idle;
 
   KeptImage(
-      Router router,
-      Catalog catalog,
-      Holders holders,
-      Widening.Changes changes,
-      long partBytesMax) {
+      Router router, Catalog catalog, Holders holders, Widening.Changes changes, long cacheBytes) {
     this.router = router;
     this.catalog = catalog;
     this.holders = holders;
     this.changes = changes;
-    this.partBytesMax = partBytesMax;
+    this.cacheBytes = cacheBytes;
     lane = router.lane();
     rested = lane.deadline(0);
     review = rested;
@@ -123,8 +121,11 @@ final class KeptImage {
     Build build = new Build(router, catalog, holders, point);
     Sample sample = build.sample();
     entities = sample.layerEntities();
-    if (isBuildEarned()) {
-      ImageLayout built = build.run(sample, partBytesMax);
+    if (sample.layerBytes() <= cacheBytes) {
+      // Gateways read such a layer into their own caches, which are faster than any holder.
+      throw UNAVAILABLE.because("the layer is too small for an image so far");
+    } else if (isBuildEarned()) {
+      ImageLayout built = build.run(sample, Holder.capacity(cacheBytes, false));
       layout = built;
       origin = point;
       reach = Range.all();

@@ -17,6 +17,7 @@ final class Sample {
   private final SortedMap<SplitId, Integer> weights = new TreeMap<>();
 
   private long bytes;
+  private long recordBytes;
   private long next;
 
   /** The hash to go on from. */
@@ -30,6 +31,7 @@ final class Sample {
 
   void add(Extract extract) {
     next = extract.getNext();
+    recordBytes += extract.getRecordBytes();
     ChunkWriter scale = new ChunkWriter();
     for (Chunk.Reader list = Chunk.readOnly(extract.getChunks(0)).reader(); list.next(); ) {
       int before = scale.bytes();
@@ -43,6 +45,10 @@ final class Sample {
 
   long layerEntities() {
     return weights.size() * Spans.HASHES / next;
+  }
+
+  long layerBytes() {
+    return (long) ((double) recordBytes * Spans.HASHES / next);
   }
 
   long imageBytes() {

@@ -76,6 +76,20 @@ class ImageTest {
   }
 
   @Test
+  void aLayerThatFitsTheCacheGetsNoImage() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR, 32 << 20);
+          SimBranch fork = river.main.fork("fork");
+          for (int walks = 0; walks < 20; walks++) {
+            assertThat(river.isServed(fork, false)).isFalse();
+            world.sleep(2000);
+          }
+        });
+  }
+
+  @Test
   void aStrongWalkConflictsWithALinkAddedOnItsWay() {
     Seeds.run(
         2,

@@ -35,10 +35,14 @@ final class River {
   private int serial;
 
   River(World world, long retentionMillis) {
+    this(world, retentionMillis, INHERITED_BYTES);
+  }
+
+  River(World world, long retentionMillis, long inheritedBytes) {
     this.world = world;
     SimSpec spec = SimSpec.of(NODES).withShards(4, 1).withRetention(retentionMillis);
     cluster = SimCluster.empty(world, spec);
-    cluster.limitInheritedBytes(INHERITED_BYTES);
+    cluster.limitInheritedBytes(inheritedBytes);
     IntStream.range(0, NODES).forEach(unused -> cluster.addNode());
     cluster.awaitHealthy();
     main = cluster.client().branch("main");
