@@ -33,6 +33,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [pace](design/pace.md) | When a lane gathers its work: clients say whether they wait |
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |
 | [inherited-reads](design/inherited-reads.md) | Caching what forks inherit, and reading it ahead |
+| [point-reads](design/point-reads.md) | Point reads of what forks inherit |
+| [image](design/image.md) | The image of a parent's links |
 | [long-entities](design/long-entities.md) | Sending only the changes to a long list of links |
 | [flat-sessions](design/flat-sessions.md) | Sessions as flat frames |
 | [direct-path](design/direct-path.md) | A way through the gateway without a fiber |
@@ -46,6 +48,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | --- | --- |
 | [overload](design/overload.md) | Keeping one leader's overload from spreading |
 | [fair-lanes](design/fair-lanes.md) | Sharing a lane between users |
+| [containment](design/containment.md) | Trouble stays where it began |
 | [lane-steps](design/lane-steps.md) | Bounding the records that one step of a lane handles |
 | [heap-budget](design/heap-budget.md) | One memory budget for all requests |
 | [outside-the-budget](design/outside-the-budget.md) | Finding memory that no budget counts |

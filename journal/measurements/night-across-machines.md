@@ -36,3 +36,8 @@ and one lagged, against 19 and 264 before. The overloaded machines were other on
 - The JIT compiler still took 112 µs, after three minutes of load.
 
 Budgets for peers contain the trouble, but add no capacity. I had hoped that they would be enough, with a quarter of the cores idle. The two runs took 145 core-hours.
+
+## The next question
+
+With point reads and the image, do the packets fall far enough for 600 nodes to hold? If not, does the night hold there without its walks?
+The image has not yet been built for more than 200,000 entities, and a walk's cost depends on the number of nodes.

@@ -14,6 +14,8 @@ So only figures from the same machines compare.
 | [A longer beat](../design/pace.md) | 181 to 158 µs on packed lanes at 8 ms. It is 6, for the median edit's sake |
 | [Flat sessions](../design/flat-sessions.md) | Not timed apart from those two |
 | [A path without fibers](../design/direct-path.md) | 1 to 2%, so it was taken out |
+| [Point reads](../design/point-reads.md) | A remote read from about 170 to 140 µs. The night's total did not move beyond the noise |
+| [The image](../design/image.md) | A walk from about 120 calls to 45, in one pair of runs on 18 nodes |
 | [Python on a socket](../design/python-socket.md) | A call costs the client 0.36 to 0.46 of what it did |
 
 ## The floors

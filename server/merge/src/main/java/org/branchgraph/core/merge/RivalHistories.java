@@ -72,7 +72,10 @@ record RivalHistories(
   private View readable(View side) {
     return side.stamp() < Long.MAX_VALUE
         ? side
-        : ancestry.gateway().views().latest(Snapshots.branch(catalog, side.top().id()), ancestry.deadline().get());
+        : ancestry
+            .gateway()
+            .views()
+            .latest(Snapshots.branch(catalog, side.top().id()), ancestry.deadline().get());
   }
 
   private boolean hasCommitAfter(View base, long parting) {
