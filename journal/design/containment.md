@@ -66,7 +66,11 @@ in 8% of cases instead of 2%, but share one set instead of five. The expected nu
 A lane that waits for a core looks as busy as one with too much work. Nodes now also report the processor time that their lanes got. With a third of its processor time withheld, a simulated machine
 lost its packed leaders within 3 s, nothing was refused, and the edit p99 was 27 ms from then on. The bound of 1.5 for a starved machine is reasoned, and not fitted to real nodes.
 
-Three ways to hand over and three to move became one `Remedies`, and four timers one `Cooldowns`. It is not yet one score and one loop: evenness keeps its own. One cooldown for everything
+**The first version thrashed on 600 real nodes:** about 600 copies and 330 handovers in five minutes, while the hot machines moved about. It allowed every remedy after half a second of starvation,
+and I had dropped the pause in evening out after an overload. Now a starved machine only hands over forks, each shard once a minute, a shard with few commits is never copied for load, and the pause is back.
+That correction has run only in the simulation, which had not shown the copies.
+
+Three ways to hand over and three to move became one `Remedies`, and three timers one `Cooldowns`. It is not yet one score and one loop: evenness keeps its own. One cooldown for everything
 would let a long repair copy hold up the handover from an overloaded lane.
 
 ## The successor's wait
@@ -79,8 +83,8 @@ where it took 1,175. The successor of an idle shard still waits.
 
 - **Three times the capacity.** Under half of the capacity commits, and the steward keeps handing leaders round, since a machine with one busy lane is only now and then called starved.
   The simulated client lacks the Java client's own refusals, so this is harsher than `bench`.
-- **A machine that sends 60 ms late** still sets the p99 after 10 s on two seeds of four.
-- **A frozen machine** delays the slowest edit by 1.7 to 2 s. A client waits one of those before it gives up on what it has sent.
+- **A machine that sends 60 ms late** is marginal. It still set the p99 after 10 s on two seeds of four, and on none after unrelated changes.
+- **A frozen machine** is marginal too. It delayed the slowest edit by 1.7 to 2 s, and by under 1.5 s after unrelated changes. A client waits a second before it gives up on what it has sent.
 - **A lane that was nearly full before a burst** stays split afterwards, and a commit then cost 14% more.
 - **Larger simulations.** The load has no ramp, and the hottest forks need splits. On 120 nodes the p99 was 0.7 to 1.7 s before any fault. With a third of one machine's packets both versions then failed,
   and the new one refused more from 10 s in: 1,865 operations against 1, in one run each. On 600 nodes the new code committed 17,600 to 18,600 of 20,520 a second for 25 s, with a p99 of 20 s or more.

@@ -90,7 +90,6 @@ class ContainmentTest {
   }
 
   @Test
-  @KnownIssue(cause = "in some runs its work leaves it only after 10 s", failsWith = "the p99 of")
   void aMachineThatSendsLate() {
     slowMachine(4, machine -> machine.setLateMillis(60));
   }
@@ -101,7 +100,6 @@ class ContainmentTest {
   }
 
   @Test
-  @KnownIssue(cause = "clients wait a second for a frozen node", failsWith = "the slowest edit")
   void aMachineWithPackedLeadersFreezes() {
     absentMachine(SimNode::pause, SimNode::resume);
   }

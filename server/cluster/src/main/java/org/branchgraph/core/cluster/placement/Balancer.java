@@ -31,16 +31,18 @@ final class Balancer {
     this.plan = plan;
   }
 
-  static void plan(Census census, Plan plan) {
+  static void plan(Census census, Plan plan, boolean strained) {
     Balancer balancer = new Balancer(plan);
     if (plan.isBusy()) {
       census.groups().forEach(balancer::keepStandIn);
     }
     if (!plan.isRepairing() && !plan.awaitsWarming()) {
       census.groups().forEach(balancer::bringHome);
-      balancer.evenCopysets();
-      plan.working().forEach(balancer::evenReplicas);
-      plan.working().forEach(balancer::evenLeaders);
+      if (!strained) {
+        balancer.evenCopysets();
+        plan.working().forEach(balancer::evenReplicas);
+        plan.working().forEach(balancer::evenLeaders);
+      }
     }
   }
 

@@ -1,12 +1,15 @@
 package org.branchgraph.core.cluster.placement;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 
 /**
@@ -50,12 +53,22 @@ final class Relief {
   /** A split falls where it halves the commits, which does nothing for a job's burst of reads. */
   private static final double READS_PER_COMMIT_MAX = 3;
 
+  /** Of {@code split_load}. A lane's time for reads and sessions would not leave with the shard. */
+  private static final double COPIED_COMMITS_MIN = 0.1;
+
+  private static final long HANDED_OVER_MILLIS = 60_000;
+
   private record LaneOf(String node, int lane) {}
 
   private final Streaks<LaneOf> overloaded;
   private final Streaks<LaneOf> leading;
 
+  private final Map<Integer, Deadline> handedOver = new HashMap<>();
+  private final Lane clock;
+  private long strainedUntilNanos = Long.MIN_VALUE;
+
   Relief(Lane lane) {
+    clock = lane;
     overloaded = new Streaks<>(lane);
     leading = new Streaks<>(lane);
   }
@@ -63,6 +76,7 @@ final class Relief {
   void plan(Census census, Plan plan) {
     overloaded.beginRound();
     leading.beginRound();
+    handedOver.values().removeIf(Deadline::passed);
     for (Seat seat : plan.working()) {
       for (int lane = 0; lane < seat.lanes.count(); lane++) {
         relieveIfDue(census, plan, seat, lane);
@@ -83,9 +97,14 @@ final class Relief {
     if (!isOverloaded(plan, seat, lane, shards, warming ? SATURATED : OVERLOADED)) {
       return;
     }
+    strainedUntilNanos = clock.nanos() + WARMING_MILLIS * 1_000_000;
     boolean pressing =
         requests > VERY_HOT * census.rules.getSplitLoad()
-            || (seat.machine.isStarved() && plan.haveMostMachinesCores());
+            || (seat.machine.isStarved()
+                && plan.haveMostMachinesCores()
+                && shards.stream()
+                    .filter(seat::isPreferredBy)
+                    .noneMatch(each -> handedOver.containsKey(each.id())));
     if (overloaded.extend(key) >= (pressing ? SHORT_PATIENCE_MILLIS : PATIENCE_MILLIS)
         && shards.stream().anyMatch(group -> relieve(census, plan, seat, group))) {
       overloaded.end(key);
@@ -115,7 +134,7 @@ final class Relief {
     return busy > busyMax || (leadsForks && busy + LaneLoads.JOINING_COST * takeover > 1);
   }
 
-  private static boolean relieve(Census census, Plan plan, Seat from, Census.Group group) {
+  private boolean relieve(Census census, Plan plan, Seat from, Census.Group group) {
     double share = from.share(group);
     if (!plan.isFree(group)
         || !group.hasMajority()
@@ -131,17 +150,43 @@ final class Relief {
       return false;
     }
     Remedies remedies = new Remedies(plan, from, group);
+    if (starved) {
+      return group.isPacked() && relieveStarved(census, plan, from, group);
+    }
     boolean dominant = share > DOMINANT * from.lanes.busy(group);
-    return (dominant && !starved && split(census, plan, from, group))
+    return (dominant && split(census, plan, from, group))
         || remedies.handOver(hasRoomFor(from.costOfLeading(group), from, group))
         || (group.isWhole()
             && !plan.isRepairing()
+            && group.commitsPerSecond() > COPIED_COMMITS_MIN * census.rules.getSplitLoad()
             && LaneLoads.isWorthCopying(group, share)
             && remedies.move(
                 hasRoomFor(share / from.machine.stretch(), from, group),
                 Comparator.comparingDouble(set -> set.busy(group)),
                 "its node is overloaded"))
-        || (!starved && split(census, plan, from, group));
+        || split(census, plan, from, group);
+  }
+
+  /**
+   * A copy would cost the machine more of what it lacks. And a shard that starves its next machine
+   * too is itself the cause, so it is divided and not handed round.
+   */
+  private boolean relieveStarved(Census census, Plan plan, Seat from, Census.Group group) {
+    if (handedOver.containsKey(group.id())) {
+      return plan.haveMostMachinesCores() && split(census, plan, from, group);
+    }
+    boolean planned =
+        new Remedies(plan, from, group)
+            .handOver(hasRoomFor(from.costOfLeading(group), from, group));
+    if (planned) {
+      handedOver.put(group.id(), clock.deadline(HANDED_OVER_MILLIS));
+    }
+    return planned;
+  }
+
+  /** Whether some lane was short of time lately. Changes that can wait would only add to that. */
+  boolean isStrained() {
+    return clock.nanos() < strainedUntilNanos;
   }
 
   private static Predicate<Seat> hasRoomFor(double cost, Seat from, Census.Group group) {

@@ -55,7 +55,7 @@ public final class Steward {
       Ranges.plan(census, plan, clock.now());
       relief.plan(census, plan);
       repacking.plan(census, plan);
-      Balancer.plan(census, plan);
+      Balancer.plan(census, plan, relief.isStrained());
     }
     plan.record(catalog, lane.deadline(UPDATE_MILLIS));
   }
