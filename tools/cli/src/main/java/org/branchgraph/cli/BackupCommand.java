@@ -105,11 +105,18 @@ final class BackupCommand extends BulkCommand {
     return made;
   }
 
+  /** Lets a script pass the same options to every backup command. */
+  static final class NoCluster {
+    @Option(names = "--config", paramLabel = "FILE", description = "Ignored: no cluster is asked.")
+    private @Nullable Path config;
+  }
+
   @Command(name = "list", description = "List a repository's backups, oldest first.")
   static final class ListAll implements Runnable {
     private record Row(long stamp, String time, long bytes, boolean full) {}
 
     @Mixin private Output output;
+    @Mixin private NoCluster noCluster;
     @Mixin private RepositoryOptions repository;
 
     @Override
@@ -136,6 +143,7 @@ final class BackupCommand extends BulkCommand {
     private record Document(boolean ok, List<String> problems) {}
 
     @Mixin private Output output;
+    @Mixin private NoCluster noCluster;
     @Mixin private RepositoryOptions repository;
 
     @Override

@@ -46,6 +46,13 @@ class LocalClusterTest {
   }
 
   @Test
+  void refusesTlsOnAddressesThatItsCertificateLacks() {
+    Cli refused =
+        Cli.run("up", "--dir", dir, "--port", port, "--own-addresses", "--node-option=--tls");
+    assertThat(refused.err()).contains("--own-addresses or --tls");
+  }
+
+  @Test
   void keepsItsDataThroughStopsCrashesAndGrowth() throws IOException {
     JsonNode first = up("--port", port, "--own-addresses");
     assertThat(first.findValuesAsText("address"))

@@ -142,6 +142,14 @@ class RepositoryTest {
   }
 
   @Test
+  void listAndVerifyTakeAConfigLikeTheBackupItself() {
+    List<Object> repo = List.of("--repo", dir);
+    on(source, "backup", repo);
+    assertThat(on(source, "backup", "list", repo).get("backups")).hasSize(1);
+    assertThat(on(source, "backup", "verify", repo).get("ok").asBoolean()).isTrue();
+  }
+
+  @Test
   void damageIsFoundAndNoBackupGoesOnFromAChainThatLacksAChunk() throws IOException {
     List<Object> repo = List.of("--repo", dir);
     assertThat(Cli.run(flat("backup", "verify", repo)).err()).contains("no whole backup");

@@ -172,6 +172,9 @@ public final class ClusterSpec {
         "--own-addresses has addresses for %s nodes at most",
         OWN_ADDRESSES_MAX);
     checkArgument(!ownAddresses || site == null, "give --own-addresses or --address, not both");
+    checkArgument(
+        !ownAddresses || !nodeOptions().contains("--tls"),
+        "a local cluster's certificate names only 127.0.0.1; give --own-addresses or --tls, not both");
     checkArgument(List.of(1, 3, 5).contains(replicas()), "--replicas must be 1, 3 or 5");
     checkArgument(
         replicas() <= nodes || site != null,
