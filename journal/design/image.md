@@ -59,8 +59,24 @@ Calls to holders count as remote reads.
 
 Here a level without the image asks at most six nodes, one for each copyset. The calls to an image depend on its parts, which should be as many on 600 nodes. That has not been run.
 
+A river of 30,000 reaches on six nodes with caches of 256 KiB, on two cores, through Python. One run each, in ms:
+
+| | Without | With |
+| --- | --- | --- |
+| A fork: all that is upstream; a path of 2,000; its links | 692; 185; 211 | 350; 34; 58 |
+| The same on `main` | 1,567; 451; 473 | 1,762; 241; 293 |
+| A fork: the same eight entities, again and again | 0.2 | 0.4 |
+
+These runs "without" also lack the cheaper point reads, so not all of the gain need be the image's.
+
 ## A wrong guess
 
 An image was thought to do no harm on a small cluster. But where a gateway's cache holds the whole layer, a walk asks nobody, and the image adds calls and decoding.
-On three nodes with 30,000 reaches, a warm walk over all of them went from 112 to 351 ms, and a path of 2,000 from 7.5 to 13 (one run each, on two cores). Such a layer now gets no image.
+On three nodes with 30,000 reaches, a warm walk over all of them took 112, 104 and 74 ms without an image, and 351, 184 and 218 with one (two cores).
+Such a layer now gets no image, and the walk took 80 and 72 ms, and 269 once while the machine was busy.
 A short walk that is repeated in a larger layer still pays for calls that the cache would have spared.
+
+## Tests
+
+`ImageTest` compares each traversal with a walk that lists links one entity at a time in the same transaction, also under faults. It fails if a mark applies one window late, if the layers between a fork and `main` are passed over, or if sources are not rescued.
+On six real nodes, one of two holders was killed during 157 walks of 30,000 reaches. All were right, none took over 0.53 s, and a new image stood within 35 s.

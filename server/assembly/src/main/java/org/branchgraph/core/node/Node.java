@@ -56,6 +56,7 @@ public final class Node {
   private final HeapBudget heap;
   private final RecentUsers recentUsers = new RecentUsers();
   private final IndexMemory indexMemory;
+  private final InheritedCache cache;
   private final TokenCopy tokenCopy;
   private final String nodeTokenHash;
 
@@ -86,14 +87,14 @@ public final class Node {
                 clock),
             exchange,
             update -> Tokens.addFirst(update, settings.adminTokenHash(), clock.now()));
-    InheritedCache cache = new InheritedCache(settings.inheritedBytes());
+    cache = new InheritedCache(settings.inheritedBytes());
     catalog.watch(List.of(RevivalLog.TABLE), cache::forgetPages);
     Peers peers = new Peers(rpc.self());
-    exchange.endpoints().forEach(endpoint -> equip(endpoint, peers, cache));
+    exchange.endpoints().forEach(endpoint -> equip(endpoint, peers));
     Collector.install(gates, host.store());
   }
 
-  private void equip(Rpc rpc, Peers peers, InheritedCache cache) {
+  private void equip(Rpc rpc, Peers peers) {
     Lane lane = rpc.lane();
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
@@ -138,6 +139,11 @@ public final class Node {
     var authenticator =
         new Authenticator(gateway.lane(), gateway.catalog(), tokenCopy, nodeTokenHash);
     return new Entrance(gateway, api, membership, authenticator);
+  }
+
+  /** The memory that it has set aside for parts of images. */
+  public long imageBytes() {
+    return cache.bytesLent();
   }
 
   /** How many reads this node has sent to others since it started. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.Pass;
 import org.branchgraph.core.image.ImageCalls;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Walks are the same with an image as without. */
 class ImageTest {
   private static final long HOUR = 3_600_000;
+  private static final long UNTIL_FLAGS_ARE_DUE = 601_000;
 
   @Test
   void forksAtOtherStampsAndOfForksWalkTheirOwnLinks() {
@@ -100,6 +102,44 @@ class ImageTest {
           fork.write(tx -> tx.link(River.id(901), "near", River.id(5), "new", Map.of()));
           walker.set(River.LAKE, Map.of("level", 1));
           assertThatThrownBy(walker::commit).hasMessageContaining("CONFLICT");
+        });
+  }
+
+  @Test
+  void whatAWalkPassesIsHeldFromTheCollector() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, 30_000);
+          river.main.write(
+              tx -> {
+                tx.create("source", "Spring", Map.of());
+                tx.create("brook", "Reach", Map.of());
+                tx.link("root", "feeds", "source", "a", Map.of());
+                tx.link("source", "feeds", "brook", "a", Map.of());
+              });
+          SimBranch fork = imagedFork(river);
+          fork.write(tx -> tx.unlink("root", "feeds", "source", "a"));
+          river.main.write(tx -> tx.unlink("root", "feeds", "source", "a"));
+          // While this is open, a pass only flags the fork's two.
+          SimTransaction older = fork.strong();
+          older.get("root");
+          world.sleep(31_000);
+          Pass pass = river.cluster.client().collect(false);
+          assertThat(pass.getDeferred()).as("%s", pass).isEqualTo(2);
+          world.sleep(UNTIL_FLAGS_ARE_DUE);
+
+          SimTransaction walker = fork.weak();
+          assertThat(walker.traverse(River.whole(true).setStart("brook")))
+              .containsExactly("source");
+          older.rollback();
+          river.cluster.client().collect(false);
+          world.sleep(UNTIL_FLAGS_ARE_DUE);
+          river.cluster.client().collect(false);
+
+          walker.link("root", "feeds", "source", "b", Map.of());
+          walker.commit();
+          assertThat(fork.strong().traverse("source")).containsExactly("brook");
         });
   }
 
