@@ -41,3 +41,30 @@ Budgets for peers contain the trouble, but add no capacity. I had hoped that the
 
 With point reads and the image, do the packets fall far enough for 600 nodes to hold? If not, does the night hold there without its walks?
 The image has not yet been built for more than 200,000 entities, and a walk's cost depends on the number of nodes.
+
+## With the image, and placement that holds still
+
+A run with the image but the same placement began 243 copies in its first two minutes. I ended it there, since d370b2e5 had just stopped starved machines from copying.
+That commit then ran on the same machines, from empty folders, for 90 s after 180 s of warm-up. It is one run, on other machines than the first.
+
+| 600 nodes | 0.3.2, on yet other machines | 79f42efa | d370b2e5 |
+| --- | --- | --- | --- |
+| Commits a second | 179,800 | 182,382 | **204,567** |
+| Refused a second | 50,000 | 45,000 | 1,476, or 0.36% |
+| Median of edits, reads and strong transactions, ms | 121, 49, 233 | | 24, 10, 44 |
+| Their p99, ms | 3,178, 2,130, 11,796 | 3,637, 2,736, 7,340 | 336, 212, 6,128 |
+| Median walk; p99 | 9.5 s; 38 s | | 220 ms; 2.6 s |
+| µs a commit | 1,000 | About 960 | **604** |
+| Remote reads; packets for a commit | 2.4; 12 | | 1.18; 6.5 |
+| Copies that placement began | | 608 | 49 |
+
+All 525,347 edits that were read back, 1.6 million amounts and the count of 20 million edits were right. **The run still failed its checks, because no collection pass ended in the 90 s.**
+The image, point reads and placement changed together, so the run does not say what each gained. Point reads are also counted a little differently.
+
+What is left, as far as this run shows it:
+
+- The strong p99 stayed near 6 s even in the calmest periods, and the refusal that the benchmark quoted was of a queue for one entity. So `main`'s hot entity probably still sets it.
+- The edit p99 was 128 to 264 ms in 13 of 18 periods of 5 s, and 0.7 to 1.1 s in the others. The busiest machine had twice the median's segments, and 45 shards were split.
+- There were still 540,000 sockets.
+
+I did not run the night without walks, and waited for the checks instead. These two runs took 193 core-hours.
