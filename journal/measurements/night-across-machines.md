@@ -68,3 +68,16 @@ What is left, as far as this run shows it:
 - There were still 540,000 sockets.
 
 I did not run the night without walks, and waited for the checks instead. These two runs took 193 core-hours.
+
+## On one machine, nothing measurable
+
+The night on 18 nodes of a quiet machine, in turn, with fresh seeds, for 30 s after 55 s of warm-up. Only the newer build's clients use TLS. Every run met its limits and passed its checks.
+
+| For a commit | 0.3.2 | 4769479f |
+| --- | --- | --- |
+| µs | 651; 611; 593 | 636; 603; 561 |
+| Remote reads | 1.20; 1.17; 1.19 | 0.96; 0.97; 0.97 |
+| Bytes to disk | 3,890; 3,835; 3,828 | 4,962; 4,270; 3,847 |
+
+The medians differ by 1%, which is within the scatter. So the gain on 600 nodes is probably the growth with size that has gone, and the basic cost is what it was.
+So short a run includes much compiling, which may hide a gain.
