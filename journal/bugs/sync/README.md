@@ -30,6 +30,7 @@
 | [plain-backup-is-not-of-all](plain-backup-is-not-of-all.md) | A plain backup did not count as one of all branches |
 | [protected-mirror-replaced](protected-mirror-replaced.md) | A partner's sync wrote and replaced a protected mirror |
 | [receipts-of-a-vast-run](receipts-of-a-vast-run.md) | A vast first mirror filled the catalog |
+| [remembered-mark](remembered-mark.md) | A gateway trusted a mark that the shard had lost |
 | [replaced-mirror-loses-base](replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |
 | [replaced-mirror-loses-tags](replaced-mirror-loses-tags.md) | A mirror that was replaced took the partner's tags with it |
 | [rescue-after-copy-from-before-upgrade](rescue-after-copy-from-before-upgrade.md) | With a cold copy from before the upgrade, a rescue merged as no change |

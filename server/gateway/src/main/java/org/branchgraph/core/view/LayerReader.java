@@ -162,20 +162,23 @@ public final class LayerReader {
         map -> {
           Call call =
               (shard, some, room) -> {
-                if (spec.getSettledAt() > Layer.ALWAYS) {
-                  long position = some.getFirst().position(spec.getLayer());
-                  mirrors.beforeRead(
-                      spec.getLayer(), spec.getSettledAt(), shard, position, deadline);
-                }
                 ScanSpec.Builder bounded = spec.toBuilder().setRoom(room);
                 if (spec.hasCatalogVersion()) {
                   bounded.setCatalogVersion(map.version());
                 }
                 ScanLayerRequest part = request(bounded.build(), some);
-                return router.replicaCall(shard, ShardCalls.SCAN, part, deadline, patience);
+                LayerPagesMessage answer =
+                    router.replicaCall(shard, ShardCalls.SCAN, part, deadline, patience);
+                mirrors.checkAnswer(spec, shard, some.getFirst(), answer.getSent(), deadline);
+                return answer;
               };
           return spread(map, spec.getLayer(), spans, call, payers.get(), spec.getContent());
         });
+  }
+
+  /** For those who ask a shard themselves. */
+  public MirrorChecks mirrors() {
+    return mirrors;
   }
 
   /** For {@link ShardCalls#SCAN}. */

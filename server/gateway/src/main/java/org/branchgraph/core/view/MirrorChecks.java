@@ -13,11 +13,13 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.SentMarks;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.Router;
@@ -27,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  * Keeps one lane from reading a mirror on a shard that is older than the catalog. See {@link
  * ShardMarks}.
  *
- * <p>A shard serves a snapshot only once a replica has shown the mark of the sync that brought it.
- * Any replica will do, so a node that is cut off can ask its own. If that lacks the mark the leader
- * decides, and a loss quarantines the mirror and its forks. Answers are kept for the clock's era.
+ * <p>Each answer about a mirror's snapshot comes with its replica's mark, and counts if that is the
+ * mark of the sync which brought the snapshot, or a later one. So a node that is cut off can read
+ * its own replica. Otherwise the leader decides, and a loss quarantines the mirror and its forks.
+ *
+ * <p>Work also asks for the marks before it begins, so that a loss is found before anything is
+ * built on it. Those marks are remembered, but no answer rests on them: a machine that is resumed
+ * with its memory remembers marks that other machines have lost.
  */
 public final class MirrorChecks {
   private static final int BRANCHES_REMEMBERED = 1 << 16;
@@ -40,7 +46,7 @@ public final class MirrorChecks {
   private final Catalog catalog;
   private final Clock clock;
 
-  /** The highest mark that each shard has shown. */
+  /** The mark that each shard has shown last. */
   private final Int2LongMap shown = new Int2LongOpenHashMap();
 
   /** The branches whose ancestors need no more checks, each with the version that made its row. */
@@ -123,15 +129,27 @@ public final class MirrorChecks {
     }
   }
 
-  /** For each request to a shard, of which the position is any that the request reads. */
-  void beforeRead(int layer, long settledAt, int shard, long position, Deadline deadline) {
-    CatalogView map = catalog.view();
-    if (map.branch(layer) instanceof Branch branch && branch.getMirror()) {
-      followEra();
-      Shard listed = map.shardAt(position);
-      // A node that is cut off may know of a split that its catalog lacks.
-      Shard row = listed.getId() == shard ? listed : listed.toBuilder().setId(shard).build();
-      if (!hasShown(row, settledAt) && !ask(layer, List.of(row), settledAt, deadline)) {
+  /**
+   * For each answer that a replica gives about a layer. Throws if it reveals a loss. If the loss
+   * was on record already, this node's catalog now has the quarantine, which readers look for last.
+   *
+   * @param span any that was read
+   * @param mark the one that came with the answer
+   */
+  public void checkAnswer(ScanSpec read, int shard, Span span, long mark, Deadline deadline) {
+    int layer = read.getLayer();
+    if (read.getSettledAt() <= Layer.ALWAYS
+        || !(catalog.view().branch(layer) instanceof Branch branch && branch.getMirror())) {
+      return;
+    }
+    followEra();
+    if (mark != shown.get(shard)) {
+      hearOfLosses(deadline);
+      shown.put(shard, mark);
+    }
+    if (mark < read.getSettledAt()) {
+      Shard listed = catalog.view().shardAt(span.position(layer));
+      if (mark < expectedOf(listed) && !askLeaders(layer, List.of(listed), deadline)) {
         throw wentBack();
       }
     }
@@ -185,21 +203,24 @@ public final class MirrorChecks {
                 .map(
                     id -> router.startReplicaCall(id, ShardCalls.STATUS, request, deadline, HEDGED))
                 .toList());
-    if (catalog.isInReach()) {
-      // A mark may be from after a loss, of which this node must then know.
-      catalog.refreshIfReachable(deadline.halfWithin(REFRESH_MILLIS));
-    }
+    hearOfLosses(deadline);
     for (int i = 0; i < shards.size(); i++) {
-      int id = shards.get(i).getId();
-      shown.put(id, Math.max(shown.get(id), answers.get(i).getSent()));
+      shown.put(shards.get(i).getId(), answers.get(i).getSent());
     }
     List<Shard> behind = shards.stream().filter(each -> !hasShown(each, settledAt)).toList();
-    return behind.isEmpty()
-        || new ShardMarks(router, catalog, clock)
-            .mark(
-                map -> map.shardsOf(layer).stream().filter(each -> isIn(behind, each)),
-                0,
-                deadline);
+    return behind.isEmpty() || askLeaders(layer, behind, deadline);
+  }
+
+  /** A mark that this lane has not seen may be from after a loss, of which it must then know. */
+  private void hearOfLosses(Deadline deadline) {
+    if (catalog.isInReach()) {
+      catalog.refreshIfReachable(deadline.halfWithin(REFRESH_MILLIS));
+    }
+  }
+
+  private boolean askLeaders(int layer, List<Shard> behind, Deadline deadline) {
+    return new ShardMarks(router, catalog, clock)
+        .mark(map -> map.shardsOf(layer).stream().filter(each -> isIn(behind, each)), 0, deadline);
   }
 
   /** By position, since they may have been split meanwhile. */

@@ -96,13 +96,7 @@ public final class Replicas {
     rpc.serveSteps(ShardCalls.GET, (shard, request) -> get(shard).reads().get(request));
     PointReads points = new PointReads(rpc.lane(), replicas::get);
     rpc.serveSteps(ShardCalls.POINT_READS, (slot, call) -> points.serve(call));
-    rpc.serve(
-        ShardCalls.SCAN,
-        (shard, request) ->
-            get(shard)
-                .reads()
-                .scan(request.getSpec(), Span.of(request.getSpansList()))
-                .toMessage());
+    rpc.serve(ShardCalls.SCAN, (shard, request) -> get(shard).reads().scan(request));
     rpc.serve(ShardCalls.STATUS, (shard, request) -> status(shard, request.getLayer()));
     rpc.serve(
         ShardCalls.LEADER_STATUS,

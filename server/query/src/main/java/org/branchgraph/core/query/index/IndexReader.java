@@ -12,6 +12,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.runtime.Deadline;
@@ -27,6 +28,7 @@ import org.branchgraph.core.shard.index.SearchRequest;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.MirrorChecks;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -149,6 +151,12 @@ public final class IndexReader {
                 request,
                 patience,
                 Router.Patience.PATIENT);
+        if (reply.getOutcome() == SearchReply.Outcome.FOUND) {
+          MirrorChecks mirrors = transaction.layers().reader().layers().mirrors();
+          Span span = Span.of(request.getSpan());
+          mirrors.checkAnswer(
+              request.getSpec(), piece.shard().getId(), span, reply.getSent(), patience);
+        }
         waiting = reply.getOutcome() == SearchReply.Outcome.BUILDING;
         if (waiting) {
           transaction.deadline().giveWay("building an index");

@@ -82,7 +82,9 @@ public final class IndexService {
       // A list hears of staged records only as they are drained.
       return without(SearchReply.Outcome.NO_LIST);
     }
-    return list.search(request.getSearch().getIntervalsList(), request.getRoom());
+    return list.search(request.getSearch().getIntervalsList(), request.getRoom()).toBuilder()
+        .setSent(replica.state.progress().getSent())
+        .build();
   }
 
   /** Otherwise pruning may have taken a version before the list was made. */

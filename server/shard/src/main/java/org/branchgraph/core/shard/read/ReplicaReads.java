@@ -26,6 +26,7 @@ import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.RefreshRequest;
 import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.ScanLayerRequest;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ReadLeases;
@@ -139,6 +140,16 @@ public final class ReplicaReads {
     long settled = Math.max(stamp, leases.latest());
     long at = stamp == 0 || request.getStrong().getForward() ? settled : stamp;
     return read(spec, spans, at, settled, usesRows, leases.tookAny());
+  }
+
+  /**
+   * Serves {@link ShardCalls#SCAN}. The reader of a mirror is told which syncs this replica has.
+   */
+  public LayerPagesMessage scan(ScanLayerRequest request) {
+    LayerPagesMessage pages = scan(request.getSpec(), Span.of(request.getSpansList())).toMessage();
+    return request.getSpec().getSettledAt() == 0
+        ? pages
+        : pages.toBuilder().setSent(replica.state.progress().getSent()).build();
   }
 
   /** Waits for whatever it needs. */
