@@ -33,7 +33,7 @@ class GetCollectionRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "node", "not_yet_due", "phase", "problem", "removals", "rescued", "seconds", "started_unix_millis", "unreachable", "workers"]
+    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "node", "not_yet_due", "phase", "problem", "removals", "rescued", "seconds", "started_unix_millis", "steps", "unreachable", "workers"]
     class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
@@ -58,6 +58,7 @@ class Pass(_message.Message):
     SCANNING: Pass.Phase
     SECONDS_FIELD_NUMBER: _ClassVar[int]
     STARTED_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    STEPS_FIELD_NUMBER: _ClassVar[int]
     SWEEPING: Pass.Phase
     UNREACHABLE_FIELD_NUMBER: _ClassVar[int]
     WORKERS_FIELD_NUMBER: _ClassVar[int]
@@ -78,9 +79,18 @@ class Pass(_message.Message):
     rescued: int
     seconds: float
     started_unix_millis: int
+    steps: _containers.RepeatedCompositeFieldContainer[PassStep]
     unreachable: _containers.RepeatedCompositeFieldContainer[GarbageEntity]
     workers: int
-    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ..., node: _Optional[str] = ..., not_yet_due: _Optional[int] = ..., unreachable: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ...) -> None: ...
+    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ..., node: _Optional[str] = ..., not_yet_due: _Optional[int] = ..., unreachable: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[PassStep, _Mapping]]] = ...) -> None: ...
+
+class PassStep(_message.Message):
+    __slots__ = ["name", "seconds"]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SECONDS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    seconds: float
+    def __init__(self, name: _Optional[str] = ..., seconds: _Optional[float] = ...) -> None: ...
 
 class Removal(_message.Message):
     __slots__ = ["branch", "entities", "ids", "stamp_before"]

@@ -2,6 +2,7 @@ package org.branchgraph.bench;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -218,6 +219,10 @@ public final class Bench {
       findings.add("no collection pass finished during the measured period");
     }
     result.putPasses(during);
+    finished.stream()
+        .map(Passes.Finished::pass)
+        .max(Comparator.comparingDouble(Pass::getSeconds))
+        .ifPresent(result::putLongestPass);
     result.put("gc_collected", finished.stream().mapToLong(one -> one.pass().getCollected()).sum());
     // Another cluster's retention may be far longer than this run.
     LocalCluster local = venue.local();

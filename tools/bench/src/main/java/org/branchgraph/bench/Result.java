@@ -108,6 +108,14 @@ public final class Result {
     put("gc_links_per_second", ratio(passes.stream().mapToLong(Pass::getLinks).sum(), seconds));
   }
 
+  /** Of the whole run, since the pass that removes the garbage often ends in the warm-up. */
+  void putLongestPass(Pass pass) {
+    Map<String, Object> seconds = new LinkedHashMap<>();
+    seconds.put("all", rounded(pass.getSeconds()));
+    pass.getStepsList().forEach(step -> seconds.put(step.getName(), rounded(step.getSeconds())));
+    put("gc_longest_pass_seconds", seconds);
+  }
+
   private static Map<String, Object> latency(Tally tally, Kind kind) {
     Map<String, Object> latency = new LinkedHashMap<>();
     latency.put("p50", tally.millis(kind, 50));

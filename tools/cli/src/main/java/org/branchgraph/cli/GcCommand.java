@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.branchgraph.api.CollectionStatus;
 import org.branchgraph.api.CollectorGrpc;
@@ -62,11 +64,14 @@ final class GcCommand {
       long links,
       double markSeconds,
       int workers,
+      Map<String, Double> stepSeconds,
       @Nullable List<Garbage> garbage,
       @Nullable Long notYetDue,
       @Nullable List<Garbage> unreachable) {
 
     static Report of(Pass pass) {
+      Map<String, Double> steps = new LinkedHashMap<>();
+      pass.getStepsList().forEach(step -> steps.put(step.getName(), step.getSeconds()));
       return new Report(
           pass.getCollected(),
           pass.getDeferred(),
@@ -75,6 +80,7 @@ final class GcCommand {
           pass.getLinks(),
           pass.getMarkSeconds(),
           pass.getWorkers(),
+          steps,
           pass.getDryRun() ? Garbage.of(pass.getGarbageList()) : null,
           pass.getDryRun() ? pass.getNotYetDue() : null,
           pass.getDryRun() ? Garbage.of(pass.getUnreachableList()) : null);

@@ -40,6 +40,7 @@ final class Coordinator {
   static final long WAIT_MILLIS = 500;
 
   private static final long TICK_MILLIS = 1000;
+  private static final long PROGRESS_MILLIS = 10_000;
   private static final long PAUSE_MILLIS_MIN = 20_000;
   private static final long PAUSE_MILLIS_MAX = 3_600_000;
   private static final int PAUSE_PER_PASS = 20;
@@ -88,6 +89,7 @@ final class Coordinator {
     whileSeated(this::raiseHorizonIfDue);
     whileSeated(this::buryIfDue);
     lane.every(TICK_MILLIS, this::logRunningPass);
+    lane.every(PROGRESS_MILLIS, () -> passes.stream().limit(1).forEach(PassRun::logProgress));
   }
 
   private void whileSeated(Runnable job) {
@@ -161,6 +163,7 @@ final class Coordinator {
     while (!passes.isEmpty()) {
       PassRun pass = passes.element();
       pass.run(markBytes, allClear, this::raiseHorizon);
+      pass.logProgress();
       markBytes = pass.markBytes();
       allClear = pass.allClear();
       if (!pass.isDryRun()) {

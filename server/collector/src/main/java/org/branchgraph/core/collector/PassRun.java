@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
@@ -22,6 +24,8 @@ import org.branchgraph.core.collector.mark.AllClear;
 import org.branchgraph.core.collector.mark.Mark;
 import org.branchgraph.core.collector.mark.Suspects;
 import org.branchgraph.core.collector.mark.WorkerState;
+import org.branchgraph.core.collector.scan.StepTimes;
+import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.collector.sweep.Youth;
@@ -34,11 +38,16 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One pass: a mark, then a sweep of each branch that it has suspects for. */
 final class PassRun {
+  private static final Logger LOG = LoggerFactory.getLogger(PassRun.class);
+
   private static final int ATTEMPTS = 4;
   private static final int SWEEPS_AT_ONCE = 48;
+  private static final int LOGGED_SECONDS_MIN = 2;
   private static final long CALL_MILLIS = 10_000;
 
   /** How long a sweep waits for open transactions, until all of a pass's have waited so long. */
@@ -59,6 +68,7 @@ final class PassRun {
   private final Budget budget;
   private final Pass.Builder pass = Pass.newBuilder();
   private final Removals removals = new Removals();
+  private final StepTimes times;
   private long beganNanos;
   private long fenceMillis;
   private long oldestSnapshot = Long.MAX_VALUE;
@@ -70,6 +80,7 @@ final class PassRun {
     this.fences = fences;
     budget = Budget.of(gateway.catalog().view());
     lane = gateway.lane();
+    times = new StepTimes(lane);
     pass.setDryRun(dryRun).setNode(gateway.rpc().self());
   }
 
@@ -77,7 +88,29 @@ final class PassRun {
     if (pass.getPhase() != Pass.Phase.QUEUED && pass.getPhase() != Pass.Phase.DONE) {
       pass.setSeconds(secondsSince(beganNanos));
     }
+    pass.clearSteps().addAllSteps(times.report());
     return pass.clearRemovals().addAllRemovals(removals.largest()).build();
+  }
+
+  /** Says in the node's log how far it has come, unless it has been brief. */
+  void logProgress() {
+    Pass now = status();
+    if (now.getSeconds() >= LOGGED_SECONDS_MIN) {
+      LOG.info(
+          "Collection pass after {} s: {}, {} links on {} workers, {} collected, {} deferred; {}{}",
+          Math.round(now.getSeconds()),
+          now.getPhase().name().toLowerCase(Locale.ROOT),
+          now.getLinks(),
+          now.getWorkers(),
+          now.getCollected(),
+          now.getDeferred(),
+          now.getStepsList().stream()
+              .map(
+                  step ->
+                      String.format(Locale.ROOT, "%s %.1f s", step.getName(), step.getSeconds()))
+              .collect(Collectors.joining(", ")),
+          now.getProblem().isEmpty() ? "" : "; " + now.getProblem());
+    }
   }
 
   boolean isDryRun() {
@@ -107,6 +140,7 @@ final class PassRun {
     pass.setStartedUnixMillis(Stamps.toUnixMillis(gateway.clock().now()));
     Failure failure = lane.start(this::attempt).settle();
     for (int attempts = 1; isWorthRepeating(failure) && attempts < ATTEMPTS; attempts++) {
+      LOG.info("The collection pass starts again: {}", requireNonNull(failure).getMessage());
       lane.sleep(500L * attempts);
       failure = lane.start(this::attempt).settle();
     }
@@ -115,7 +149,7 @@ final class PassRun {
       pass.setProblem(failure.getMessage());
     } else if (!isDryRun()) {
       pass.setPhase(Pass.Phase.PRUNING);
-      lane.start(prune).settle();
+      lane.start(() -> times.run(Step.HORIZON, prune)).settle();
     }
     pass.setSeconds(secondsSince(beganNanos)).setPhase(Pass.Phase.DONE);
   }
@@ -130,9 +164,10 @@ final class PassRun {
       throw UNAVAILABLE.because("the nodes have not agreed on the time yet; try again");
     }
     // A copy that lacks a new fork would not know what that fork keeps.
-    CatalogView catalog = gateway.catalog().refresh(lane.deadline(CALL_MILLIS));
+    CatalogView catalog =
+        times.get(Step.PREPARE, () -> gateway.catalog().refresh(lane.deadline(CALL_MILLIS)));
     oldestSnapshot = gateway.clock().now();
-    ImportMigration.run(gateway);
+    times.run(Step.PREPARE, () -> ImportMigration.run(gateway));
 
     if (Figure.REMAINS_SINCE.in(catalog) == 0) {
       gateway
@@ -146,7 +181,7 @@ final class PassRun {
       dryRun(old, catalog);
     } else if (allClear == null || !allClear.stands(gateway.catalog().view(), old)) {
       allClear = null;
-      Sweep.Terms terms = new Sweep.Terms(old, budget.sweepBytes(), Gate.oneAtATime(), pass);
+      Sweep.Terms terms = new Sweep.Terms(old, budget.sweepBytes(), Gate.oneAtATime(), pass, times);
       markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, advice, terms));
     }
   }
@@ -174,7 +209,7 @@ final class PassRun {
       List<String> workers = chooseWorkers(expectedBytes);
       try (Mark mark = new Mark(gateway, workers, old, alone, isDryRun())) {
         long began = lane.nanos();
-        WorkerState state = mark.run(progress -> noteProgress(progress, report));
+        WorkerState state = mark.run(times, progress -> noteProgress(progress, report));
         report.setWorkers(workers.size()).setMarkSeconds(secondsSince(began));
         expectedBytes = state.getOverflowed() ? overflow(workers.size()) : state.getBytes();
         markBytes = alone == 0 ? expectedBytes : markBytes;
@@ -203,6 +238,7 @@ final class PassRun {
           "the graph's links do not fit in the memory of the %s nodes that answer; %s"
               .formatted(workers, "add nodes, or give them larger heaps"));
     }
+    LOG.info("The mark does not fit on {} nodes, and starts again on more", workers);
     return workers * budget.markBytes() * 3 / 2;
   }
 
@@ -215,7 +251,7 @@ final class PassRun {
   private void visitAll(Mark mark, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
     report.setPhase(Pass.Phase.SWEEPING).clearBranches().clearBranchesSwept();
     List<Failure> failures = new ArrayList<>();
-    for (Collection<Suspects> lot; !(lot = mark.nextSuspects()).isEmpty(); ) {
+    for (Collection<Suspects> lot; !(lot = times.get(Step.LIST, mark::nextSuspects)).isEmpty(); ) {
       report.setBranches(report.getBranches() + lot.size());
       oldestSnapshot = gateway.clock().now();
       visitAll(mark, List.copyOf(lot), report, visitor, failures);
@@ -257,7 +293,7 @@ final class PassRun {
       return;
     }
     long before = latestStamp(branch);
-    LongUnaryOperator fence = stamp -> fence(branch, stamp);
+    LongUnaryOperator fence = stamp -> times.get(Step.FENCE, () -> fence(branch, stamp));
     new Sweep(gateway, branch, advice, fence, ids -> removals.add(branch, before, ids), terms)
         .run();
   }

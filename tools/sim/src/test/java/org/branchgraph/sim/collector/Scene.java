@@ -18,6 +18,7 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.graph.Keys;
@@ -170,7 +171,8 @@ final class Scene {
                     return fenced;
                   },
                   removed -> {},
-                  new Sweep.Terms(old, 60_000_000, Gate.oneAtATime(), pass))
+                  new Sweep.Terms(
+                      old, 60_000_000, Gate.oneAtATime(), pass, new StepTimes(gateway.lane())))
               .run();
         };
     world

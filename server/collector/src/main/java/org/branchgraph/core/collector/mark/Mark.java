@@ -16,6 +16,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.collector.scan.StepTimes;
+import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
@@ -69,8 +71,21 @@ public final class Mark implements AutoCloseable {
   }
 
   /** Marks, and returns the workers' states summed up; the mark is of no use if they overflowed. */
-  public WorkerState run(Consumer<WorkerState> progress) {
+  public WorkerState run(StepTimes times, Consumer<WorkerState> progress) {
+    times.run(Step.SCAN, () -> load(progress));
+    times.run(Step.TRACE, () -> trace(progress));
+    keepAlive();
+    return state;
+  }
+
+  private void load(Consumer<WorkerState> progress) {
     askAll(MarkCalls.BEGIN, plan);
+    do {
+      poll(progress);
+    } while (!state.getOverflowed() && !state.getLoaded());
+  }
+
+  private void trace(Consumer<WorkerState> progress) {
     awaitStage(progress);
     for (TraceStage stage : List.of(TraceStage.FORKS, TraceStage.YOUTH)) {
       if (!state.getOverflowed()) {
@@ -79,8 +94,11 @@ public final class Mark implements AutoCloseable {
         awaitStage(progress);
       }
     }
-    keepAlive();
-    return state;
+  }
+
+  private void poll(Consumer<WorkerState> progress) {
+    state = askAll(MarkCalls.POLL, id()).stream().reduce(Mark::sum).orElseThrow();
+    progress.accept(state);
   }
 
   /**
@@ -91,8 +109,7 @@ public final class Mark implements AutoCloseable {
     WorkerState before;
     do {
       before = state;
-      state = askAll(MarkCalls.POLL, id()).stream().reduce(Mark::sum).orElseThrow();
-      progress.accept(state);
+      poll(progress);
     } while (!state.getOverflowed() && !(state.getIdle() && state.equals(before)));
   }
 

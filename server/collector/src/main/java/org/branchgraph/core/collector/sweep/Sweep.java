@@ -15,6 +15,8 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.collector.scan.StepTimes;
+import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
@@ -37,7 +39,7 @@ public final class Sweep {
    * @param largeRounds lets one sweep at a time come near that much
    * @param pass takes the counts
    */
-  public record Terms(long old, long bytes, Gate largeRounds, Pass.Builder pass) {
+  public record Terms(long old, long bytes, Gate largeRounds, Pass.Builder pass, StepTimes times) {
     /** A record is held as a link of the survey, as a write, and in the entries that carry it. */
     private static final int BYTES_PER_RECORD = 600;
 
@@ -105,14 +107,14 @@ public final class Sweep {
     while (seeds.hasNext()) {
       Survey survey = newSurvey();
       long small = terms.recordsMax() / SMALL_SURVEYS_IN_MEMORY;
-      List<Component> components = survey.explore(seeds, small, small);
+      List<Component> components = explore(survey, seeds, small, small);
       if (!seeds.hasNext() && tooLarge(survey, components).isEmpty()) {
         sweep(survey.findings(), components);
       } else {
         terms.largeRounds().pass(() -> largeRounds(survey, seeds));
       }
     }
-    flags.finish();
+    terms.times().run(Step.LIFT, flags::finish);
     if (!deferredLarge) {
       Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
           .forEachRemaining(flags::liftFrom);
@@ -128,7 +130,7 @@ public final class Sweep {
     Promise<Done> sweeping = Promise.of(Done.DONE);
     try {
       for (Survey survey = first; survey != null; survey = seeds.hasNext() ? newSurvey() : null) {
-        List<Component> components = survey.explore(seeds, recordsMax / 4, recordsMax);
+        List<Component> components = explore(survey, seeds, recordsMax / 4, recordsMax);
         List<String> large = tooLarge(survey, components);
         List<Component> small = components.stream().filter(Sweep::fitsCommit).toList();
         Component.membersOf(small).forEach(member -> passOver(member.id));
@@ -144,6 +146,10 @@ public final class Sweep {
     } finally {
       sweeping.settle();
     }
+  }
+
+  private List<Component> explore(Survey survey, Iterator<String> seeds, long seeded, long most) {
+    return terms.times().get(Step.SURVEY, () -> survey.explore(seeds, seeded, most));
   }
 
   private Survey newSurvey() {
@@ -213,7 +219,7 @@ public final class Sweep {
     BitSet doomed = survey.doomed();
 
     LargeSweep sweep = new LargeSweep(branch, flags, survey, terms.old());
-    long flagged = sweep.condemn();
+    long flagged = terms.times().get(Step.CONDEMN, sweep::condemn);
     long fenced = fence.applyAsLong(flagged);
     if (fenced < flagged) {
       int condemned = doomed.cardinality();
@@ -222,7 +228,7 @@ public final class Sweep {
       deferredLarge = true;
     }
     BitSet rescued = (BitSet) doomed.clone();
-    sweep.delete(fenced);
+    terms.times().run(Step.DELETE, () -> sweep.delete(fenced));
     rescued.andNot(doomed);
     pass.setCollected(pass.getCollected() + doomed.cardinality());
     pass.setRescued(pass.getRescued() + rescued.cardinality());
@@ -254,14 +260,17 @@ public final class Sweep {
     if (doomed.isEmpty()) {
       return;
     }
-    flags.condemn(doomed);
+    terms.times().run(Step.CONDEMN, () -> flags.condemn(doomed));
     long fenced =
         fence.applyAsLong(
             components.stream().mapToLong(Component::flaggedSince).max().orElseThrow());
     Map<Boolean, List<Component>> byReadiness =
         components.stream().collect(partitioningBy(each -> each.flaggedSince() <= fenced));
     defer(Component.membersOf(byReadiness.getOrDefault(false, List.of())));
-    delete(findings, byReadiness.getOrDefault(true, List.of()), fenced);
+    terms
+        .times()
+        .run(
+            Step.DELETE, () -> delete(findings, byReadiness.getOrDefault(true, List.of()), fenced));
   }
 
   private void defer(List<Candidate> deferred) {
