@@ -19,6 +19,7 @@
 
 ## What went wrong
 
+- **An earlier stamp read as the parent,** so a reset to it dropped the branch's work: see [the bug](../bugs/merge/stamp-before-rebase-reads-the-parent.md).
 - **Weak reads saw the fork without its changes.** A lagging replica could serve a stamp between the fork and the merge, in 7 of 10 seeds of a staged test. The obvious floor, `settled_at`, would have made the branch look as if an old release had restored it. It now stores `rebased_at`.
 - **Earlier tags were lost in a restore,** because the restore picks its files by the pins that it knows of.
 - **A fork that was rebased after two restores could not replace its mirror.** The twins found it. The second restore forgot up to which stamp the first had got all branches, and a manifest now says so.

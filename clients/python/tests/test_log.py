@@ -28,7 +28,7 @@ def set_flow(branch: Branch, flow: int, message: str | None = None) -> int:
         return tx.commit()
 
 
-def flow(branch: Branch, at: str | None = None) -> object:
+def flow(branch: Branch, at: int | str | None = None) -> object:
     return next(iter(branch.query("MATCH (r:Reach {`~id`: 'a'}) RETURN r.flow", at=at)))[0]
 
 
@@ -129,9 +129,12 @@ def test_rebase(branch: Branch) -> None:
     set_flow(branch, 3)
     with pytest.raises(MergeConflict):
         old.rebase()
+    untagged = old.digest().stamp
 
     new = old.rebase(prefer="target")
     assert (new.name, flow(new), flow(new, at="before")) == (old.name, 3, 2)
+    assert flow(new, at=untagged) == 2
+    assert len(next(new.log()).changes) == 1
     with new.transaction(at="before") as tx:
         assert tx.entities_frame(type="Reach")["flow"]["a"] == 2
     with pytest.raises(NotFound):

@@ -23,6 +23,7 @@
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
 | [removed-link-that-was-not-there](removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
+| [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |
 | [reset-ignores-remains](reset-ignores-remains.md) | A merge kept what a reset had undone, if it had been collected in between |
 | [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](restored-merges-differ.md) | Two kinds of merge differ after a restore |
@@ -31,9 +32,9 @@
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
+| [stamp-before-rebase-reads-the-parent](stamp-before-rebase-reads-the-parent.md) | A reset to a stamp from before a rebase dropped the branch's changes |
 | [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
 | [studies-after-restore](studies-after-restore.md) | Partners' studies no longer merged home after a restore |
 | [study-meets-pruned-remains](study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
 | [twins-differ-across-copies](twins-differ-across-copies.md) | More ways in which a history differed from its twin |
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
-| [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |

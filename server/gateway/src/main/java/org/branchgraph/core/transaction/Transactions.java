@@ -14,7 +14,7 @@ import org.branchgraph.api.Inheritance;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Bag;
@@ -211,7 +211,7 @@ public final class Transactions {
       views.requireWhole(branch, Long.MAX_VALUE, deadline);
     } else if (kind != Transaction.Kind.SYSTEM && begin.getAt() != 0) {
       views.requireLive(branch, deadline);
-      branch = Pins.holderOf(catalog.view(), branch, begin.getAt());
+      branch = Rebases.holderOf(catalog.view(), branch, begin.getAt());
     }
     if (!SnapshotFactory.isFixed(branch, begin)) {
       views.requireIssued(branch, begin.getAfter(), deadline);

@@ -20,6 +20,7 @@ import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
@@ -74,7 +75,7 @@ public record Forks(Gateway gateway) {
             .views()
             .branch(
                 BranchRef.requested(request.getParent(), request.getParentGeneration()), deadline);
-    Branch parent = Pins.holderOf(gateway.catalog().view(), asked, request.getAt());
+    Branch parent = Rebases.holderOf(gateway.catalog().view(), asked, request.getAt());
     Layer point = closedAt(parent, request.getAt(), deadline);
     gateway.views().checkMirrors(parent, point.stamp(), deadline);
     if (parent.getMirror()) {
@@ -174,13 +175,16 @@ public record Forks(Gateway gateway) {
 
   /**
    * Guards that the branch lives, and that nothing it showed at the stamp can have been pruned. For
-   * the holder, see {@link Pins#holderOf}.
+   * the holder, see {@link Rebases#holderOf}.
    */
   static void requireKept(Catalog.Update update, int id, int holder, long stamp) {
     Branch asked = update.branch(id);
     Branch branch = update.branch(holder);
     if (asked == null || branch == null || asked.getDeletedAt() != 0) {
       throw NoBranch.anyMore();
+    }
+    if (Rebases.mayBeErased(branch, update) && !asked.getTagHoldersList().contains(holder)) {
+      throw EXPIRED.because("stamp " + stamp + " is from before a rebase, and no longer kept");
     }
     Quarantine.requireWhole(branch, stamp);
     boolean kept =

@@ -28,6 +28,7 @@ import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.WallTimes;
@@ -57,16 +58,20 @@ record Tags(Gateway gateway) {
     String name = request.getName();
     Branch branch = gateway.views().branch(request.getBranch(), change.deadline());
     caller.requireWriterOf(branch);
-    Branch holder = Pins.holderOf(gateway.catalog().view(), branch, request.getStamp());
+    Branch holder = Rebases.holderOf(gateway.catalog().view(), branch, request.getStamp());
     long stamp = new Forks(gateway).closedAt(holder, request.getStamp(), change.deadline()).stamp();
     Pin pin = Pins.tag(holder.getId(), stamp, caller.user());
     return update -> {
       change.requireUnchanged(update, branch);
       Forks.requireKept(update, branch.getId(), holder.getId(), stamp);
-      caller.requireWriterOf(Names.require(update, BranchRef.of(branch).text()));
-      if (find(update, branch, name) != null) {
+      Branch present = Names.require(update, BranchRef.of(branch).text());
+      caller.requireWriterOf(present);
+      if (find(update, present, name) != null) {
         throw ALREADY_EXISTS.because(
             "'%s' has a tag '%s' already; delete it first".formatted(branch.getName(), name));
+      }
+      if (holders(present).noneMatch(id -> id == holder.getId())) {
+        update.put(present.toBuilder().addTagHolders(holder.getId()));
       }
       update.put(Table.PINS, key(pin.getBranch(), name), pin);
       return Receipt.newBuilder().setStamp(stamp);
@@ -173,7 +178,9 @@ record Tags(Gateway gateway) {
       if (found > 0) {
         return branch.getMirror()
             ? found
-            : new Moments(gateway.router()).stampAt(branch, found, deadline);
+            : new Moments(gateway.router())
+                .stampAt(
+                    Rebases.holderOf(gateway.catalog().view(), branch, found), found, deadline);
       }
     }
     throw EXPIRED.because(

@@ -21,6 +21,7 @@ import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Deadline;
@@ -61,9 +62,10 @@ public final class BranchLog {
   }
 
   static BranchLog ofMaker(Gateway gateway, Branch heir, long stamp, Deadline deadline) {
-    gateway.views().at(heir, stamp, deadline);
+    Branch holder = Rebases.holderOf(gateway.catalog().view(), heir, stamp);
+    gateway.views().at(holder, stamp, deadline);
     CatalogView catalog = gateway.catalog().view();
-    Branch maker = Snapshots.branch(catalog, heir.getId());
+    Branch maker = Snapshots.branch(catalog, holder.getId());
     while (maker.getParent() != 0 && stamp <= maker.getForkedAt()) {
       maker = Snapshots.branch(catalog, maker.getParent());
     }
@@ -130,7 +132,10 @@ public final class BranchLog {
             .setWithKeys(request.getFollow())
             .setBytes(PAGE_BYTES)
             .setLimit(limit == 0 ? LIMIT_DEFAULT : (int) Math.min(limit, LIMIT_MAX));
-    IndexedCommits found = since >= until ? none(since) : find(request, query);
+    IndexedCommits found =
+        since >= until
+            ? none(since)
+            : RebaseCommit.amongThose(branch, query, asStored -> find(request, asStored));
     long forgotten = Math.max(found.getForgottenUntil(), keptSince());
     if (request.getSince() != 0 && asked < forgotten) {
       throw EXPIRED.because(

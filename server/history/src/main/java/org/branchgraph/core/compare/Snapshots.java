@@ -13,9 +13,9 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
-import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
@@ -143,7 +143,7 @@ public final class Snapshots {
     for (Branch branch : branches) {
       // Each walks down all its ancestors.
       deadline.giveWay("looking up the branches");
-      Branch holder = Pins.holderOf(gateway.catalog().view(), branch, stamp);
+      Branch holder = Rebases.holderOf(gateway.catalog().view(), branch, stamp);
       gateway.views().at(holder, stamp, deadline);
       found.add(named(holder, stamp).toBuilder().setName(branch.getName()).build());
     }

@@ -105,9 +105,14 @@ final class Landing {
     }
   }
 
+  /** Stops reads of the frozen target at later stamps too. */
+  void seal() {
+    tell(LayerHold.Phase.SEALED);
+  }
+
   /** Commits the spool to the frozen target, at a stamp that no reader has reached. */
   void commit(Caller caller, SourcePin source, MergeResult result, long settledAt) {
-    tell(LayerHold.Phase.SEALED);
+    seal();
     long stamp = latest();
     driver.change(
         (update, job) -> {

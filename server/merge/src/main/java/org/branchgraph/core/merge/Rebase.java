@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Iterables;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -129,17 +130,29 @@ final class Rebase {
         result = followedBy(result, merge());
       }
     }
-    MergeResult.Builder ending = result.toBuilder();
+    long mergedAt = result.getStamp();
+    MergeResult.Builder ending = result.toBuilder().setStamp(mergedAt == 0 ? 0 : handOver());
     driver.change(
         (update, job) -> {
           if (Figure.REVIVALS.in(update) != revivals) {
             throw UNAVAILABLE.because("a shard was revived during the rebase; try again");
           } else if (ending.getStamp() != 0) {
-            ending.setRebased(swap(update, job, ending.getStamp()));
+            ending.setRebased(swap(update, job, mergedAt, ending.getStamp()));
             job.clearDraft();
           }
           job.setCopied(true).getEndingBuilder().setResult(ending);
         });
+  }
+
+  /** A stamp above every snapshot of the old branch, and below every later commit of the new. */
+  private long handOver() {
+    landing.seal();
+    CatalogView catalog = gateway.catalog().view();
+    List<Branch> both =
+        List.of(
+            Snapshots.branch(catalog, driver.job().getTarget()),
+            Snapshots.branch(catalog, driver.job().getDraft()));
+    return gateway.views().barrier(both, driver.step());
   }
 
   private MergeResult merge() {
@@ -191,7 +204,7 @@ final class Rebase {
   }
 
   /** Returns the ref of the branch that has the name from now on. */
-  private String swap(Catalog.Update update, Job.Builder job, long mergedAt) {
+  private String swap(Catalog.Update update, Job.Builder job, long mergedAt, long handedOverAt) {
     Branch old = Snapshots.branch(update, job.getTarget());
     Branch draft = Snapshots.branch(update, job.getDraft());
     if (old.getDeletedAt() != 0 || draft.getDeletedAt() != 0) {
@@ -201,7 +214,9 @@ final class Rebase {
     Lifecycle.requireMayDelete(caller, old);
     Branch.Builder heir =
         draft.toBuilder()
-            .setRebasedAt(mergedAt)
+            .setRebasedAt(handedOverAt)
+            .setRebaseMergedAt(mergedAt)
+            .setReplaces(BranchRef.of(old).text())
             .setName(old.getName())
             .setOwner(old.getOwner())
             .addAllWriters(old.getWritersList())

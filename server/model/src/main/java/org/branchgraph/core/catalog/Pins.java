@@ -59,20 +59,6 @@ public final class Pins {
     return catalog.rows(Table.PINS, branch + TAG);
   }
 
-  /**
-   * The branch to read at a user's stamp: for a tag from before a rebase, the one that was tagged.
-   */
-  public static Branch holderOf(CatalogView catalog, Branch branch, long stamp) {
-    for (int id : branch.getTagHoldersList()) {
-      Branch holder = catalog.branch(id);
-      if (holder != null
-          && tags(catalog, id).values().stream().anyMatch(tag -> tag.getStamp() == stamp)) {
-        return holder;
-      }
-    }
-    return branch;
-  }
-
   /** See {@link #FORGOTTEN}; 0 if no such partner had the branch. */
   public static long forgottenUntil(CatalogView catalog, int branch) {
     Pin last = catalog.get(FORGOTTEN, Integer.toString(branch));

@@ -1,6 +1,7 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -184,6 +185,11 @@ class RebaseTest {
             site.remove("wet", tag + 0);
             new Commits(site).rebase("wet", Side.NEITHER);
           }
+          long untagged = site.branch("wet").latestStamp();
+          tagged.put("two-later", site.graph("wet"));
+          site.remove("wet", "two1");
+          new Commits(site).rebase("wet", Side.NEITHER);
+          site.tag("wet", "two-later", untagged);
           world.sleep(200_000);
           site.age();
           Site heir = site.restoredAs("heir");
@@ -196,7 +202,7 @@ class RebaseTest {
                         BranchesGrpc.getListTagsMethod(),
                         BranchName.newBuilder().setName("wet").build())
                     .getTagsList();
-            assertThat(tags).extracting(Tag::getName).containsExactly("one", "two");
+            assertThat(tags).extracting(Tag::getName).containsExactly("one", "two", "two-later");
             for (Tag tag : tags) {
               SimTransaction past = each.branch("wet").at(tag.getStamp());
               assertThat(Site.graph(past)).isEqualTo(tagged.get(tag.getName()));
@@ -247,6 +253,108 @@ class RebaseTest {
           site.branch("main").fork("wet");
           assertThat(ClientError.codeOf(() -> new Commits(site).rebase("wetter", Side.NEITHER)))
               .isEqualTo(ErrorCode.NOT_FOUND);
+        });
+  }
+
+  @Test
+  void aStampShowsWhatTheNameShowedThen() {
+    Site.play(
+        5,
+        site -> {
+          Commits commits = new Commits(site);
+          site.branch("main").fork("wet");
+          long dam = site.branch("wet").write(tx -> tx.create("dam", "Dam", Map.of()));
+          long weir = site.branch("wet").write(tx -> tx.create("weir", "Dam", Map.of()));
+          Graph then = site.graph("wet");
+          site.populate("main", "a", 1);
+          commits.run("wet", "wet", request -> request.setRebaseAt(weir));
+          commits.rebase("wet", Side.NEITHER);
+
+          commits.reset("wet", weir);
+          assertThat(site.graph("wet")).isEqualTo(then);
+          assertThat(Site.graph(site.branch("wet").at(weir))).isEqualTo(then);
+          site.branch("wet").forkAt("copy", weir);
+          assertThat(site.graph("copy")).isEqualTo(then);
+          assertThat(site.digest("wet", weir)).isEqualTo(site.digest("copy"));
+          commits.pick("wet", dam, "main", Side.NEITHER);
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root", "a0", "dam");
+          commits.revert("wet", dam, Side.NEITHER);
+          assertThat(site.graph("wet").entities()).containsOnlyKeys("root", "weir");
+          site.assertSound();
+        });
+  }
+
+  @Test
+  void aSnapshotFromDuringARebaseReadsTheSameAfterwards() {
+    Site.play(
+        10,
+        site -> {
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          site.populate("main", "a", 1);
+          Map<Long, Graph> seen = new TreeMap<>();
+          var rebase = site.world.lane().spawn(() -> new Commits(site).rebase("wet", Side.NEITHER));
+          while (!rebase.isDone()) {
+            ClientError.codeOf(
+                () -> {
+                  SimBranch wet = site.branch("wet");
+                  SimTransaction tx = site.world.random().nextBoolean() ? wet.weak() : wet.strong();
+                  Graph graph = Site.graph(tx);
+                  seen.put(tx.snapshot(), graph);
+                  tx.rollback();
+                });
+          }
+
+          assertThat(seen)
+              .isNotEmpty()
+              .allSatisfy(
+                  (stamp, graph) ->
+                      assertThat(Site.graph(site.branch("wet").at(stamp))).isEqualTo(graph));
+        });
+  }
+
+  @Test
+  void aRebaseIsOneCommitAndRevertingItKeepsTheBranchsOwnChanges() {
+    Site.play(
+        3,
+        site -> {
+          Commits commits = new Commits(site);
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          site.populate("main", "a", 1);
+          Graph before = site.graph("wet");
+          long rebase = commits.rebase("wet", Side.NEITHER).getStamp();
+
+          long revert = commits.revert("wet", rebase, Side.NEITHER).getStamp();
+
+          assertThat(site.graph("wet")).isEqualTo(before);
+          assertThat(commits.stamps(Commits.of("wet"))).containsExactly(revert, rebase);
+          var first =
+              commits.page(
+                  Commits.of("wet").setSince(rebase - 1).setFollow(true).setLimit(1).build());
+          assertThat(first.getCommits(0).getMessage()).isEqualTo("Rebase wet");
+          assertThat(commits.page(first.getRest()).getCommits(0).getStamp()).isEqualTo(revert);
+        });
+  }
+
+  @Test
+  void aStampFromBeforeARebaseIsRefusedWhereItsStateIsNotKept() {
+    Pair.play(
+        2,
+        pair -> {
+          Site site = pair.source;
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          pair.sync(0, "*");
+          long then = pair.target.branch("origin/wet").latestStamp();
+          new Commits(site).run("wet", "wet", request -> request.setRebaseAt(then));
+          pair.sync(0, "*");
+          SimBranch restored = site.restoredAs("heir").branch("wet");
+          SimBranch fork = site.branch("wet").fork("wetter");
+
+          for (SimBranch branch : List.of(restored, fork, pair.target.branch("origin/wet"))) {
+            assertThatThrownBy(() -> Site.graph(branch.at(then))).hasMessageContaining("rebased");
+          }
         });
   }
 

@@ -184,6 +184,7 @@ public final class ManifestWriter {
         Manifest.Entry.newBuilder()
             .setBranch(Runs.identity(Runs.cluster(catalog), branch))
             .setOrigin(Copies.originOf(catalog, branch))
+            .setRebasedAt(branch.getRebasedAt())
             .setKeepsRemains(branch.getMirror() || branch.getKeepsRemains());
     Copies.Held mirror = Copies.at(catalog, id);
     return mirror == null ? entry : entry.setMirrorOf(mirror.copy().getSource());
