@@ -173,7 +173,8 @@ public final class NodeProcess {
         founds ? Credentials.adminTokenHash(settings.credentials()) : "",
         Tokens.hash(Credentials.nodeToken(settings.credentials().resolve(Certificates.NODE_KEY))),
         memory.heapCacheBytes(),
-        settings.inheritedBytes());
+        settings.inheritedBytes(),
+        settings.holderBytes());
   }
 
   private Metrics metrics(DataFolder folder) {
@@ -188,8 +189,7 @@ public final class NodeProcess {
     metrics.gauge("disk_spare_bytes", "Left for commits", () -> store.room().spareBytes());
     metrics.gauge("scrubs", "Whole readings of the store that found no damage", diskCare::scrubs);
     metrics.gauge("lane_delay_seconds", "Longest wait for a lane", lanes::longestDelaySeconds);
-    metrics.gauge("inherited_limit_bytes", "Most kept of inherited data", settings::inheritedBytes);
-    metrics.gauge("image_bytes", "Of that limit, set aside for images", node::imageBytes);
+    ImageMetrics.register(metrics, node.images());
     metrics.total("write_stall_seconds", "Writers' waits for the store", store::stalledSeconds);
     metrics.total("remote_reads", "Reads sent to other nodes", node::remoteReads);
     metrics.total("packets_received", "From peers and clients", new PacketCount()::received);

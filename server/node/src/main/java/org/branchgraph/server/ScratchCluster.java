@@ -116,7 +116,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             Tokens.hash(token),
             "",
             CACHE_BYTES,
-            CACHE_BYTES);
+            CACHE_BYTES,
+            0);
     Node node = machinery.newNode(settings);
     var clients =
         new GrpcServer(

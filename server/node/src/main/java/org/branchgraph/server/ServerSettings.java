@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rules count only when the cluster is founded
  * @param storeBytes memory outside the heap, for the store's buffers and caches
  * @param inheritedBytes memory outside the heap, for what forks inherit
+ * @param holderBytes a higher limit in its place, for parts of images while the node leads no fork
  * @param nativeDir where native libraries are unpacked, if not in the node's folder
  */
 public record ServerSettings(
@@ -36,6 +37,7 @@ public record ServerSettings(
     int lanes,
     long storeBytes,
     long inheritedBytes,
+    long holderBytes,
     @Nullable Path nativeDir) {
   private static final int LANES_MAX = 64;
 
@@ -47,6 +49,7 @@ public record ServerSettings(
     checkArgument(founders >= 0, "--founders cannot be negative");
     checkArgument(storeBytes > 0, "--store-mib must be positive");
     checkArgument(inheritedBytes > 0, "--inherited-kib must be positive");
+    checkArgument(holderBytes >= 0, "--holder-kib cannot be negative");
     checkArgument(
         seeds.stream().allMatch(seed -> seed.isLoopback() == address.isLoopback()),
         "a cluster is all on loopback or all off it; give --listen an address like the seeds'");

@@ -25,8 +25,14 @@ final class CacheShare {
 
   private CacheShare() {}
 
-  static String nodeOption(Workload.Graph graph, double share) {
-    return "--inherited-kib=" + kibAllowed(graph, share);
+  static List<String> nodeOptions(Workload.Graph graph, double share, int nodes) {
+    long kib = kibAllowed(graph, share);
+    return List.of(
+        "--inherited-kib=" + kib, "--holder-kib=" + (long) (kib * timesForOthers(nodes)));
+  }
+
+  private static double timesForOthers(int nodes) {
+    return Math.max(1, CUSTOMER_NODES / nodes);
   }
 
   /**
@@ -42,7 +48,7 @@ final class CacheShare {
       Map<String, ToDoubleFunction<String>> metricsByNode,
       Findings findings) {
     Set<String> serving = leadersOf(forkIds, status);
-    double forOthers = Math.max(1, CUSTOMER_NODES / status.getNodesCount());
+    double forOthers = timesForOthers(status.getNodesCount());
     int over = 0;
     for (var node : metricsByNode.entrySet()) {
       double allowed =
@@ -53,7 +59,8 @@ final class CacheShare {
     if (over > 0 || metricsByNode.isEmpty()) {
       findings.add(
           "%s nodes may keep more than cache_share allows; start them with %s"
-              .formatted(over, nodeOption(graph, share)));
+              .formatted(
+                  over, String.join(" ", nodeOptions(graph, share, status.getNodesCount()))));
     }
   }
 

@@ -80,8 +80,8 @@ public record Workload(
   }
 
   /** The options that hold a node to the {@code cache_share}. */
-  public List<String> nodeOptions() {
-    return cacheShare == null ? List.of() : List.of(CacheShare.nodeOption(graph, cacheShare));
+  public List<String> nodeOptions(int nodes) {
+    return cacheShare == null ? List.of() : CacheShare.nodeOptions(graph, cacheShare, nodes);
   }
 
   /** From the start of one pass to that of the next. A short run still sees some end. */

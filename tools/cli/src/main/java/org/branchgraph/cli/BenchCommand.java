@@ -145,11 +145,12 @@ final class BenchCommand implements Callable<Integer> {
     ClusterSpec spec = ClusterSpec.defaults().withCores(serverCores).withNodeOptions(tls);
     List<ClusterSpec> specs = new ArrayList<>();
     if (config == null) {
+      int count = Objects.requireNonNullElse(nodes, 3);
       ClusterSpec tested =
-          spec.withNodes(Objects.requireNonNullElse(nodes, 3))
+          spec.withNodes(count)
               .withJvmOptions(jvmOptions)
               .withNodeOptions(
-                  Stream.concat(tls.stream(), workload.nodeOptions().stream()).toList());
+                  Stream.concat(tls.stream(), workload.nodeOptions(count).stream()).toList());
       specs.add(workload.gc() ? tested.withRetention(Venue.RETENTION) : tested);
     }
     boolean ownPartner = workload.sync() && partner == null && part == 0;

@@ -113,6 +113,13 @@ final class NodeCommand implements Callable<Integer> {
   private long inheritedKib = MemoryBudget.ofThisProcess().inheritedBytes() >> 10;
 
   @Option(
+      names = "--holder-kib",
+      paramLabel = "N",
+      description =
+          "A higher limit in place of --inherited-kib, for the images that the node holds for others while it leads no fork. Default: none.")
+  private long holderKib;
+
+  @Option(
       names = "--notes-dir",
       paramLabel = "DIR",
       description =
@@ -184,6 +191,7 @@ final class NodeCommand implements Callable<Integer> {
         lanes,
         (long) storeMib << 20,
         inheritedKib << 10,
+        holderKib << 10,
         nativeDir);
   }
 

@@ -55,6 +55,8 @@ public final class SimCluster {
   /** 0 leaves it to the world. */
   private long inheritedBytes;
 
+  private long holderBytes;
+
   private SimCluster(World world, SimSpec spec) {
     this.world = world;
     this.spec = spec;
@@ -86,6 +88,11 @@ public final class SimCluster {
     inheritedBytes = bytes;
   }
 
+  /** What the nodes that are added from now on may hold of images, while they lead no fork. */
+  public void allowHolderBytes(long bytes) {
+    holderBytes = bytes;
+  }
+
   /** Starts one more node, without waiting for it. */
   public SimNode addNode() {
     return addNodeOn(null);
@@ -110,7 +117,8 @@ public final class SimCluster {
             Tokens.hash(ADMIN_TOKEN),
             Tokens.hash(Tokens.NODE_PREFIX + name),
             cacheBytes,
-            inheritedBytes != 0 ? inheritedBytes : cacheBytes / 2);
+            inheritedBytes != 0 ? inheritedBytes : cacheBytes / 2,
+            holderBytes);
     SimNode node =
         new SimNode(world.newHost(peerAddress(index)), settings, replication, spec.lanes());
     if (machine != null) {

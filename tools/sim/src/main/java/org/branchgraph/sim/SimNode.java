@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.cluster.recovery.Salvage;
+import org.branchgraph.core.image.Images;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.core.runtime.Done;
@@ -68,6 +69,10 @@ public final class SimNode implements Server {
   /** The running node's, on its control lane. */
   public Gateway gateway() {
     return Invariants.present(node, "a node that was started").gateway();
+  }
+
+  public Images images() {
+    return Invariants.present(node, "a node that was started").images();
   }
 
   /** For its later starts. */

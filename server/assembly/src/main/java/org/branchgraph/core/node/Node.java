@@ -57,6 +57,7 @@ public final class Node {
   private final RecentUsers recentUsers = new RecentUsers();
   private final IndexMemory indexMemory;
   private final InheritedCache cache;
+  private final Images images;
   private final TokenCopy tokenCopy;
   private final String nodeTokenHash;
 
@@ -88,6 +89,7 @@ public final class Node {
             exchange,
             update -> Tokens.addFirst(update, settings.adminTokenHash(), clock.now()));
     cache = new InheritedCache(settings.inheritedBytes());
+    images = new Images(cache, settings.holderBytes());
     catalog.watch(List.of(RevivalLog.TABLE), cache::forgetPages);
     Peers peers = new Peers(rpc.self());
     exchange.endpoints().forEach(endpoint -> equip(endpoint, peers));
@@ -113,7 +115,7 @@ public final class Node {
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
-    Images.install(gateway, services.replicas(), cache);
+    images.install(gateway, services.replicas());
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
     Revocations revocations = new Revocations(access);
     catalog.watch(List.of(Table.TOKENS), revocations::forget);
@@ -141,9 +143,9 @@ public final class Node {
     return new Entrance(gateway, api, membership, authenticator);
   }
 
-  /** The memory that it has set aside for parts of images. */
-  public long imageBytes() {
-    return cache.bytesLent();
+  /** For their figures. */
+  public Images images() {
+    return images;
   }
 
   /** How many reads this node has sent to others since it started. */

@@ -18,6 +18,7 @@ import java.util.List;
  * @param nodeTokenHash of the token that is derived from this node's key; empty if it takes none
  * @param cacheBytes on the heap, for long rows and their recent past
  * @param inheritedBytes off the heap, for what forks inherit; taken only as it is used
+ * @param holderBytes a higher limit in its place, for parts of images while the node leads no fork
  */
 public record NodeSettings(
     String name,
@@ -30,7 +31,8 @@ public record NodeSettings(
     String adminTokenHash,
     String nodeTokenHash,
     long cacheBytes,
-    long inheritedBytes) {
+    long inheritedBytes,
+    long holderBytes) {
 
   public NodeSettings {
     seeds = List.copyOf(seeds);

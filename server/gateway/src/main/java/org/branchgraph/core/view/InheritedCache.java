@@ -62,7 +62,7 @@ public final class InheritedCache {
   final LayerFilters filters;
   final ReadAhead readAhead;
   private final long bytesMax;
-  private volatile long bytesLent;
+
   private final int entryBytesMax;
   private final AtomicLong serials = new AtomicLong();
   private volatile long forgottenSerial;
@@ -92,13 +92,9 @@ public final class InheritedCache {
     return bytesMax;
   }
 
-  public long bytesLent() {
-    return bytesLent;
-  }
-
   /** Empties it, and has it take so much from now on. */
   public void resize(long bytes) {
-    bytesLent = bytesMax - bytes;
+
     chunks = chunksOf(bytes);
   }
 

@@ -35,7 +35,7 @@ final class ChunkWriter {
       }
       putVarint(edgeBytes, CodedOutputStream.encodeZigZag64(edge.far().number() - id.number()));
     }
-    putByte(lists, 0);
+
     putVarint(lists, offsetOf(id.stem()));
     putVarint(lists, id.number());
     putVarint(lists, edgeBytes.size());

@@ -2,87 +2,192 @@ package org.branchgraph.core.image;
 
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.google.common.collect.Iterables;
+import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.Map;
+import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.route.Router;
+import org.jspecify.annotations.Nullable;
 
 /** What one gateway lane knows of one subject's image. It asks the keeper in the background. */
 final class Directory {
-  private static final int LISTS_BEFORE_REPORT = 32;
+  private static final int READS_BEFORE_REPORT = 32;
   private static final long REPORT_PAUSE_MILLIS = 500;
   private static final long REPORT_MILLIS = 2000;
+
+  /** For so long, a reader that can wait trusts the layout without asking. */
+  private static final long TRUST_MILLIS = 5000;
 
   /** How long the shards are read in place of a holder that has failed. */
   private static final long AVOID_MILLIS = 2000;
 
   private final Rpc rpc;
+  private final Lane lane;
   private final Router router;
-  private final ImageDemand.Builder demand;
+  private final ImageCounts.Kind counts;
+  private final ImageSubject subject;
   private final Map<String, Deadline> avoided = new HashMap<>();
   private ImageLayout layout = ImageLayout.getDefaultInstance();
+  private Deadline trusted;
   private boolean reporting;
 
-  Directory(Rpc rpc, Router router, ImageSubject subject) {
+  // Since the last report.
+  private final Majority missedAt = new Majority();
+  private long served;
+  private long missed;
+  private long calls;
+  private long outside;
+  private long earliestOutside;
+  private long latestOutside;
+
+  Directory(Rpc rpc, Router router, ImageCounts counts, ImageSubject subject) {
     this.rpc = rpc;
     this.router = router;
-    demand = ImageDemand.newBuilder().setSubject(subject);
+    this.counts = counts.of(subject.getKind());
+    this.subject = subject;
+    lane = rpc.lane();
+    trusted = lane.deadline(0);
   }
 
   /** The first window that has the stamp, or -1. */
-  static int windowOf(ImageLayout layout, long stamp) {
-    return Iterables.indexOf(
-        layout.getWindowsList(), window -> window.getFrom() <= stamp && stamp <= window.getUntil());
+  static int windowOf(ImageLayoutOrBuilder layout, long stamp) {
+    int first = 0;
+    for (int high = layout.getWindowsCount(); first < high; ) {
+      int middle = (first + high) >>> 1;
+      StampWindow window = layout.getWindows(middle);
+      if (window.getFrom() <= stamp && stamp <= window.getUntil()) {
+        high = middle;
+      } else {
+        first = middle + 1;
+      }
+    }
+    return first < layout.getWindowsCount() ? first : -1;
+  }
+
+  ImageSubject subject() {
+    return subject;
   }
 
   ImageLayout layout() {
     return layout;
   }
 
-  Promise<PartLists> walk(String holder, WalkPart request, Deadline deadline) {
-    if (avoided.get(holder) instanceof Deadline until && !until.passed()) {
-      return Promise.failed(UNAVAILABLE.because("the holder has just failed"));
+  boolean isUsable(String holder) {
+    return !holder.isEmpty() && !(avoided.get(holder) instanceof Deadline until && !until.passed());
+  }
+
+  /** The holder answers on the lane that has the socket. */
+  <Q extends MessageLite, R extends MessageLite> Promise<R> call(
+      String holder, Method<Q, R> method, Q request, Deadline deadline) {
+    if (!isUsable(holder)) {
+      return Promise.failed(UNAVAILABLE.because("that part of the image is lost"));
     }
-    router.countRead(holder);
-    Promise<PartLists> reply =
-        rpc.call(holder, ImageCalls.SLOT, ImageCalls.WALK, request, deadline);
+    calls++;
+    counts.calls.increment();
+    Promise<R> reply = rpc.call(holder, rpc.ownSlot(), method, request, deadline);
     reply.onDone(
         done -> {
           if (done.failure() != null) {
-            avoided.put(holder, rpc.lane().deadline(AVOID_MILLIS));
+            avoided.put(holder, lane.deadline(AVOID_MILLIS));
           }
         });
     return reply;
   }
 
-  /** Counts the lists that a reader at this stamp has wanted. */
-  void note(long stamp, int served, int missed) {
-    demand.setServed(demand.getServed() + served).setMissed(demand.getMissed() + missed);
-    if (missed > 0 && (demand.getStamp() == 0 || windowOf(layout, stamp) < 0)) {
-      demand.setStamp(stamp);
+  Promise<PartLists> walk(String holder, WalkPart request, Deadline deadline) {
+    if (isUsable(holder)) {
+      router.countRead(holder);
+    }
+    return call(holder, ImageCalls.WALK, request, deadline);
+  }
+
+  /**
+   * Counts what a reader at this stamp has wanted. One at 0 does not need an image of any stamp.
+   */
+  void note(long stamp, int moreServed, int moreMissed) {
+    served += moreServed;
+    missed += moreMissed;
+    counts.served.add(moreServed);
+    if (moreMissed > 0 || missedAt.stamp() == 0) {
+      counts.missed.add(moreMissed);
+      missedAt.add(stamp, Math.max(1, moreMissed));
+    }
+    if (moreMissed > 0 && windowOf(layout, stamp) < 0) {
+      earliestOutside = outside == 0 ? stamp : Math.min(earliestOutside, stamp);
+      latestOutside = outside == 0 ? stamp : Math.max(latestOutside, stamp);
+      outside += moreMissed;
     }
     reportIfDue();
   }
 
-  private void reportIfDue() {
-    if (!reporting && demand.getServed() + demand.getMissed() >= LISTS_BEFORE_REPORT) {
-      Placement.keeperOf(router.map(), demand.getSubject()).ifPresent(this::report);
+  /** See {@link ImageReader#awaitEntities}. */
+  @Nullable ImageLayout await(long stamp, long outdated, Deadline deadline) {
+    for (int tries = 0;
+        trusted.passed() || !isWhole(layout) || layout.getImage() == outdated;
+        tries++) {
+      ImageDemand.Builder demand =
+          ImageDemand.newBuilder().setAwaited(true).setStamp(stamp).setOutdated(outdated);
+      Promise<ImageLayout> reply = send(demand, deadline.within(REPORT_MILLIS));
+      if (reply.settle() != null || deadline.passed()) {
+        return null;
+      } else if (!reply.await().getBuilding()) {
+        return isWhole(reply.await()) ? reply.await() : null;
+      }
+      lane.sleep(deadline.pauseMillis(tries));
     }
+    note(stamp, READS_BEFORE_REPORT, 0);
+    return layout;
   }
 
-  private void report(String keeper) {
+  static boolean isWhole(ImageLayout layout) {
+    return layout.getHoldersCount() > 0 && !layout.getHoldersList().contains("");
+  }
+
+  private void reportIfDue() {
+    if (reporting || served + missed < READS_BEFORE_REPORT) {
+      return;
+    }
     reporting = true;
-    ImageDemand report = demand.build();
-    demand.clearServed().clearMissed().clearStamp();
-    rpc.call(keeper, ImageCalls.SLOT, ImageCalls.DEMAND, report, rpc.lane().deadline(REPORT_MILLIS))
-        .onDone(
-            done -> {
-              layout = done.failure() == null ? done.await() : layout;
-              rpc.lane().schedule(REPORT_PAUSE_MILLIS, this::endPause);
-            });
+    ImageDemand.Builder demand =
+        ImageDemand.newBuilder()
+            .setServed(served)
+            .setMissed(missed)
+            .setStamp(missedAt.stamp())
+            .setCalls(calls)
+            .setOutside(outside)
+            .setOutsideStamps(
+                StampWindow.newBuilder().setFrom(earliestOutside).setUntil(latestOutside));
+    served = 0;
+    missed = 0;
+    calls = 0;
+    outside = 0;
+    missedAt.clear();
+    send(demand, lane.deadline(REPORT_MILLIS))
+        .onDone(unused -> lane.schedule(REPORT_PAUSE_MILLIS, this::endPause));
+  }
+
+  private Promise<ImageLayout> send(ImageDemand.Builder demand, Deadline deadline) {
+    String keeper = Placement.keeperOf(router.map(), subject).orElse(rpc.self());
+    return rpc.call(
+            keeper,
+            ImageCalls.SLOT,
+            ImageCalls.DEMAND,
+            demand.setSubject(subject).build(),
+            deadline)
+        .map(this::adopt);
+  }
+
+  /** A new keeper has no image at first, and its predecessor's holders serve meanwhile. */
+  private ImageLayout adopt(ImageLayout heard) {
+    trusted = lane.deadline(heard.getHoldersCount() > 0 ? TRUST_MILLIS : 0);
+    if (heard.getHoldersCount() > 0 || layout.getHoldersList().stream().noneMatch(this::isUsable)) {
+      layout = heard;
+    }
+    return heard;
   }
 
   private void endPause() {

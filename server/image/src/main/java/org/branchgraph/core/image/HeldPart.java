@@ -1,112 +1,137 @@
 package org.branchgraph.core.image;
 
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
-import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.foreign.Arena;
-import java.util.HashSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 
-/** One part of an image, outside the heap. It gives no answer for an entity that it lacks. */
-final class HeldPart {
-  private static final int REPLY_BYTES = 32 << 10;
+/**
+ * One part of an image, outside the heap. It gathers chunks until it is sealed. From then on only
+ * its marks change, and any thread may read it.
+ */
+abstract class HeldPart {
+  /** The first window of an entity that has no mark. */
+  static final int NEVER = Integer.MAX_VALUE;
 
-  final long reservedBytes;
-  private final Predicate<SplitId> covers;
+  /** A chunk, with the lowest hash that it may have. */
+  record Stored(long from, ByteBuffer bytes) {}
+
+  private final ImageMemory memory;
   private final Arena arena = Arena.ofAuto();
-  private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
-  private long usedBytes;
-  private int lastWindow;
 
-  HeldPart(long reservedBytes, Predicate<SplitId> covers) {
-    this.covers = covers;
-    this.reservedBytes = reservedBytes;
+  /** By the hashes at which they end. */
+  private final Map<Long, Stored> arrived = new HashMap<>();
+
+  /** For a hash, the first window in which the part is wrong about its entities. */
+  private final Int2IntOpenHashMap marks = new Int2IntOpenHashMap();
+
+  private long reservedBytes;
+  private long usedBytes;
+  private boolean released;
+  private long[] chunkStarts = {};
+  private volatile boolean sealed;
+  private volatile int lastWindow;
+
+  HeldPart(ImageMemory memory) {
+    this.memory = memory;
   }
 
-  /** Ignores a chunk that it has no room for, and a late copy, which would lack the marks. */
-  void put(long from, ByteString chunk) {
-    if (lastWindow == 0 && usedBytes + chunk.size() <= reservedBytes && !chunks.containsKey(from)) {
-      chunks.put(from, Chunk.copiedTo(arena, chunk));
-      usedBytes += chunk.size();
+  /** Takes all chunks, in the order of their hashes. */
+  abstract void open(List<ByteBuffer> chunks);
+
+  synchronized boolean tryReserve(long bytes) {
+    if (released || (bytes > reservedBytes && !memory.tryTake(bytes - reservedBytes))) {
+      return false;
     }
+    reservedBytes = Math.max(reservedBytes, bytes);
+    return true;
+  }
+
+  synchronized boolean tryUse(long bytes) {
+    boolean fits = tryReserve(usedBytes + bytes);
+    usedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  synchronized void release() {
+    released = true;
+    memory.giveBack(reservedBytes);
+  }
+
+  void put(PutChunk put) {
+    if (sealed || arrived.containsKey(put.getTo())) {
+      return;
+    } else if (!tryUse(put.getChunk().size())) {
+      throw INVALID_ARGUMENT.because("this node has no room for that part of the image");
+    }
+    ByteBuffer copy = arena.allocate(put.getChunk().size()).asByteBuffer();
+    put.getChunk().copyTo(copy);
+    arrived.put(put.getTo(), new Stored(put.getFrom(), copy));
+  }
+
+  /**
+   * A scan that was repeated may have left chunks that overlap. But every chunk starts where one
+   * that counted has ended, so the way back from the end finds each hash once.
+   */
+  void seal(SealPart whole) {
+    if (sealed) {
+      return;
+    }
+    Deque<Stored> chain = new ArrayDeque<>();
+    for (long end = whole.getTo(); end > whole.getFrom(); end = chain.getFirst().from()) {
+      Stored chunk = arrived.get(end);
+      if (chunk == null) {
+        throw NOT_FOUND.because("this part of the image lacks a chunk");
+      }
+      chain.addFirst(chunk);
+    }
+    arrived.clear();
+    chunkStarts = chain.stream().mapToLong(Stored::from).toArray();
+    open(chain.stream().map(Stored::bytes).toList());
+    sealed = true;
   }
 
   void mark(MarkChanged changed) {
-    requireWindow(changed.getWindow() - 1);
-    lastWindow = Math.max(lastWindow, changed.getWindow());
+    requireHeardOf(changed.getWindow() - 1);
     for (int i = 0; i < changed.getHashesCount(); i++) {
-      long hash = Integer.toUnsignedLong(changed.getHashes(i));
-      Map.Entry<Long, Chunk> chunk = chunks.floorEntry(hash);
-      if (chunk != null) {
-        chunk.getValue().markChanged(hash, changed.getWindow());
-      }
+      mark(changed.getHashes(i), changed.getWindow());
     }
+    lastWindow = Math.max(lastWindow, changed.getWindow());
   }
 
-  PartLists walk(WalkPart request) {
-    requireWindow(request.getWindow());
-    return new Walk(request).run();
+  synchronized void mark(int hash, int window) {
+    marks.putIfAbsent(hash, window);
   }
 
-  private void requireWindow(int window) {
+  /** The first window in which it is wrong about the entities with this hash. */
+  synchronized int wrongFrom(long hash) {
+    return marks.getOrDefault((int) hash, NEVER);
+  }
+
+  /** The index of the chunk that has the hash. */
+  int chunkOf(long hash) {
+    int found = Arrays.binarySearch(chunkStarts, hash);
+    return Math.max(0, found < 0 ? -found - 2 : found);
+  }
+
+  void requireServes(int window) {
+    if (!sealed) {
+      throw NOT_FOUND.because("this part of the image is not whole");
+    }
+    requireHeardOf(window);
+  }
+
+  private void requireHeardOf(int window) {
     if (window > lastWindow) {
       throw NOT_FOUND.because("this part of the image has missed some changes");
-    }
-  }
-
-  /** An entity from which so many more links are to be followed. */
-  private record Step(SplitId id, int ahead) {}
-
-  /** Answers for the ids that were asked, and then for what they lead to, the nearest first. */
-  private final class Walk {
-    private final WalkPart request;
-    private final ChunkWriter reply = new ChunkWriter();
-    private final Set<SplitId> seen = new HashSet<>();
-    private final Queue<Step> steps =
-        new PriorityQueue<>((one, other) -> other.ahead() - one.ahead());
-
-    Walk(WalkPart request) {
-      this.request = request;
-    }
-
-    PartLists run() {
-      List<SplitId> asked = request.getIdsList().stream().map(SplitId::of).toList();
-      seen.addAll(asked);
-      int answered = 0;
-      for (; answered < asked.size() && reply.bytes() < REPLY_BYTES; answered++) {
-        visit(new Step(asked.get(answered), request.getAhead(answered)));
-      }
-      int extra = 0;
-      while (!steps.isEmpty() && extra < request.getExtraLists() && reply.bytes() < REPLY_BYTES) {
-        extra += visit(steps.remove()) ? 1 : 0;
-      }
-      return PartLists.newBuilder().setChunk(reply.build()).setAnswered(answered).build();
-    }
-
-    private boolean visit(Step step) {
-      long hash = step.id().hash();
-      Map.Entry<Long, Chunk> chunk = chunks.floorEntry(hash);
-      List<Edge> edges =
-          chunk == null ? null : chunk.getValue().edgesOf(step.id(), hash, request.getWindow());
-      if (edges == null) {
-        return false;
-      } else if (request.hasType()) {
-        edges.removeIf(edge -> !edge.type().equals(request.getType()));
-      }
-      reply.add(step.id(), edges);
-      for (Edge edge : edges) {
-        if (step.ahead() > 0 && covers.test(edge.far()) && seen.add(edge.far())) {
-          steps.add(new Step(edge.far(), step.ahead() - 1));
-        }
-      }
-      return true;
     }
   }
 }

@@ -5,62 +5,74 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Replicas;
 
-/** The parts that one node holds. Their memory is taken from its cache of inherited entities. */
+/** The parts that one node holds. One lane takes the keepers' calls, and any may read the parts. */
 final class Holder {
-  /** A part goes once neither its keeper nor a reader has named it for so long. */
-  private static final long LEASE_MILLIS = 30_000;
+  /** Long enough for a dead keeper's successor to build its own image. */
+  private static final long LEASE_MILLIS = 45_000;
 
-  /** The cache is emptied whenever its size changes, so memory moves in few, large shares. */
-  private static final int SHARES = 8;
+  /** One lane's replicas. */
+  private record Hosted(Lane lane, Replicas replicas) {}
 
-  private static final int SHARES_OF_A_LEADER = 2;
+  private final ImageMemory memory;
+  private final List<Hosted> hosted = new ArrayList<>();
+  private final Map<PartName, HeldPart> parts = new ConcurrentHashMap<>();
+  private final Map<PartName, Deadline> leases = new HashMap<>();
 
-  private final Lane lane;
-  private final long memoryBytes;
-  private final LongConsumer resizeCache;
-  private final Map<PartName, HeldPart> parts = new HashMap<>();
-  private final Set<PartName> named = new HashSet<>();
-  private long lentBytes;
-
-  Holder(Lane lane, long memoryBytes, LongConsumer resizeCache) {
-    this.lane = lane;
-    this.memoryBytes = memoryBytes;
-    this.resizeCache = resizeCache;
+  Holder(ImageMemory memory) {
+    this.memory = memory;
   }
 
-  /** The most that a node with so much memory holds. */
-  static long capacity(long memoryBytes, boolean leadsForks) {
-    return memoryBytes / SHARES * (leadsForks ? SHARES_OF_A_LEADER : SHARES - 1);
-  }
-
-  void serve(Rpc rpc) {
-    serve(rpc, ImageCalls.RESERVE, this::reserve);
-    serve(rpc, ImageCalls.PUT, put -> part(put.getName()).put(put.getFrom(), put.getChunk()));
-    serve(rpc, ImageCalls.MARK, changed -> part(changed.getName()).mark(changed));
-    serve(rpc, ImageCalls.RENEW, this::part);
-    serve(rpc, ImageCalls.RELEASE, this::release);
-    rpc.serveSteps(ImageCalls.WALK, (slot, walk) -> Promise.of(part(walk.getName()).walk(walk)));
+  void serve(Rpc rpc, Catalog catalog, Replicas replicas) {
+    Lane lane = rpc.lane();
+    hosted.add(new Hosted(lane, replicas));
+    rpc.serveSteps(
+        ImageCalls.WALK,
+        (slot, walk) ->
+            Promise.of(readable(walk.getName(), walk.getWindow(), LinkPart.class).walk(walk)));
+    if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
+      serve(rpc, ImageCalls.RESERVE, request -> reserve(request, lane, catalog));
+      serve(rpc, ImageCalls.RENEW, name -> renew(name, lane, catalog));
+      serve(rpc, ImageCalls.PUT, put -> part(put.getName()).put(put));
+      serve(rpc, ImageCalls.MARK, changed -> part(changed.getName()).mark(changed));
+      serve(rpc, ImageCalls.SEAL, whole -> part(whole.getName()).seal(whole));
+      serve(rpc, ImageCalls.RELEASE, this::release);
+    }
   }
 
   private static <Q extends MessageLite> void serve(
       Rpc rpc, Method<Q, Empty> method, Consumer<Q> handler) {
-    rpc.serveSteps(
+    rpc.serve(
         method,
         (slot, request) -> {
           handler.accept(request);
-          return Promise.of(Empty.getDefaultInstance());
+          return Empty.getDefaultInstance();
         });
+  }
+
+  <P extends HeldPart> P readable(PartName name, int window, Class<P> kind) {
+    HeldPart part = part(name);
+    part.requireServes(window);
+    return kind.cast(part);
   }
 
   private HeldPart part(PartName name) {
@@ -68,48 +80,62 @@ final class Holder {
     if (part == null) {
       throw NOT_FOUND.because("this node does not hold that part of the image");
     }
-    named.add(name);
     return part;
   }
 
-  private void reserve(ReservePart request) {
+  private void reserve(ReservePart request, Lane lane, Catalog catalog) {
+    memory.setLeadsForks(leadsForks(lane, catalog.view()));
     PartName name = request.getName();
-    if (parts.containsKey(name)) {
-      return;
-    } else if (reservedBytes() + request.getBytes()
-        > capacity(memoryBytes, request.getLeadsForks())) {
-      throw UNAVAILABLE.because("this node has no room for a part of the image");
+    if (!parts.containsKey(name)) {
+      HeldPart part =
+          request.getKind() == ImageKind.ENTITIES
+              ? new EntityPart(memory)
+              : new LinkPart(memory, request);
+      if (!part.tryReserve(request.getBytes())) {
+        throw UNAVAILABLE.because("this node has no room for a part of the image");
+      }
+      parts.put(name, part);
+      lane.schedule(LEASE_MILLIS, () -> expire(name));
     }
-    Partition partition = new Partition(request.getBoundsList());
-    parts.put(name, new HeldPart(request.getBytes(), id -> partition.partOf(id) == name.getPart()));
-    shareMemory();
-    lane.schedule(LEASE_MILLIS, () -> expire(name));
+    leases.put(name, lane.deadline(LEASE_MILLIS));
+  }
+
+  /** A node that has come to lead forks needs the memory for their cache, and gives the part up. */
+  private void renew(PartName name, Lane lane, Catalog catalog) {
+    memory.setLeadsForks(leadsForks(lane, catalog.view()));
+    if (memory.isOverdrawn()) {
+      release(name);
+    }
+    if (leases.replace(name, lane.deadline(LEASE_MILLIS)) == null) {
+      throw NOT_FOUND.because("this node has given up that part of the image");
+    }
+  }
+
+  private boolean leadsForks(Lane lane, CatalogView catalog) {
+    Set<Integer> shards =
+        Placement.shardsOfForks(catalog).stream().map(Shard::getId).collect(Collectors.toSet());
+    Predicate<Replica> leadsOne = replica -> replica.isLeader() && shards.contains(replica.id());
+    List<Promise<Boolean>> byLane =
+        hosted.stream()
+            .map(
+                each ->
+                    lane.on(each.lane(), () -> each.replicas().all().stream().anyMatch(leadsOne)))
+            .toList();
+    return Promise.awaitAll(byLane).contains(true);
   }
 
   private void expire(PartName name) {
-    if (named.remove(name)) {
-      lane.schedule(LEASE_MILLIS, () -> expire(name));
+    if (leases.get(name) instanceof Deadline lease && !lease.passed()) {
+      lease.lane().schedule(lease.millisLeft(), () -> expire(name));
     } else {
       release(name);
     }
   }
 
   private void release(PartName name) {
-    parts.remove(name);
-    named.remove(name);
-    shareMemory();
-  }
-
-  private long reservedBytes() {
-    return parts.values().stream().mapToLong(part -> part.reservedBytes).sum();
-  }
-
-  private void shareMemory() {
-    long share = Math.max(1, memoryBytes / SHARES);
-    long needed = Math.ceilDiv(reservedBytes(), share) * share;
-    if (needed != lentBytes) {
-      lentBytes = needed;
-      resizeCache.accept(memoryBytes - lentBytes);
+    leases.remove(name);
+    if (parts.remove(name) instanceof HeldPart part) {
+      part.release();
     }
   }
 }

@@ -5,7 +5,7 @@ import org.branchgraph.core.net.Method;
 
 /** The calls between gateways, keepers, holders and replicas. */
 public final class ImageCalls {
-  /** One lane of each node keeps and holds images, so they need no locks. */
+  /** One lane of each node keeps images, and fills the parts that it holds. */
   static final int SLOT = 1;
 
   public static final Method<ImageDemand, ImageLayout> DEMAND =
@@ -20,6 +20,8 @@ public final class ImageCalls {
       new Method<>("image.put", PutChunk.parser(), Empty.parser());
   static final Method<MarkChanged, Empty> MARK =
       new Method<>("image.mark", MarkChanged.parser(), Empty.parser());
+  static final Method<SealPart, Empty> SEAL =
+      new Method<>("image.seal", SealPart.parser(), Empty.parser());
   static final Method<PartName, Empty> RENEW =
       new Method<>("image.renew", PartName.parser(), Empty.parser());
   static final Method<PartName, Empty> RELEASE =
@@ -27,7 +29,7 @@ public final class ImageCalls {
 
   private ImageCalls() {}
 
-  static PartName partOf(ImageLayoutOrBuilder layout, int part) {
+  public static PartName partOf(ImageLayoutOrBuilder layout, int part) {
     return PartName.newBuilder().setImage(layout.getImage()).setPart(part).build();
   }
 }

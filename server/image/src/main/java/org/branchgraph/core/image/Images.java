@@ -1,108 +1,84 @@
 package org.branchgraph.core.image;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Function;
-import org.branchgraph.api.Traverse;
-import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replicas;
-import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.transaction.Transaction;
-import org.branchgraph.core.transaction.read.LinkSource;
 import org.branchgraph.core.view.InheritedCache;
-import org.branchgraph.core.view.Layer;
 
-/** One lane's share in images: it reads them and extracts for them, and may keep and hold some. */
+/** One node's share in images: it reads them and extracts for them, and may keep and hold some. */
 public final class Images {
-  /** Shorter walks are served as well by the cache of inherited entities. */
-  private static final int DEPTH_MIN = 3;
+  private final ImageMemory memory;
+  private final Holder holder;
+  private final ImageCounts counts = new ImageCounts();
+  private final Map<Lane, ImageReader> readers = new HashMap<>();
 
-  private static final int LIMIT_MIN = 16;
-
-  /** Each level asks all layers above the image, where an ordinary read has filters and a cache. */
-  private static final int LAYERS_MAX = 4;
-
-  private static final int DIRECTORIES_MAX = 64;
-
-  private final Rpc rpc;
-  private final Router router;
-  private final HeapBudget heap;
-  private final SequencedMap<ImageSubject, Directory> directories = new LinkedHashMap<>();
-
-  private Images(Rpc rpc, Router router, HeapBudget heap) {
-    this.rpc = rpc;
-    this.router = router;
-    this.heap = heap;
+  /** See {@link ImageMemory} for the limit. */
+  public Images(InheritedCache cache, long holderBytes) {
+    memory = new ImageMemory(cache.bytesMax(), holderBytes, cache::resize);
+    holder = new Holder(memory);
   }
 
-  public static void install(Gateway gateway, Replicas replicas, InheritedCache cache) {
+  /** Call it once for each lane. */
+  public void install(Gateway gateway, Replicas replicas) {
     Rpc rpc = gateway.rpc();
-    gateway.transactions().walkWith(new Images(rpc, gateway.router(), gateway.heap())::open);
-    rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc.lane(), replicas, gateway.heap())::extract);
+    ImageReader reader = new ImageReader(rpc, gateway.router(), gateway.heap(), holder, counts);
+    gateway.transactions().walkWith(reader::linksFor);
+    rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc, replicas, gateway.heap())::extract);
+    holder.serve(rpc, gateway.catalog(), replicas);
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
-      new Holder(rpc.lane(), cache.bytesMax(), cache::resize).serve(rpc);
-      serveAsKeeper(gateway, cache.bytesMax());
+      serveAsKeeper(gateway);
     }
+    readers.put(rpc.lane(), reader);
   }
 
-  private static void serveAsKeeper(Gateway gateway, long cacheBytes) {
+  public ImageReader readerOn(Lane lane) {
+    return Invariants.present(readers.get(lane), "a lane's reader of images");
+  }
+
+  private void serveAsKeeper(Gateway gateway) {
     Holders holders = new Holders(gateway.rpc());
-    Widening.Changes changes =
+    BaseLayer.Changes changes =
         (spec, span, deadline) -> {
-          try (Account memory = gateway.heap().openForExtras()) {
-            return Delta.read(gateway, spec, span, deadline.chargedTo(memory));
+          try (Account account = gateway.heap().openForExtras()) {
+            return Delta.read(gateway, spec, span, deadline.chargedTo(account));
           }
         };
-    Function<ImageSubject, KeptImage> begin =
-        subject -> new KeptImage(gateway.router(), gateway.catalog(), holders, changes, cacheBytes);
-    Map<ImageSubject, KeptImage> kept = new HashMap<>();
+    Function<ImageSubject, Keeper> begin =
+        subject ->
+            new Keeper(
+                new BaseLayer(subject, gateway.router(), gateway.catalog(), changes),
+                holders,
+                memory);
+    Map<ImageSubject, Keeper> keepers = new HashMap<>();
     gateway
         .rpc()
         .serveSteps(
             ImageCalls.DEMAND,
             (slot, demand) -> {
-              kept.values().removeIf(KeptImage::isForgettable);
-              return Promise.of(kept.computeIfAbsent(demand.getSubject(), begin).note(demand));
+              keepers.values().removeIf(Keeper::isForgettable);
+              return Promise.of(keepers.computeIfAbsent(demand.getSubject(), begin).note(demand));
             });
   }
 
-  private LinkSource open(Transaction transaction, Traverse query, LinkSource.Progress progress) {
-    Branch branch = transaction.branch();
-    boolean isShort =
-        (query.hasMaxDepth() && Integer.toUnsignedLong(query.getMaxDepth()) < DEPTH_MIN)
-            || (query.getLimit() > 0 && query.getLimit() < LIMIT_MIN);
-    boolean beforeFork =
-        transaction.snapshot() != 0 && transaction.snapshot() < branch.getForkedAt();
-    if (isShort || beforeFork || branch.getMirror()) {
-      return LinkSource.of(transaction);
-    }
-    CatalogView map = router.map();
-    List<Layer> below = transaction.layers().reader().below(map, branch);
-    Branch base = below.isEmpty() ? branch : map.branch(below.getLast().id());
-    // The versions of a mirror or a restored branch arrived long after their stamps.
-    if (base == null
-        || below.size() > LAYERS_MAX
-        || (!below.isEmpty() && below.getLast().settledAt() != 0)) {
-      return LinkSource.of(transaction);
-    }
-    Directory directory = directoryOf(Placement.subjectOf(map, base, query.getIncoming()));
-    return new ImageSource(transaction, query, progress, directory, below, heap.openForExtras());
+  /** The memory that is set aside for the parts that it holds. */
+  public long heldBytes() {
+    return memory.heldBytes();
   }
 
-  private Directory directoryOf(ImageSubject subject) {
-    if (directories.size() > DIRECTORIES_MAX) {
-      directories.pollFirstEntry();
-    }
-    return directories.computeIfAbsent(subject, unused -> new Directory(rpc, router, subject));
+  /** The most that those parts and the node's cache of inherited data can take together. */
+  public long limitBytes() {
+    return memory.limitBytes();
+  }
+
+  public ImageCounts counts() {
+    return counts;
   }
 }

@@ -1,176 +1,299 @@
 package org.branchgraph.core.image;
 
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
-
-import com.google.common.collect.Range;
-import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.runtime.Deadline;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.shard.route.Router;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.runtime.Parallel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A keeper's care for one subject: it decides when an image is built, widened and given up. Misses
- * pay for all of that, so a graph that nobody walks costs nothing.
+ * One image, as its keeper sees it: it finds holders for the parts, has them filled, renews their
+ * leases, and tells them what has changed. One fiber at a time fills or widens it.
  */
 final class KeptImage {
-  private static final int MISSES_BEFORE_SAMPLE = 4096;
+  private static final Logger LOG = LoggerFactory.getLogger(KeptImage.class);
+  private static final long RENEW_MILLIS = 1000;
+  private static final int MARKS_PER_CALL = 4096;
 
-  /** Copying so many entities costs about as much as asking a shard for one. */
-  private static final int ENTITIES_PER_MISS = 32;
+  private final class KeptPart {
+    final PartName name;
 
-  /** A window in which over one list in so many differs is not worth having. */
-  private static final int ENTITIES_PER_MARK = 4;
+    /** The hashes that were marked for each window but the first. */
+    final List<IntArrayList> marks = new ArrayList<>();
 
-  private static final int MARKS_MAX = 2 << 20;
-  private static final long RENEW_MILLIS = 5000;
-  private static final long RETRY_MILLIS = 10_000;
-  private static final int RETRY_DOUBLINGS_MAX = 6;
-  private static final long IDLE_MILLIS = 3_600_000;
+    /** Empty while it has none. */
+    String holder = "";
 
-  /** An image is judged by what it has served in such a period. */
-  private static final long REVIEW_MILLIS = 60_000;
+    boolean sealed;
 
-  /** The pause between widenings grows by this much, so that the windows last for an hour. */
-  private static final long PAUSE_MILLIS_PER_WINDOW = 120;
-
-  private final Lane lane;
-  private final Router router;
-  private final Catalog catalog;
-  private final Holders holders;
-  private final Widening.Changes changes;
-  private final long cacheBytes;
-
-  private ImageLayout layout = ImageLayout.getDefaultInstance();
-
-  /** The image's own stamp. Null while there is none. */
-  private @Nullable ForkPoint origin;
-
-  /** Beyond these stamps too much has changed. */
-  private Range<Long> reach = Range.all();
-
-  /** As the last sample said. */
-  private long entities;
-
-  private long served;
-  private long missed;
-  private boolean working;
-  private int failures;
-  private Deadline rested;
-  private Deadline review;
-  private Deadline idle;
-
-  KeptImage(
-      Router router, Catalog catalog, Holders holders, Widening.Changes changes, long cacheBytes) {
-    this.router = router;
-    this.catalog = catalog;
-    this.holders = holders;
-    this.changes = changes;
-    this.cacheBytes = cacheBytes;
-    lane = router.lane();
-    rested = lane.deadline(0);
-    review = rested;
-    idle = rested;
-  }
-
-  boolean isForgettable() {
-    return origin == null && !working && idle.passed();
-  }
-
-  /** Never waits. */
-  ImageLayout note(ImageDemand demand) {
-    served += demand.getServed();
-    missed += demand.getMissed();
-    idle = lane.deadline(IDLE_MILLIS);
-    if (!working && rested.passed() && demand.getMissed() > 0 && isWanted(demand.getStamp())) {
-      ForkPoint.at(catalog.view(), demand.getSubject(), demand.getStamp()).ifPresent(this::workFor);
+    KeptPart(int number) {
+      name = ImageCalls.partOf(shape, number);
     }
-    return layout;
-  }
 
-  private boolean isWanted(long stamp) {
-    return origin == null
-        ? isBuildEarned()
-        : Directory.windowOf(layout, stamp) < 0
-            && reach.contains(stamp)
-            && layout.getWindowsCount() < Chunk.WINDOWS_MAX
-            && origin.holdsIn(catalog.view());
-  }
-
-  private boolean isBuildEarned() {
-    return missed >= Math.max(MISSES_BEFORE_SAMPLE, entities / ENTITIES_PER_MISS);
-  }
-
-  private void workFor(ForkPoint point) {
-    working = true;
-    ForkPoint from = origin;
-    lane.start(from == null ? () -> build(point) : () -> widen(from, point))
-        .onDone(
-            done -> {
-              working = false;
-              failures = done.failure() == null ? 0 : failures + 1;
-              rested =
-                  lane.deadline(
-                      failures == 0
-                          ? PAUSE_MILLIS_PER_WINDOW * layout.getWindowsCount()
-                          : RETRY_MILLIS << Math.min(failures - 1, RETRY_DOUBLINGS_MAX));
-            });
-  }
-
-  private void build(ForkPoint point) {
-    Build build = new Build(router, catalog, holders, point);
-    Sample sample = build.sample();
-    entities = sample.layerEntities();
-    if (sample.layerBytes() <= cacheBytes) {
-      // Gateways read such a layer into their own caches, which are faster than any holder.
-      throw UNAVAILABLE.because("the layer is too small for an image so far");
-    } else if (isBuildEarned()) {
-      ImageLayout built = build.run(sample, Holder.capacity(cacheBytes, false));
-      layout = built;
-      origin = point;
-      reach = Range.all();
-      beginPeriod();
-      lane.start(() -> tend(built)).onDone(unused -> discard());
+    /** Lists are divided by their ids, so a part of them may have any hash. */
+    HashRange hashes() {
+      return hasEntities() ? HashRange.ofPart(name.getPart(), parts.size()) : HashRange.ALL;
     }
-  }
 
-  private void widen(ForkPoint from, ForkPoint to) {
-    ImageLayout before = layout;
-    long marksMax = Math.min(MARKS_MAX, entities / ENTITIES_PER_MARK);
-    ImageLayout wider = new Widening(catalog, changes, holders, before, marksMax).run(from, to);
-    if (!layout.equals(before)) {
-      return;
-    } else if (wider != null) {
-      layout = wider;
-    } else {
-      boolean later = to.stamp() > from.stamp();
-      reach =
-          reach.intersection(later ? Range.lessThan(to.stamp()) : Range.greaterThan(to.stamp()));
+    boolean isFilling() {
+      return !holder.isEmpty() && !sealed;
     }
-  }
 
-  /** Returns once the image is no longer worth its memory, and throws if a part is lost. */
-  private void tend(ImageLayout built) {
-    while (!idle.passed()) {
-      lane.sleep(RENEW_MILLIS);
-      holders.renew(built);
-      if (review.passed() && missed <= served) {
-        beginPeriod();
-      } else if (review.passed() && isBuildEarned()) {
-        return;
+    /** The part is lost unless its holder confirms. */
+    <Q extends MessageLite> boolean tell(Method<Q, Empty> method, Q request) {
+      String asked = holder;
+      if (!asked.isEmpty() && !holders.tell(asked, method, request) && holder.equals(asked)) {
+        lose();
+      }
+      return !holder.isEmpty();
+    }
+
+    void lose() {
+      if (!holder.isEmpty()) {
+        LOG.info("Node {} no longer holds part {} of {}", holder, name.getPart(), KeptImage.this);
+        release();
+      }
+    }
+
+    /** Does not wait. A holder that misses this lets its lease run out. */
+    void release() {
+      if (!holder.isEmpty()) {
+        holders.send(holder, ImageCalls.RELEASE, name);
+      }
+      holder = "";
+      sealed = false;
+    }
+
+    /** A part without changes is told too, since it serves no window that it has not heard of. */
+    void sendMarks(int window) {
+      IntArrayList hashes = marks.get(window - 1);
+      for (int from = 0; from == 0 || from < hashes.size(); from += MARKS_PER_CALL) {
+        MarkChanged.Builder request = MarkChanged.newBuilder().setName(name).setWindow(window);
+        request.addAllHashes(hashes.subList(from, Math.min(hashes.size(), from + MARKS_PER_CALL)));
+        tell(ImageCalls.MARK, request.build());
+      }
+    }
+
+    void seal() {
+      IntStream.rangeClosed(1, marks.size()).forEach(this::sendMarks);
+      SealPart.Builder request = SealPart.newBuilder().setName(name);
+      sealed = tell(ImageCalls.SEAL, request.setFrom(hashes().from()).setTo(hashes().to()).build());
+    }
+
+    void renewUntilReleased() {
+      for (; !released; lane.sleep(RENEW_MILLIS)) {
+        tell(ImageCalls.RENEW, name);
       }
     }
   }
 
-  private void beginPeriod() {
-    served = 0;
-    missed = 0;
-    review = lane.deadline(REVIEW_MILLIS);
+  /** Hashes within one shard, and the parts that are to get them. */
+  private record Piece(HashRange hashes, List<KeptPart> receivers) {}
+
+  private final Lane lane;
+  private final BaseLayer base;
+  private final Holders holders;
+  private final long partBytes;
+
+  /** The layout without its holders. */
+  private final ImageLayout.Builder shape;
+
+  private final List<KeptPart> parts;
+  private boolean released;
+
+  KeptImage(BaseLayer base, Holders holders, long stamp, Sample.Cut cut) {
+    this.base = base;
+    this.holders = holders;
+    lane = holders.rpc().lane();
+    partBytes = cut.partBytes();
+    shape =
+        ImageLayout.newBuilder()
+            .setImage(lane.random().nextLong())
+            .setStamp(stamp)
+            .addAllBounds(cut.bounds())
+            .addWindows(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp));
+    parts = IntStream.range(0, cut.parts()).mapToObj(KeptPart::new).toList();
+    parts.forEach(part -> lane.start(part::renewUntilReleased));
   }
 
-  private void discard() {
-    holders.release(layout);
-    layout = ImageLayout.getDefaultInstance();
-    origin = null;
+  ImageLayout.Builder layout() {
+    return layoutOf(part -> part.sealed);
+  }
+
+  private ImageLayout.Builder layoutOf(Predicate<KeptPart> listed) {
+    return shape
+        .clone()
+        .addAllHolders(parts.stream().map(part -> listed.test(part) ? part.holder : "").toList());
+  }
+
+  ImageLayoutOrBuilder shape() {
+    return shape;
+  }
+
+  int parts() {
+    return parts.size();
+  }
+
+  int missingParts() {
+    return (int) parts.stream().filter(part -> !part.sealed).count();
+  }
+
+  /** How much of the layer {@link #fill} would scan. */
+  double missingShare() {
+    return hasEntities() ? (double) missingParts() / parts.size() : Math.min(1, missingParts());
+  }
+
+  StampWindow widest() {
+    return shape.getWindows(shape.getWindowsCount() - 1);
+  }
+
+  /** Has memory set aside for the parts that lack a holder, and says whether all now have one. */
+  boolean place() {
+    List<String> taken = parts.stream().map(part -> part.holder).toList();
+    Iterator<String> nodes = Placement.holdersFor(base.catalog(), base.subject, taken).iterator();
+    ReservePart.Builder request =
+        ReservePart.newBuilder()
+            .setKind(base.subject.getKind())
+            .setBytes(partBytes)
+            .addAllBounds(shape.getBoundsList());
+    for (KeptPart part : parts) {
+      while (part.holder.isEmpty() && nodes.hasNext()) {
+        String node = nodes.next();
+        if (holders.send(node, ImageCalls.RESERVE, request.setName(part.name).build()).settle()
+            == null) {
+          part.holder = node;
+        }
+      }
+    }
+    return parts.stream().noneMatch(part -> part.holder.isEmpty());
+  }
+
+  /** Copies the layer to the parts that were placed. Those that fail are missing afterwards. */
+  void fill(boolean gently) {
+    try {
+      base.inParallel(pieces(), piece -> copy(piece, gently));
+      base.requireKept(shape.getStamp());
+      forEach(KeptPart::isFilling, KeptPart::seal);
+    } finally {
+      parts.stream().filter(KeptPart::isFilling).forEach(KeptPart::release);
+    }
+  }
+
+  /** Shuffled, since the shards of one node and the pieces of one part are neighbours. */
+  private List<Piece> pieces() {
+    Map<HashRange, List<KeptPart>> byHashes =
+        parts.stream()
+            .filter(KeptPart::isFilling)
+            .collect(
+                Collectors.groupingBy(KeptPart::hashes, LinkedHashMap::new, Collectors.toList()));
+    List<Piece> pieces = new ArrayList<>();
+    for (HashRange shard : base.shards()) {
+      byHashes.forEach(
+          (hashes, receivers) -> {
+            if (!hashes.intersection(shard).isEmpty()) {
+              pieces.add(new Piece(hashes.intersection(shard), receivers));
+            }
+          });
+    }
+    Collections.shuffle(pieces, lane.random());
+    return pieces;
+  }
+
+  private void copy(Piece piece, boolean gently) {
+    HashRange rest = piece.hashes();
+    try {
+      while (!rest.isEmpty() && piece.receivers().stream().anyMatch(KeptPart::isFilling)) {
+        Extract extract =
+            base.extract(
+                layoutOf(piece.receivers()::contains).clearWindows().build(), rest, gently);
+        extract.getFailedPartsList().forEach(part -> parts.get(part).lose());
+        rest = new HashRange(extract.getNext(), rest.to());
+      }
+    } catch (Failure failure) {
+      LOG.warn("A shard could not be read for {}: {}", this, failure.getMessage());
+      piece.receivers().forEach(KeptPart::release);
+    }
+  }
+
+  /**
+   * Adds a window that reaches the stamp, by marking the entities that differ anywhere on the way.
+   * Returns false, and changes nothing, if the image would then have more than so many marks.
+   */
+  boolean widen(long target, long marksMax) {
+    StampWindow widest = widest();
+    boolean later = target > widest.getUntil();
+    long anchor = keptStamp().orElse(shape.getStamp());
+    Partition partition = new Partition(shape.getBoundsList());
+    List<IntArrayList> changed = Stream.generate(IntArrayList::new).limit(parts.size()).toList();
+    long[] marks = {
+      parts.stream().flatMap(part -> part.marks.stream()).mapToLong(List::size).sum()
+    };
+    base.visitChanged(
+        later ? widest.getUntil() : target,
+        later ? target : anchor,
+        key -> {
+          int part =
+              hasEntities()
+                  ? HashRange.partOf(Keys.hash(key), parts.size())
+                  : partition.partOf(SplitId.of(Keys.entity(key)));
+          changed.get(part).add((int) Keys.hash(key));
+          return ++marks[0] <= marksMax;
+        });
+    if (marks[0] > marksMax) {
+      return false;
+    }
+    base.requireKept(anchor, target);
+    parts.forEach(part -> part.marks.add(changed.get(part.name.getPart())));
+    forEach(part -> part.sealed, part -> part.sendMarks(part.marks.size()));
+    shape.addWindows(
+        later ? widest.toBuilder().setUntil(target) : widest.toBuilder().setFrom(target));
+    return true;
+  }
+
+  /**
+   * A stamp within the windows that has not been pruned. It keeps the versions of all unmarked
+   * entities, so that a change to one of those cannot vanish with them.
+   */
+  OptionalLong keptStamp() {
+    return shape.getWindowsList().stream()
+        .flatMapToLong(window -> LongStream.of(window.getFrom(), window.getUntil()))
+        .filter(Subjects.keptStamps(base.catalog(), base.subject))
+        .findFirst();
+  }
+
+  void release() {
+    released = true;
+    parts.forEach(KeptPart::release);
+  }
+
+  private void forEach(Predicate<KeptPart> chosen, Consumer<KeptPart> work) {
+    Parallel.forEach(lane, parts.stream().filter(chosen).toList(), parts.size(), work);
+  }
+
+  private boolean hasEntities() {
+    return base.subject.getKind() == ImageKind.ENTITIES;
+  }
+
+  @Override
+  public String toString() {
+    return Subjects.describe(base.catalog(), base.subject);
   }
 }

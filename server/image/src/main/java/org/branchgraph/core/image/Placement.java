@@ -1,62 +1,92 @@
 package org.branchgraph.core.image;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.RevivalLog;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 
 /** Which nodes keep and hold an image. Every node works that out from its copy of the catalog. */
 final class Placement {
   private Placement() {}
 
-  static ImageSubject subjectOf(CatalogView catalog, Branch base, boolean incoming) {
-    return ImageSubject.newBuilder()
-        .setLayer(base.getId())
-        .setCreatedIn(base.getCreatedIn())
-        .addAllRevivals(RevivalLog.ids(catalog))
-        .setIncoming(incoming)
-        .build();
-  }
-
   /** Nodes that disagree for a while only have a second image built. */
   static Optional<String> keeperOf(CatalogView catalog, ImageSubject subject) {
-    return nodes(catalog).max(rendezvous(subject));
+    return nodes(catalog).max(rendezvous(subject)).map(NodeRow::getAddress);
   }
 
-  /** The best first. */
-  static List<String> holdersFor(CatalogView catalog, ImageSubject subject, Set<String> leaders) {
-    return nodes(catalog)
-        .sorted(
-            Comparator.<String, Boolean>comparing(leaders::contains)
-                .thenComparing(rendezvous(subject)))
+  /**
+   * The best first. Leaders of forks come last, since they need their lanes and their caches. Each
+   * host gets a holder before any gets two, since a machine can take only so many packets.
+   *
+   * @param taken the holders of the image's other parts
+   */
+  static List<String> holdersFor(CatalogView catalog, ImageSubject subject, List<String> taken) {
+    Set<String> leaders = new HashSet<>();
+    Set<String> members = new HashSet<>();
+    for (Shard shard : shardsOfForks(catalog)) {
+      leaders.add(shard.getMembers(0).getNode());
+      shard.getMembersList().forEach(member -> members.add(member.getNode()));
+    }
+    Multiset<String> leadersByHost = hostsOf(catalog, leaders);
+    Multiset<String> holdersByHost = hostsOf(catalog, taken);
+    Comparator<NodeRow> leadersLast =
+        Comparator.comparing(node -> leaders.contains(node.getAddress()));
+    List<NodeRow> quietestFirst =
+        nodes(catalog)
+            .filter(node -> !taken.contains(node.getAddress()))
+            .sorted(
+                leadersLast
+                    .thenComparing(NodeRow::getSlow)
+                    .thenComparing(node -> members.contains(node.getAddress()))
+                    .thenComparing(node -> leadersByHost.count(node.getHost()))
+                    .thenComparing(rendezvous(subject)))
+            .toList();
+    Map<String, Integer> placeOnHost = new HashMap<>();
+    quietestFirst.forEach(
+        node -> placeOnHost.put(node.getAddress(), holdersByHost.add(node.getHost(), 1)));
+    return quietestFirst.stream()
+        .sorted(leadersLast.thenComparing(node -> placeOnHost.getOrDefault(node.getAddress(), 0)))
+        .map(NodeRow::getAddress)
         .toList();
   }
 
-  static Set<String> leadersOfForks(CatalogView catalog) {
+  static List<Shard> shardsOfForks(CatalogView catalog) {
     return catalog
         .branches()
         .filter(branch -> branch.getParent() != 0 && branch.getDeletedAt() == 0)
         .flatMap(fork -> catalog.shardsOf(fork.getId()).stream())
-        .map(shard -> shard.getMembers(0).getNode())
-        .collect(Collectors.toSet());
+        .distinct()
+        .toList();
   }
 
-  private static Stream<String> nodes(CatalogView catalog) {
+  static Stream<NodeRow> nodes(CatalogView catalog) {
     return catalog.rows(Table.NODES, "").values().stream()
-        .filter(node -> !node.getAbsent() && !node.getRetiring())
-        .map(NodeRow::getAddress);
+        .filter(node -> !node.getAbsent() && !node.getRetiring());
   }
 
-  private static Comparator<String> rendezvous(ImageSubject subject) {
+  private static Comparator<NodeRow> rendezvous(ImageSubject subject) {
+    int salt = HashCommon.mix(subject.getLayer()) + subject.getKindValue();
     return Comparator.comparingInt(
-        node -> HashCommon.murmurHash3(HashCommon.mix(node.hashCode()) + subject.getLayer()));
+        node -> HashCommon.murmurHash3(HashCommon.mix(node.getAddress().hashCode()) + salt));
+  }
+
+  private static Multiset<String> hostsOf(CatalogView catalog, Collection<String> addresses) {
+    return nodes(catalog)
+        .filter(node -> addresses.contains(node.getAddress()))
+        .map(NodeRow::getHost)
+        .collect(Collectors.toCollection(HashMultiset::create));
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,17 +9,36 @@ import java.util.TreeMap;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Fiber;
 
-/** The first lists of a layer. Ids are hashed, so they are a fair sample of all. */
+/** The first entities of a layer. Ids are hashed, so they are a fair sample of all. */
 final class Sample {
-  private static final int LISTS_WANTED = 16_384;
+  private static final int ENTITIES_WANTED = 16_384;
   private static final int BYTES_MAX = 4 << 20;
+
+  /** For the sample's error. */
+  private static final double HEADROOM_OF_ENTITIES = 1.04;
+
+  /** The bounds between parts add an error of their own. */
+  private static final double HEADROOM_OF_LINKS = 1.15;
+
+  /** For the headers and words of chunks that have few entities. */
+  private static final int PART_SLACK_BYTES = 1024;
+
+  /** How an image is divided. See {@link ImageLayout}. */
+  record Cut(int parts, List<String> bounds, long partBytes) {}
+
+  private final boolean ofEntities;
 
   /** What each list adds to a chunk. */
   private final SortedMap<SplitId, Integer> weights = new TreeMap<>();
 
+  private long entities;
   private long bytes;
   private long recordBytes;
   private long next;
+
+  Sample(ImageKind kind) {
+    ofEntities = kind == ImageKind.ENTITIES;
+  }
 
   /** The hash to go on from. */
   long next() {
@@ -26,37 +46,50 @@ final class Sample {
   }
 
   boolean isEnough() {
-    return next == Spans.HASHES || weights.size() >= LISTS_WANTED || bytes >= BYTES_MAX;
+    return next == Spans.HASHES || entities >= ENTITIES_WANTED || bytes >= BYTES_MAX;
   }
 
   void add(Extract extract) {
     next = extract.getNext();
     recordBytes += extract.getRecordBytes();
+    bytes += extract.getSample().size();
+    ByteBuffer chunk = extract.getSample().asReadOnlyByteBuffer().slice();
+    if (ofEntities) {
+      entities += new RowChunk(chunk).rows;
+      return;
+    }
     ChunkWriter scale = new ChunkWriter();
-    for (Chunk.Reader list = Chunk.readOnly(extract.getChunks(0)).reader(); list.next(); ) {
+    for (Chunk.Reader list = new Chunk(chunk).reader(); list.next(); entities++) {
       int before = scale.bytes();
       scale.add(list.id(), list.edges());
       weights.put(list.id(), scale.bytes() - before);
       Fiber.countRecords(1);
       Fiber.giveWayIfDue();
     }
-    bytes += scale.bytes();
   }
 
   long layerEntities() {
-    return weights.size() * Spans.HASHES / next;
+    return scaled(entities);
   }
 
   long layerBytes() {
-    return (long) ((double) recordBytes * Spans.HASHES / next);
+    return scaled(recordBytes);
   }
 
   long imageBytes() {
-    return bytes * Spans.HASHES / next;
+    return scaled(bytes);
   }
 
-  /** Ids that cut the image into at most so many parts of about one size. */
-  List<String> bounds(int parts) {
+  private long scaled(long sampled) {
+    return (long) ((double) sampled * Spans.HASHES / next);
+  }
+
+  long partsWithin(long partBytesMax) {
+    return Math.ceilDiv(bytesToReserve(), Math.max(1, partBytesMax - PART_SLACK_BYTES));
+  }
+
+  /** Into at most so many parts of about one size. */
+  Cut cut(int parts) {
     List<String> bounds = new ArrayList<>();
     long passed = 0;
     for (Map.Entry<SplitId, Integer> list : weights.entrySet()) {
@@ -65,6 +98,13 @@ final class Sample {
       }
       passed += list.getValue();
     }
-    return bounds;
+    return new Cut(
+        ofEntities ? parts : bounds.size() + 1,
+        bounds,
+        bytesToReserve() / parts + PART_SLACK_BYTES);
+  }
+
+  private long bytesToReserve() {
+    return (long) (imageBytes() * (ofEntities ? HEADROOM_OF_ENTITIES : HEADROOM_OF_LINKS));
   }
 }

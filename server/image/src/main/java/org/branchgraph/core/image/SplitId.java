@@ -43,4 +43,23 @@ record SplitId(String stem, long number) implements Comparable<SplitId> {
     int order = stem.compareTo(other.stem);
     return order != 0 ? order : Long.compare(number, other.number);
   }
+
+  /** Where the number starts that these bytes end in. As with {@link #of}, zeros do not lead it. */
+  static int numberStart(byte[] id, int from, int to) {
+    int start = to;
+    for (int at = to - 1;
+        at >= Math.max(from, to - DIGITS_MAX) && id[at] >= '0' && id[at] <= '9';
+        at--) {
+      start = id[at] == '0' ? start : at;
+    }
+    return start;
+  }
+
+  static long number(byte[] digits, int from, int to) {
+    long number = 0;
+    for (int at = from; at < to; at++) {
+      number = 10 * number + digits[at] - '0';
+    }
+    return number;
+  }
 }

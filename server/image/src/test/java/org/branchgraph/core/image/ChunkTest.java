@@ -2,7 +2,6 @@ package org.branchgraph.core.image;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.foreign.Arena;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -20,12 +20,13 @@ class ChunkTest {
   @Test
   void idsAndEdgesComeBackAsTheyWere() {
     List<Edge> edges = ODD_IDS.stream().map(id -> new Edge("to " + id, SplitId.of(id))).toList();
-    Chunk chunk = chunkOf(ODD_IDS.stream().map(SplitId::of), edges);
+    LinkPart part = partOf(ODD_IDS.stream().map(SplitId::of), edges);
     for (String text : ODD_IDS) {
       assertThat(SplitId.of(text).text()).isEqualTo(text);
-      assertThat(chunk.edgesOf(SplitId.of(text), Keys.hash(Keys.header(text)), 0)).isEqualTo(edges);
+      assertThat(SplitId.of(text).hash()).isEqualTo(Keys.hash(Keys.header(text)));
+      assertThat(edgesOf(part, SplitId.of(text), 0)).isEqualTo(edges);
     }
-    assertThat(edgesOf(chunk, SplitId.of("a7"), 0)).isNull();
+    assertThat(edgesOf(part, SplitId.of("a7"), 0)).isNull();
   }
 
   @Test
@@ -35,21 +36,30 @@ class ChunkTest {
     Set<Long> hashes = new HashSet<>();
     List<Long> shared = ids.stream().map(SplitId::hash).filter(hash -> !hashes.add(hash)).toList();
     assertThat(shared).isNotEmpty();
-    Chunk chunk = chunkOf(ids.stream(), List.of());
-    shared.forEach(hash -> chunk.markChanged(hash, 200));
-    shared.forEach(hash -> chunk.markChanged(hash, 201));
+    LinkPart part = partOf(ids.stream(), List.of());
+    part.mark(MarkChanged.newBuilder().setWindow(1).build());
+    MarkChanged.Builder marks = MarkChanged.newBuilder();
+    shared.forEach(hash -> marks.addHashes(hash.intValue()));
+    part.mark(marks.setWindow(2).build());
+    part.mark(marks.setWindow(3).build());
 
-    assertThat(ids).allMatch(id -> edgesOf(chunk, id, 199) != null);
-    assertThat(ids).allMatch(id -> (edgesOf(chunk, id, 200) == null) == shared.contains(id.hash()));
+    assertThat(ids).allMatch(id -> edgesOf(part, id, 1) != null);
+    assertThat(ids).allMatch(id -> (edgesOf(part, id, 2) == null) == shared.contains(id.hash()));
   }
 
-  private static @Nullable List<Edge> edgesOf(Chunk chunk, SplitId id, int window) {
-    return chunk.edgesOf(id, id.hash(), window);
+  private static @Nullable List<Edge> edgesOf(LinkPart part, SplitId id, int window) {
+    WalkPart walk = WalkPart.newBuilder().setWindow(window).addIds(id.text()).addAhead(0).build();
+    Chunk.Reader lists = Chunk.readOnly(part.walk(walk).getChunk()).reader();
+    return lists.next() ? lists.edges() : null;
   }
 
-  private static Chunk chunkOf(Stream<SplitId> ids, List<Edge> edges) {
+  private static LinkPart partOf(Stream<SplitId> ids, List<Edge> edges) {
     ChunkWriter writer = new ChunkWriter();
     ids.sorted(Comparator.comparingLong(SplitId::hash)).forEach(id -> writer.add(id, edges));
-    return Chunk.copiedTo(Arena.ofAuto(), writer.build());
+    LinkPart part =
+        new LinkPart(new ImageMemory(1 << 30, 0, bytes -> {}), ReservePart.getDefaultInstance());
+    part.put(PutChunk.newBuilder().setTo(Spans.HASHES).setChunk(writer.build()).build());
+    part.seal(SealPart.newBuilder().setTo(Spans.HASHES).build());
+    return part;
   }
 }

@@ -4,6 +4,7 @@ import static org.branchgraph.core.graph.PageCursor.HEADER_BYTES;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Packs records into a page, as {@link PageCursor} reads them. */
@@ -85,6 +86,19 @@ public final class PageWriter {
   public PageWriter add(byte[] storedKey, byte[] storedValue, int valueFrom) {
     reserve(bytesOf(storedKey.length, storedValue.length));
     size = pack(array, size, storedKey, storedValue, valueFrom);
+    count++;
+    return this;
+  }
+
+  /** Adds a record without content. */
+  public PageWriter addLive(ByteBuffer key, ByteBuffer value, long stamp) {
+    int keyBytes = key.remaining();
+    int valueBytes = value.remaining();
+    reserve(bytesOf(keyBytes, valueBytes));
+    size = putHeader(array, size, keyBytes, valueBytes, stamp);
+    key.get(array, size, keyBytes);
+    value.get(array, size + keyBytes, valueBytes);
+    size += keyBytes + valueBytes;
     count++;
     return this;
   }

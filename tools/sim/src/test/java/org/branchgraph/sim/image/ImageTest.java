@@ -1,5 +1,6 @@
 package org.branchgraph.sim.image;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Pass;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.image.ImageCalls;
+import org.branchgraph.core.image.ImageLayout;
+import org.branchgraph.core.image.ImageReader;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -74,6 +79,31 @@ class ImageTest {
                   });
           river.awaitImage(later, false);
           assertThat(extracted[0]).as("another image was built").isFalse();
+        });
+  }
+
+  @Test
+  void aReaderThatWaitsGetsAnImageOfAnyLayerAlsoAfterItsHolderIsLost() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR, 32 << 20);
+          ImageLayout first = awaitEntities(river, river.cluster.node(0), 0);
+          assertThat(first.getHoldersList()).hasSize(1);
+          assertThat(entitiesIn(river, first)).isEqualTo(River.REACHES + 2);
+
+          river.main.write(tx -> tx.create("pond", "Lake", Map.of()));
+          assertThat(awaitEntities(river, river.cluster.node(1), 0)).isEqualTo(first);
+          ImageLayout second = awaitEntities(river, river.cluster.node(0), first.getImage());
+          assertThat(entitiesIn(river, second)).isEqualTo(River.REACHES + 3);
+
+          SimNode holder = river.nodeAt(second.getHolders(0));
+          holder.crash();
+          world.sleep(10_000);
+          SimNode other = river.cluster.node(holder == river.cluster.node(0) ? 1 : 0);
+          ImageLayout repaired = awaitEntities(river, other, 0);
+          assertThat(repaired.getImage()).isEqualTo(second.getImage());
+          assertThat(entitiesIn(river, repaired)).isEqualTo(River.REACHES + 3);
         });
   }
 
@@ -193,5 +223,29 @@ class ImageTest {
     river.awaitImage(fork, false);
     river.awaitImage(fork, true);
     return fork;
+  }
+
+  private static ImageLayout awaitEntities(River river, SimNode node, long outdated) {
+    long stamp = river.main.latestStamp();
+    Lane lane = node.gateway().lane();
+    Branch main = requireNonNull(node.gateway().catalog().view().branch(river.main.id()));
+    ImageReader images = node.images().readerOn(lane);
+    return river
+        .world
+        .lane()
+        .on(
+            lane,
+            () ->
+                requireNonNull(images.awaitEntities(main, stamp, outdated, lane.deadline(10_000))))
+        .await();
+  }
+
+  private static int entitiesIn(River river, ImageLayout layout) {
+    SimNode holder = river.nodeAt(layout.getHolders(0));
+    return holder
+        .images()
+        .readerOn(holder.gateway().lane())
+        .entityPart(ImageCalls.partOf(layout, 0))
+        .size();
   }
 }

@@ -15,6 +15,7 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.image.ImageCalls;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
@@ -70,6 +71,13 @@ final class River {
         tx.link(id(reach), "near", anyReach(), "a", Map.of());
       }
     }
+  }
+
+  SimNode nodeAt(String address) {
+    return cluster.nodes().stream()
+        .filter(node -> node.address().equals(address))
+        .findAny()
+        .orElseThrow();
   }
 
   String anyReach() {

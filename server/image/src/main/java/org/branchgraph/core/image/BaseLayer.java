@@ -1,0 +1,143 @@
+package org.branchgraph.core.image;
+
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.Layer;
+
+/** A keeper's reads of the layer that it has an image of. */
+final class BaseLayer {
+  /** Reads a page of what a layer has written between two stamps. */
+  interface Changes {
+    Page read(ScanSpec spec, Span span, Deadline deadline);
+  }
+
+  /** Each scan takes half of a core, so a build takes a few percent of the cluster. */
+  private static final int NODES_PER_SCAN = 8;
+
+  private static final int SCANS_MIN = 4;
+  private static final long CALL_MILLIS = 20_000;
+  private static final long REST_MILLIS_MAX = 1000;
+
+  final ImageSubject subject;
+  private final Lane lane;
+  private final Router router;
+  private final Catalog catalog;
+  private final Changes changes;
+
+  BaseLayer(ImageSubject subject, Router router, Catalog catalog, Changes changes) {
+    this.subject = subject;
+    this.router = router;
+    this.catalog = catalog;
+    this.changes = changes;
+    lane = router.lane();
+  }
+
+  CatalogView catalog() {
+    return catalog.view();
+  }
+
+  /** The hashes of each of its shards. */
+  List<HashRange> shards() {
+    int layer = subject.getLayer();
+    return catalog().shardsOf(layer).stream()
+        .map(shard -> HashRange.ofShard(shard, layer))
+        .toList();
+  }
+
+  /** Runs as many scans at once as the cluster can bear. */
+  <T> void inParallel(List<T> pieces, Consumer<T> scan) {
+    int atOnce = Math.max(SCANS_MIN, (int) Placement.nodes(catalog()).count() / NODES_PER_SCAN);
+    Parallel.forEach(lane, pieces, atOnce, scan);
+  }
+
+  /** See {@link Subjects#requireKept}. */
+  void requireKept(long... stamps) {
+    Subjects.requireKept(catalog.refresh(lane.deadline(CALL_MILLIS)), subject, stamps);
+  }
+
+  Sample sample(long stamp) {
+    ImageLayout nowhere = ImageLayout.newBuilder().setStamp(stamp).build();
+    Sample sample = new Sample(subject.getKind());
+    while (!sample.isEnough()) {
+      sample.add(extract(nowhere, new HashRange(sample.next(), Spans.HASHES), false));
+    }
+    return sample;
+  }
+
+  /**
+   * @param gently it then rests for as long as the call took, so that a busy replica is asked less
+   */
+  Extract extract(ImageLayout receivers, HashRange hashes, boolean gently) {
+    ExtractRequest request =
+        ExtractRequest.newBuilder()
+            .setSubject(subject)
+            .setLayout(receivers)
+            .setFrom(hashes.from())
+            .setTo(hashes.to())
+            .build();
+    long position = Keys.firstPosition(subject.getLayer()) + hashes.from();
+    Deadline deadline = lane.deadline(CALL_MILLIS);
+    Extract extract =
+        router.routed(
+            deadline,
+            map -> {
+              if (!Subjects.isCurrent(map, subject)) {
+                throw EXPIRED.because("the image's branch was erased or revived");
+              }
+              int shard = map.shardAt(position).getId();
+              return router.slowLeaderCall(shard, ImageCalls.EXTRACT, request, deadline);
+            });
+    lane.sleep(gently ? Math.min(REST_MILLIS_MAX, CALL_MILLIS - deadline.millisLeft()) : 0);
+    return extract;
+  }
+
+  /**
+   * Shows the visitor the key of a record of each entity that has changed between the stamps, in
+   * what the image has of it. Stops early once the visitor returns false.
+   */
+  void visitChanged(long since, long until, Predicate<ByteString> visitor) {
+    ScanSpec spec =
+        new Layer(subject.getLayer(), until, 0, true)
+            .spec(0, false)
+            .setSince(since)
+            .setUncached(true)
+            .build();
+    inParallel(
+        shards(),
+        shard -> {
+          for (Span rest = Spans.hashes(shard.from(), shard.to()); rest != null; ) {
+            Page page = changes.read(spec, rest, lane.deadline(CALL_MILLIS));
+            boolean goesOn =
+                Pages.byEntity(Pages.retain(page, record -> isCopied(record.part()))).stream()
+                    .allMatch(entity -> visitor.test(PageCursor.of(entity).key()));
+            rest = goesOn ? Spans.after(rest, page) : null;
+          }
+        });
+  }
+
+  private boolean isCopied(Part part) {
+    return switch (subject.getKind()) {
+      case ENTITIES, UNRECOGNIZED -> part.isOwned();
+      case OUTGOING -> part == Part.OUT;
+      case INCOMING -> part == Part.IN;
+    };
+  }
+}

@@ -1,0 +1,332 @@
+package org.branchgraph.core.image;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Range;
+import java.util.Optional;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the image of one subject is built, repaired, widened, replaced and given up. Misses
+ * pay for all of that, so a graph that nobody reads costs nothing.
+ */
+final class Keeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final int MISSES_BEFORE_SAMPLE = 4096;
+
+  /** Copying so many entities costs about as much as asking a shard for one. */
+  private static final int ENTITIES_PER_MISS = 32;
+
+  private static final int MISSES_PER_SHARD_TO_WIDEN = 32;
+
+  /** A window in which over one entity in so many differs is not worth having. */
+  private static final int ENTITIES_PER_MARK = 4;
+
+  private static final int MARKS_MAX = 2 << 20;
+  private static final int WINDOWS_MAX = 256;
+
+  /** With more, a round of a walk would ask nearly as many nodes as it does without an image. */
+  private static final int PARTS_OF_LINKS_MAX = 64;
+
+  /** Their packets take about half a core. At twice the rate, the image is cut into more parts. */
+  private static final int CALLS_PER_SECOND_PER_PART = 8000;
+
+  private static final long RETRY_MILLIS = 5000;
+  private static final int RETRY_DOUBLINGS_MAX = 7;
+  private static final int REPAIRS_BEFORE_REBUILD = 3;
+
+  /** Parts may have failed for lack of room, so each failure makes the next ones smaller. */
+  private static final double SHRINKAGE_PER_FAILURE = 0.1;
+
+  private static final long IDLE_MILLIS = 3_600_000;
+
+  /** An image is judged by what it has served in such a period. */
+  private static final long REVIEW_SECONDS = 60;
+
+  private static final long WATCH_MILLIS = 5000;
+
+  /** The pause between widenings grows by this much, so that the windows last for an hour. */
+  private static final long PAUSE_MILLIS_PER_WINDOW = 120;
+
+  private final Lane lane;
+  private final BaseLayer base;
+  private final Holders holders;
+  private final ImageMemory memory;
+  private @Nullable KeptImage image;
+
+  /** Beyond these stamps too much has changed. */
+  private Range<Long> reach = Range.all();
+
+  /** As the last sample said. */
+  private long entities;
+
+  // Of this period.
+  private final Majority missedAt = new Majority();
+  private long served;
+  private long missed;
+  private long calls;
+
+  /** Since the last widening too. */
+  private long outside;
+
+  private long missedSinceWhole;
+
+  /** What the calls of the last period needed. */
+  private int partsForLoad = 1;
+
+  private boolean failedReview;
+  private boolean working;
+  private int failures;
+  private Deadline rested;
+  private Deadline review;
+  private Deadline idle;
+
+  /** The layer fitted the gateways' caches, and is not sampled again before. */
+  private Deadline tooSmallUntil;
+
+  Keeper(BaseLayer base, Holders holders, ImageMemory memory) {
+    this.base = base;
+    this.holders = holders;
+    this.memory = memory;
+    lane = holders.rpc().lane();
+    rested = lane.deadline(0);
+    review = rested;
+    idle = rested;
+    tooSmallUntil = rested;
+  }
+
+  boolean isForgettable() {
+    return image == null && !working && idle.passed();
+  }
+
+  /** Never waits. */
+  ImageLayout note(ImageDemand demand) {
+    count(demand);
+    if (!working && rested.passed() && workFor(demand) instanceof Runnable work) {
+      working = true;
+      lane.start(work).onDone(done -> rest(done.failure()));
+    }
+    return (image == null ? ImageLayout.newBuilder() : image.layout()).setBuilding(working).build();
+  }
+
+  private void count(ImageDemand demand) {
+    idle = lane.deadline(IDLE_MILLIS);
+    // What an earlier keeper's image still serves is about to be missed.
+    long lacking =
+        demand.getMissed() + (image == null && demand.getStamp() != 0 ? demand.getServed() : 0);
+    served += demand.getServed();
+    missed += lacking;
+    missedAt.add(demand.getStamp(), lacking);
+    missedSinceWhole = image == null || image.missingParts() == 0 ? 0 : missedSinceWhole + lacking;
+    calls += demand.getCalls();
+    outside += demand.getOutside();
+  }
+
+  private @Nullable Runnable workFor(ImageDemand demand) {
+    KeptImage standing = image;
+    boolean awaited = demand.getAwaited();
+    if (standing == null
+        ? awaited || (isBuildEarned() && tooSmallUntil.passed())
+        : failedReview || demand.getOutdated() == standing.shape().getImage()) {
+      long stamp = awaited ? demand.getStamp() : missedAt.stamp();
+      if (isKept(stamp)) {
+        return () -> build(stamp, awaited);
+      }
+      missedAt.clear();
+    }
+    if (standing == null) {
+      return null;
+    } else if (standing.missingParts() > 0
+        && (awaited
+            || missedSinceWhole >= standing.missingShare() * entities / ENTITIES_PER_MISS)) {
+      if (failures < REPAIRS_BEFORE_REBUILD && isKept(standing.shape().getStamp())) {
+        return () -> repair(standing, awaited);
+      }
+      failedReview = true;
+    }
+    return wideningFor(demand, standing);
+  }
+
+  private @Nullable Runnable wideningFor(ImageDemand demand, KeptImage standing) {
+    StampWindow wanted = demand.getOutsideStamps();
+    long target =
+        wanted.getUntil() > standing.widest().getUntil() && reach.contains(wanted.getUntil())
+            ? wanted.getUntil()
+            : wanted.getFrom();
+    boolean isDue =
+        demand.getOutside() > 0
+            && Directory.windowOf(standing.shape(), target) < 0
+            && reach.contains(target)
+            && standing.shape().getWindowsCount() < WINDOWS_MAX
+            && outside >= (long) MISSES_PER_SHARD_TO_WIDEN * base.shards().size()
+            && isKept(target)
+            && standing.keptStamp().isPresent();
+    return isDue ? () -> widen(standing, target) : null;
+  }
+
+  private boolean isBuildEarned() {
+    return missed >= Math.max(MISSES_BEFORE_SAMPLE, entities / ENTITIES_PER_MISS);
+  }
+
+  private boolean isKept(long stamp) {
+    return Subjects.keptStamps(base.catalog(), base.subject).test(stamp);
+  }
+
+  private void rest(@Nullable Failure failure) {
+    working = false;
+    if (failure == null) {
+      rested =
+          lane.deadline(
+              image == null ? 0 : PAUSE_MILLIS_PER_WINDOW * (image.shape().getWindowsCount() - 1));
+    } else {
+      LOG.warn(
+          "Work on {} failed, so reads take longer: {}",
+          Subjects.describe(base.catalog(), base.subject),
+          failure.getMessage());
+      rested = lane.deadline(RETRY_MILLIS << failures);
+      failures = Math.min(failures + 1, RETRY_DOUBLINGS_MAX);
+    }
+  }
+
+  /** The standing image serves meanwhile, if there is room for both. */
+  private void build(long stamp, boolean awaited) {
+    long beganNanos = lane.nanos();
+    Sample sample = base.sample(stamp);
+    entities = sample.layerEntities();
+    if (!awaited && image == null && sample.layerBytes() <= memory.cacheBytes()) {
+      // Gateways read such a layer into their own caches, which are faster than any holder.
+      tooSmallUntil = lane.deadline(1000 * REVIEW_SECONDS);
+      missed = 0;
+    } else if (awaited || image != null || isBuildEarned()) {
+      KeptImage built = new KeptImage(base, holders, stamp, cut(sample));
+      try {
+        placeAndFill(built, awaited);
+      } catch (Failure failure) {
+        built.release();
+        throw failure;
+      }
+      adopt(built);
+      LOG.info(
+          "Built {} in {} ms: about {} entities in {} KiB, on {} of {} holders",
+          built,
+          (lane.nanos() - beganNanos) / 1_000_000,
+          entities,
+          sample.imageBytes() >> 10,
+          built.parts() - built.missingParts(),
+          built.parts());
+      requireWhole(built);
+    }
+  }
+
+  private Sample.Cut cut(Sample sample) {
+    int nodes = (int) Placement.nodes(base.catalog()).count();
+    boolean ofEntities = base.subject.getKind() == ImageKind.ENTITIES;
+    long parts =
+        sample.partsWithin(
+            (long) (memory.capacity(false) * (1 - SHRINKAGE_PER_FAILURE * failures)));
+    int partsMax = ofEntities ? nodes : Math.min(nodes, PARTS_OF_LINKS_MAX);
+    long partsMin = sample.partsWithin(memory.capacity(false));
+    if (partsMin > partsMax) {
+      throw UNAVAILABLE.because(
+          "its %s KiB would need %s holders".formatted(sample.imageBytes() >> 10, partsMin));
+    }
+    // A walk asks every part, so more parts would not spread its calls.
+    long wanted = Math.min(Math.max(parts, ofEntities ? partsForLoad : 1), partsMax / 2);
+    return sample.cut((int) Math.max(partsMin, wanted));
+  }
+
+  private void placeAndFill(KeptImage built, boolean awaited) {
+    if (!built.place()) {
+      discard();
+      if (!built.place()) {
+        throw UNAVAILABLE.because("fewer than " + built.parts() + " nodes have room for a part");
+      }
+    }
+    built.fill(!awaited);
+    if (built.missingParts() == built.parts()) {
+      throw UNAVAILABLE.because("no part could be filled");
+    }
+  }
+
+  private void repair(KeptImage standing, boolean awaited) {
+    standing.place();
+    standing.fill(!awaited);
+    requireWhole(standing);
+    LOG.info("Replaced the lost parts of {}", standing);
+  }
+
+  private void requireWhole(KeptImage filled) {
+    if (filled.missingParts() > 0) {
+      throw UNAVAILABLE.because(filled.missingParts() + " of its parts are missing");
+    }
+    failures = 0;
+  }
+
+  private void widen(KeptImage standing, long target) {
+    outside = 0;
+    if (!standing.widen(target, Math.min(MARKS_MAX, entities / ENTITIES_PER_MARK))) {
+      boolean later = target > standing.shape().getStamp();
+      reach = reach.intersection(later ? Range.lessThan(target) : Range.greaterThan(target));
+    }
+  }
+
+  private void adopt(KeptImage built) {
+    discard();
+    image = built;
+    reach = Range.all();
+    failedReview = false;
+    beginPeriod();
+    lane.start(() -> watch(built));
+  }
+
+  private void watch(KeptImage built) {
+    for (; built.equals(image); lane.sleep(WATCH_MILLIS)) {
+      CatalogView catalog = base.catalog();
+      if (idle.passed()
+          || !Subjects.isCurrent(catalog, base.subject)
+          || !Placement.keeperOf(catalog, base.subject).equals(Optional.of(holders.rpc().self()))) {
+        discard();
+      } else if (review.passed()) {
+        review(built);
+      }
+    }
+  }
+
+  private void review(KeptImage built) {
+    partsForLoad = (int) Math.ceilDiv(calls, REVIEW_SECONDS * CALLS_PER_SECOND_PER_PART);
+    boolean isOutdated = missed > served && missedAt.stamp() != built.shape().getStamp();
+    failedReview =
+        (isOutdated && isBuildEarned())
+            || (base.subject.getKind() == ImageKind.ENTITIES
+                && Math.min(partsForLoad, Placement.nodes(base.catalog()).count() / 2)
+                    > 2 * built.parts());
+    long unpaid = isOutdated ? missed : 0;
+    long wanted = isOutdated ? missedAt.stamp() : built.shape().getStamp();
+    long weight = failedReview ? missed + served : 0;
+    beginPeriod();
+    missed = unpaid;
+    missedAt.add(wanted, weight);
+  }
+
+  private void beginPeriod() {
+    served = 0;
+    missed = 0;
+    calls = 0;
+    outside = 0;
+    missedAt.clear();
+    review = lane.deadline(1000 * REVIEW_SECONDS);
+  }
+
+  private void discard() {
+    if (image != null) {
+      image.release();
+      image = null;
+    }
+  }
+}
