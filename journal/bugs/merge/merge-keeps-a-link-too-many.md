@@ -15,6 +15,9 @@ If the last claims go and the sides differ on the props, that is a `link` confli
 The claims of a reach between junctions can lie anywhere. Looking where the reach's props point would be a guess, and fails if they were edited. So `JunctionRoutes` reads both sides' changed links, and compares a sum of hashes for each reach.
 
 **Cost.** A merge that brings links of reaches between junctions reads the changed links of both sides once more, or twice if some reach is in dispute, and holds up to 96 bytes for each such reach. Other merges make no such pass.
-A link without origins names no reach, and merges as a program's does.
 
 **Test.** Three in `LinkOriginsTest`, which were marked. `MergeClaimsTest` draws four rows whose links often coincide, corrects them on both sides, and expects the links that an import of the merged rows would give.
+
+**Links from before 0.4.0** store no origin, so the first case stayed open for them. They do have the reach's id as their key. That alone is too little, since many links share keys such as `0` or `1`, which are ids too.
+`KeyedRoutes` therefore takes such a link for a reach's only where the reach's props name both its ends, in the same snapshot. If a program has changed those props and left the link, nothing stored ties the two together, and it merges as a program's link does.
+This costs a look-up of each key among the links that could be in dispute. The test is `LinkOriginsTest.aReachWhoseLinksStoreNoTableKeepsOneOfThem`.

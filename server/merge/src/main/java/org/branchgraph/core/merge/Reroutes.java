@@ -47,8 +47,8 @@ import org.jspecify.annotations.Nullable;
  * its name, so taken one by one these changes would all merge, and a reach would flow both ways.
  * Their {@link Claim}s are in dispute if they follow a prop in conflict, as in a river table, if
  * both sides have replaced the same claim by others of its table and type, or if they are those of
- * one reach between junctions ({@link JunctionRoutes}). The preferred side decides those claims,
- * and all others on the same links merge as usual.
+ * one reach between junctions ({@link JunctionRoutes}, {@link KeyedRoutes}). The preferred side
+ * decides those claims, and all others on the same links merge as usual.
  *
  * <p>A link's {@link Origins} say that a table made it. Links from before they were stored have
  * none, so a link also counts as rerouted if its type and key recur with another far end. Keys that
@@ -146,6 +146,7 @@ final class Reroutes {
     boolean prefers = sides.prefer() != MergeRequest.Side.NEITHER;
     Set<String> ends = new LinkedHashSet<>();
     Set<LinkOrigin> reaches = new LinkedHashSet<>();
+    Set<String> keys = new LinkedHashSet<>();
     for (int i = 0; i < changes.size(); i++) {
       Change link = changes.get(i);
       ByteString theirs = inTarget.get(i);
@@ -167,9 +168,11 @@ final class Reroutes {
           && (bothRemoved || added || prefers)
           && !Keys.entity(link.key()).equals(Keys.ROOT)) {
         ends.addAll(Keys.ends(link.key()).subList(0, prefers ? 2 : 1));
+        keys.add(Keys.link(link.key()).getKey());
       }
     }
     reaches.forEach(this::judgeReach);
+    judgeKeyedReaches(keys);
     ends.remove(Keys.ROOT);
     ends.removeAll(judged);
     // The verdict rests on all their props and links, and any change to those bears on the header.
@@ -186,14 +189,50 @@ final class Reroutes {
     Set<ByteString> base = route(reach, links, sides.base().links(links));
     Set<ByteString> ours = route(reach, links, sides.source().values(links));
     Set<ByteString> theirs = route(reach, links, sides.target().values(links));
+    if (isInDispute(base, ours, theirs) && disputedReaches.add(reach)) {
+      Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
+      conflicts.route(reach, List.of(base, ours, theirs));
+    }
+  }
+
+  private void judgeKeyedReaches(Set<String> keys) {
+    keys.removeIf(key -> !Limits.fitsName(key));
+    sides.source().missing(keys).forEach(keys::remove);
+    keys.forEach(id -> edits.keep(Keys.header(id)));
+    for (List<String> ids : Iterables.partition(keys, ENTITIES_AT_ONCE)) {
+      new KeyedRoutes(sides).changedOnBothSides(ids).forEach(this::judgeKeyedReach);
+    }
+  }
+
+  /** Links that all leave one junction are judged there, and those with tables by their origins. */
+  private void judgeKeyedReach(String id, List<List<Claim>> bySnapshot) {
+    List<Set<ByteString>> routes =
+        bySnapshot.stream().<Set<ByteString>>map(each -> new LinkedHashSet<>(keys(each))).toList();
+    Set<ByteString> ours = routes.get(1);
+    Set<ByteString> theirs = routes.get(2);
+    List<Claim> differing =
+        Stream.concat(bySnapshot.get(1).stream(), bySnapshot.get(2).stream())
+            .filter(claim -> ours.contains(claim.link()) != theirs.contains(claim.link()))
+            .toList();
+    LinkOrigin reach = LinkOrigin.newBuilder().setRow(id).build();
+    if (!ours.isEmpty()
+        && !theirs.isEmpty()
+        && Set.copyOf(routes).size() == routes.size()
+        && routes.stream().flatMap(Set::stream).map(Keys::entity).distinct().count() > 1
+        && !differing.stream().allMatch(Claim::hasTable)
+        && isInDispute(routes.get(0), ours, theirs)
+        && disputedReaches.add(reach)) {
+      differing.forEach(claim -> disputed.put(claim.link(), claim.origin()));
+      conflicts.route(reach, routes);
+    }
+  }
+
+  private boolean isInDispute(Set<ByteString> base, Set<ByteString> ours, Set<ByteString> theirs) {
     Set<ByteString> added = Sets.difference(ours, base);
     boolean leftOut =
         !added.isEmpty()
             && picks.linksLeftOut(Sets.difference(added, takenUnselected)).equals(added);
-    if (!leftOut && !ours.equals(theirs) && disputedReaches.add(reach)) {
-      Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
-      conflicts.route(reach, List.of(base, ours, theirs));
-    }
+    return !leftOut && !ours.equals(theirs);
   }
 
   private static Set<ByteString> route(
@@ -401,7 +440,7 @@ final class Reroutes {
     return named.stream().anyMatch(Naming::inConflict) ? named : List.of();
   }
 
-  private static Stream<String> ids(Value value) {
+  static Stream<String> ids(Value value) {
     return switch (value.getKindCase()) {
       case TEXT ->
           value.equals(Bases.UNCLEAR_VALUE) ? Stream.of() : Stream.of(plain(value.getText()));
@@ -418,12 +457,12 @@ final class Reroutes {
   }
 
   /** A table may spell the id 17 as 17.0. */
-  private static String plain(String id) {
+  static String plain(String id) {
     return id.endsWith(".0") ? id.substring(0, id.length() - 2) : id;
   }
 
   /** By entity, the links that any of the sides has, under their outgoing keys. */
-  private static Map<String, Map<ByteString, ByteString>> links(List<Side> all, List<Span> spans) {
+  static Map<String, Map<ByteString, ByteString>> links(List<Side> all, List<Span> spans) {
     Map<String, Map<ByteString, ByteString>> links = new HashMap<>();
     all.forEach(side -> addLinks(side, spans, links));
     return links;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Link;
@@ -13,6 +14,7 @@ import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.PageRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tables that list a link go wherever the link goes, but are no part of the visible graph. */
@@ -244,14 +246,49 @@ class LinkOriginsTest {
         1,
         site -> {
           new Merges(site).draw("main", "root>a", "root>b", "root>c", "root>d", "root>pipe");
-          leadPipe(site, "main", "a");
+          leadPipe(site, "main", "a>b", true);
           site.branch("main").fork("study");
-          leadPipe(site, "study", "c");
-          leadPipe(site, "main", "d");
+          leadPipe(site, "study", "c>b", true);
+          leadPipe(site, "main", "d>b", true);
           new Merges(site).merge("study", "main", Side.SOURCE);
 
           assertThat(targets(site, "c")).containsExactly("b");
           assertThat(targets(site, "d")).as("the link of the losing side").isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "c>b, d>b, false, SOURCE, c>b",
+    "c>b, d>b, false, TARGET, d>b",
+    "c>b, d>b, true, SOURCE, c>b",
+    "c>b, d>b, true, TARGET, d>b",
+    "c>b, a>d, false, SOURCE, c>b",
+    "a>c, a>d, false, TARGET, a>d",
+    "c>b, a>d, false, NEITHER, a>d"
+  })
+  void aReachWhoseLinksStoreNoTableKeepsOneOfThem(
+      String inStudy, String inMain, boolean studyStoresIt, Side preferred, String left) {
+    Site.play(
+        1,
+        site -> {
+          new Merges(site).draw("main", "root>a", "root>b", "root>c", "root>d", "root>pipe");
+          leadPipe(site, "main", "a>b", false);
+          site.branch("main").fork("study");
+          leadPipe(site, "study", inStudy, studyStoresIt);
+          leadPipe(site, "main", inMain, false);
+          // It has the same key, but the pipe's props do not name its ends.
+          site.branch("study").write(tx -> tx.importLink("b", "flows", "a", "pipe", Map.of()));
+          var result = new Merges(site).merge("study", "main", preferred);
+
+          assertThat(result.getConflictsList())
+              .extracting(MergeConflict::getKind)
+              .containsOnlyOnce("route");
+          assertThat(
+                  Stream.of("a", "c", "d")
+                      .flatMap(from -> targets(site, from).stream().map(to -> from + ">" + to)))
+              .containsExactly(left);
+          assertThat(targets(site, "b")).hasSize(preferred == Side.NEITHER ? 0 : 1);
         });
   }
 
@@ -290,15 +327,19 @@ class LinkOriginsTest {
   }
 
   /** As the import of a table of reaches between junctions does. */
-  private static void leadPipe(Site site, String branch, String from) {
-    var link = Link.newBuilder().setSource(from).setType("flows").setTarget("b").setKey("pipe");
-    link.addOriginsBuilder().setTable("from:up,to:down").setRow("pipe");
+  private static void leadPipe(Site site, String branch, String route, boolean storesTable) {
+    String from = route.substring(0, 1);
+    String to = route.substring(2);
+    var link = Link.newBuilder().setSource(from).setType("flows").setTarget(to).setKey("pipe");
+    if (storesTable) {
+      link.addOriginsBuilder().setTable("from:up,to:down").setRow("pipe");
+    }
     site.branch(branch)
         .write(
             tx -> {
               tx.unlink("a", "flows", "b", "pipe");
               tx.edit(Edit.newBuilder().setLink(link).build());
-              tx.set("pipe", Map.of("up", from, "down", "b"));
+              tx.set("pipe", Map.of("up", from, "down", to));
             });
   }
 
