@@ -46,8 +46,6 @@ through the future, its two conditions, `Attempts` and the building of the reque
 
 ## Costs
 
-Python's `ssl` gives up the interpreter's lock for every 16 KiB. Beside a thread that computes in
-pure Python, a large message may so wait 5 ms for each record, where gRPC needed no lock. Reading 16 MiB under TLS
-then took 2 to 4 s on a busy machine, against 0.13 s in 0.3.2. Without TLS it took 0.3 s.
+Python's `ssl` gives up the interpreter's lock for every 16 KiB, where gRPC needed no lock. That [made large reads slow](../bugs/clients/large-read-beside-busy-thread.md).
 
 An idle client hears that a node is draining up to a second later.

@@ -2,6 +2,7 @@
 
 import itertools
 import sys
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -12,6 +13,8 @@ from cluster import Cluster, eventually
 from reading import props
 
 from branchgraph import Branch, Error, OutcomeUnknown, Transaction
+from branchgraph._config import load
+from branchgraph._nodes import Nodes
 
 
 def interrupted(call: Callable[[], object], point: int) -> bool:
@@ -67,6 +70,23 @@ def test_an_interrupted_transaction_is_whole_or_failed_and_holds_up_no_close(
     assert 50 < point < 9_999
     closer = ThreadPoolExecutor(1)
     closer.submit(db.close).result(120)
+
+
+def test_an_interrupt_while_a_connection_opens_leaves_no_thread_after_close(
+    cluster: Cluster,
+) -> None:
+    others = set(threading.enumerate())
+    for point in itertools.count():
+        nodes = Nodes(load(cluster.config, [cluster.nodes[0]["address"]], None, 30))
+        was_interrupted = interrupted(nodes.choose("", []).session, point)
+        nodes.close()
+        if not was_interrupted:
+            break
+    assert point > 20
+    for thread in set(threading.enumerate()) - others:
+        if thread.name == "branchgraph-send" and thread.is_alive():
+            thread.join(60)
+            assert not thread.is_alive()
 
 
 def test_a_finished_transaction_runs_no_finalizer_that_could_swallow_an_interrupt(

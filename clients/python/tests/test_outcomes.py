@@ -265,6 +265,7 @@ def test_slow_failures_elsewhere_do_not_tie_a_call_to_a_frozen_node(nodes: list[
         attempts.failed(node)
     with socket.create_server(("127.0.0.1", 0)) as frozen:
         session = Session(f"127.0.0.1:{frozen.getsockname()[1]}", 0, attempts.nodes)
+        session.open(lambda _: None)
         with pytest.raises(NodeLost, match="fell silent"):
             session.await_greeting(attempts.deadline, attempts.patience())
 

@@ -3,6 +3,9 @@
 import json
 import os
 import shutil
+import ssl
+import statistics
+import sys
 from pathlib import Path
 
 import pytest
@@ -11,14 +14,34 @@ from cluster import Cluster
 import branchgraph
 
 
-def test_large_messages_pass_and_a_node_of_another_authority_is_refused(tmp_path: Path) -> None:
+def turns_risked(monkeypatch: pytest.MonkeyPatch) -> list[float]:
+    """For each record received, for how long another thread could hold up the next."""
+    turns: list[float] = []
+    receive = ssl.SSLSocket.recv
+
+    def watched(socket: ssl.SSLSocket, size: int) -> bytes:
+        record = receive(socket, size)
+        turns.append(sys.getswitchinterval())
+        return record
+
+    monkeypatch.setattr(ssl.SSLSocket, "recv", watched)
+    return turns
+
+
+def test_large_messages_pass_and_a_node_of_another_authority_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     cluster = Cluster(tmp_path / "cluster", "--nodes", "1", "--node-option=--tls")
     try:
         content = os.urandom(12 << 20)
         main = cluster.connect().branch("main")
+        usual = sys.getswitchinterval()
+        turns = turns_risked(monkeypatch)
         main.run(lambda tx: tx.set_content("root", content))
         root = main.run(lambda tx: tx.get("root", content=True))
         assert root is not None and root.content == content
+        assert statistics.median(turns) < usual / 50
+        assert sys.getswitchinterval() == usual
 
         cluster._command("certs", "--dir", str(tmp_path / "other"), "other.invalid")
         other = tmp_path / "other/client.json"

@@ -36,3 +36,5 @@
 | [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
 | [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |
 | [pipelined-commits-refused-early](pipelined-commits-refused-early.md) | Pipelined commits were refused with most of their time left |
+| [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS took seconds beside a thread that computes |
+| [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |

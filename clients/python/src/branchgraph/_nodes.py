@@ -76,7 +76,7 @@ class Node:
                 raise InvalidArgument(_CLOSED)
             if self._session is None or self._session.end is not None:
                 self._failed_before = self._session is not None
-                self._session = Session(self.address, 0, self._nodes)
+                return Session(self.address, 0, self._nodes).open(functools.partial(self._keep, 0))
             return self._session
 
     def session_on(self, lane: int) -> Session:
@@ -88,8 +88,14 @@ class Node:
             session = self._on_lanes.get(lane)
             due = session is None or (session.end and monotonic() - session.opened_at > _PROBE_GAP)
             if lane and due and not self._nodes.closed:
-                self._on_lanes = {**self._on_lanes, lane: Session(self.address, lane, self._nodes)}
+                Session(self.address, lane, self._nodes).open(functools.partial(self._keep, lane))
         return self.session()
+
+    def _keep(self, lane: int, session: Session) -> None:
+        if lane:
+            self._on_lanes = {**self._on_lanes, lane: session}
+        else:
+            self._session = session
 
     def _is_silent(
         self, session: Session, test: Callable[[Session], bool] = Session.is_silent

@@ -103,8 +103,18 @@ class Session:
         self._open_transactions: dict[int, weakref.ref[object]] = {}
         self._channel = Channel(address, cluster.config)
         self._stream = Stream(address, self)
-        opening = OpenSession(token=cluster.config.token, lane=lane, pinger=self._channel.pinger)
-        self._stream.open(cluster.config.ca, opening.SerializeToString())
+
+    def open(self, keep: Callable[["Session"], None]) -> "Session":
+        """Connects once `keep` has noted it, so that no interrupt leaves it without an owner."""
+        config = self._cluster.config
+        opening = OpenSession(token=config.token, lane=self._lane, pinger=self._channel.pinger)
+        try:
+            keep(self)
+            self._stream.open(config.ca, opening.SerializeToString())
+        except BaseException:
+            self._stream.abort(NodeLost.at(self.address, "a call was interrupted"))
+            raise
+        return self
 
     @property
     def end(self) -> Error | None:
@@ -284,10 +294,13 @@ class Session:
         with self._second_line_lock:
             second = self._second_line
             if second is None or (second.end and second.opened_at < self._heard_at):
-                second = self._second_line = Session(self.address, self._lane, self._cluster)
+                second = Session(self.address, self._lane, self._cluster).open(self._keep_second)
         if self.end is not None:
             second._stream.abort(self.end)
         return second
+
+    def _keep_second(self, line: "Session") -> None:
+        self._second_line = line
 
     def _silence(self) -> float:
         pinged_at = self._pinged_at

@@ -6,9 +6,11 @@ import os
 import selectors
 import socket
 import ssl
+import sys
 import threading
 import weakref
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 
 _PREFACE = b"BGS1"
@@ -16,6 +18,8 @@ _CONNECT_TIMEOUT = 20.0
 _FRAME_BYTES_MAX = 128 << 20
 # No less than a TLS record, so that nothing stays behind where a selector cannot see it.
 _READ_BYTES = 64 << 10
+_LARGE_BYTES = 128 << 10
+_SHORT_TURN = 50e-6
 _NOT_NOW = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 _all: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
@@ -66,9 +70,8 @@ class FrameSocket:
             received = self._received
             try:
                 self._receive()
-                # A poll between pieces would be one more chance to lose the interpreter's lock.
-                while len(received) < _frame_end(received) <= _FRAME_BYTES_MAX:
-                    self._receive()
+                if (missing := _frame_end(received) - len(received)) > 0:
+                    _without_long_turns(self._receive_rest, missing)
             except _NOT_NOW:
                 pass
             messages = []
@@ -102,6 +105,10 @@ class FrameSocket:
             self._socket.close()
             self._readable.close()
 
+    def _receive_rest(self) -> None:
+        while len(self._received) < _frame_end(self._received) <= _FRAME_BYTES_MAX:
+            self._receive()
+
     def _receive(self) -> None:
         piece = self._socket.recv(_READ_BYTES)
         if not piece:
@@ -113,6 +120,20 @@ class FrameSocket:
         if self._busy:
             raise OSError(errno.ECONNABORTED, "a call was interrupted")
         self._busy = True
+
+
+def _without_long_turns(work: Callable[[], None], size: int) -> None:
+    """Python's `ssl` gives up the interpreter's lock for every 16 KiB, and a thread that computes
+    then keeps it for a whole turn of 5 ms. So turns are short while a large frame arrives.
+    """
+    if size < _LARGE_BYTES or (usual := sys.getswitchinterval()) < 2 * _SHORT_TURN:
+        work()
+        return
+    try:
+        sys.setswitchinterval(_SHORT_TURN)
+        work()
+    finally:
+        sys.setswitchinterval(usual + 1e-7)  # It rounds down to microseconds.
 
 
 def _frame_end(received: bytearray) -> int:

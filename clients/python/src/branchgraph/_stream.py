@@ -70,7 +70,7 @@ class Stream:
         self._outbox.put(None)
 
     def await_closing(self) -> None:
-        if threading.current_thread() is not self._sender:
+        if self._sender.is_alive() and threading.current_thread() is not self._sender:
             self._sender.join(1)
 
     def queue(self, request: Request | None, hurried: bool = False) -> None:
