@@ -50,10 +50,12 @@ final class Twins {
   private final List<String> steps = new ArrayList<>();
 
   /** Ids that were used again after their remains were pruned. For the twin that was an update. */
-  private final Set<String> madeAgain = new HashSet<>();
+  private final Set<String> collected = new HashSet<>();
+private final Set<String> madeAgain = new HashSet<>();
 
   private int names;
-  private int merges;
+  private boolean replayed;
+private int merges;
   private int compared;
 
   private record Tagged(String branch, long stamp, String twin) {}
@@ -137,6 +139,7 @@ final class Twins {
 
   /** Rebases a branch, or makes a commit that is later reverted, picked or undone by a reset. */
   void takeRandomReplay(boolean resets) {
+    replayed = true;
     Place place = world.pick(places);
     String branch = world.pick(place.writable());
     Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
@@ -306,6 +309,13 @@ final class Twins {
         if (varied && isGarbage && extra.getBase().equals("(bases differ)")) {
           continue;
         }
+        // As after a pick that made the id again, or a reset to before it was made.
+        if (replayed
+            && collected.contains(extra.getId())
+            && Stream.of(twinSource, target)
+                .noneMatch(side -> plain.graph(side).live().contains(extra.getId()))) {
+          continue;
+        }
         boolean inSource = extra.getSource().equals("linked");
         assertLinkedByGarbage(place, inSource ? source : target, extra);
       }
@@ -335,7 +345,8 @@ final class Twins {
   private void assertAlike(Place place, String branch) {
     Graph graph = place.site.graph(branch);
     Graph twin = plain.graph(place.twins.get(branch));
-    assertThat(graph.live()).as(branch).isEqualTo(twin.live());
+    collected.addAll(Sets.difference(twin.entities().keySet(), graph.entities().keySet()));
+assertThat(graph.live()).as(branch).isEqualTo(twin.live());
     assertThat(graph).as(branch).isEqualTo(twin.only(graph.entities()::containsKey));
   }
 
