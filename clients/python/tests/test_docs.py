@@ -100,6 +100,10 @@ def test_the_page_on_queries(reader: Reader) -> None:
     reader.follow("docs/guide/queries.md")
 
 
+def test_the_page_on_sharing(reader: Reader) -> None:
+    reader.follow("docs/guide/sharing.md")
+
+
 def test_the_page_on_history(reader: Reader) -> None:
     reader.follow("docs/guide/history.md")
 

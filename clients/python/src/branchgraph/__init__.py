@@ -8,6 +8,7 @@ with db.branch("main").transaction("strong") as tx:
     tx.link("root", "contains", "reach/1")
 """
 
+from branchgraph._activity import Activity, Usage
 from branchgraph._branch import Branch
 from branchgraph._compare import (
     Digest,
@@ -42,6 +43,7 @@ from branchgraph._values import Entity, Link, Value
 __version__ = "0.4.0"
 
 __all__ = [
+    "Activity",
     "AlreadyExists",
     "Branch",
     "Commit",
@@ -69,6 +71,7 @@ __all__ = [
     "StillLinked",
     "Transaction",
     "Unavailable",
+    "Usage",
     "Value",
     "connect",
 ]

@@ -8,7 +8,8 @@ from typing import Any
 
 from google.protobuf.message import Message
 
-from branchgraph import _changes, _compare, _config, _query, _values
+from branchgraph import _activity, _changes, _compare, _config, _query, _values
+from branchgraph._activity import Activity, Usage
 from branchgraph._branch import Branch, Isolation, When
 from branchgraph._channel import require_unforked
 from branchgraph._compare import Row
@@ -164,6 +165,23 @@ class Database:
                 return first._has_prop(name, links=False, caller=snapshot)
 
         return _frames.of_rows(rows, names, exists)
+
+    def activity(self, user: str | None = None) -> list[Activity]:
+        """The open transactions and the calls under way, oldest first."""
+        return _activity.find(self._nodes, "ListActivity", None, user)
+
+    def cancel(self, id: str | None = None, *, user: str | None = None) -> list[Activity]:
+        """Ends one of those, or all of a user's, and returns what it has ended."""
+        return _activity.find(self._nodes, "Cancel", id, user)
+
+    def usage(self, since: _values.Span = "12h") -> list[Usage]:
+        """What each user has used over the last so long, by processor time."""
+        users = _activity.past(self._nodes, since).users
+        return [Usage(u.user, u.cpu_seconds, u.reads, u.commits, u.bytes) for u in users]
+
+    def slow(self, since: _values.Span = "12h") -> list[Activity]:
+        """The slowest requests of the last so long."""
+        return _activity.activities(_activity.past(self._nodes, since).slowest)
 
     def call(
         self, method: str, request: Message, reply: type[M], timeout: float | None = None

@@ -1,6 +1,7 @@
 """Entities, links and props, between Python and the wire, and the checks of users' arguments."""
 
 import operator
+import re
 import reprlib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -18,6 +19,10 @@ Value = Scalar | list[Scalar]
 Props = Mapping[str, Any]
 """Each value is a Value, or None to remove the prop. NumPy's numbers and arrays work too."""
 
+Span = str | float | timedelta
+"""A length of time: seconds, a timedelta, or text such as "30d"."""
+
+_UNIT_MILLIS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
 INTEGER_MAX = 2**63 - 1
 _CONTENT_BYTES_MAX = 16 << 20
 # The usual type comes first, since asking an abstract class is slow.
@@ -171,6 +176,15 @@ def seconds(what: str, value: object) -> float:
 
 def ttl_millis(ttl: float | timedelta | None) -> int:
     return 0 if ttl is None else ceil(seconds("ttl", ttl) * 1000)
+
+
+def span_millis(what: str, span: Span) -> int:
+    if not isinstance(span, str):
+        return ceil(seconds(what, span) * 1000)
+    parts = re.fullmatch(r"([1-9][0-9]{0,8})(ms|s|m|h|d)", span)
+    if parts is None:
+        raise refusal(what, span, "a length of time such as '10s', '30m', '24h' or '7d'")
+    return int(parts[1]) * _UNIT_MILLIS[parts[2]]
 
 
 def refusal(what: str, value: object, wanted: str) -> InvalidArgument:

@@ -232,7 +232,7 @@ class Manifest(_message.Message):
         pin: Manifest.Pin
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., pin: _Optional[_Union[Manifest.Pin, _Mapping]] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "pins", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "pins", "rebased_at", "stamp", "writers"]
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         EARLIER_TAGS_FIELD_NUMBER: _ClassVar[int]
@@ -243,6 +243,7 @@ class Manifest(_message.Message):
         ORIGIN_FIELD_NUMBER: _ClassVar[int]
         OWNER_FIELD_NUMBER: _ClassVar[int]
         PINS_FIELD_NUMBER: _ClassVar[int]
+        REBASED_AT_FIELD_NUMBER: _ClassVar[int]
         STAMP_FIELD_NUMBER: _ClassVar[int]
         WRITERS_FIELD_NUMBER: _ClassVar[int]
         bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
@@ -255,9 +256,10 @@ class Manifest(_message.Message):
         origin: str
         owner: str
         pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
+        rebased_at: int
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., keeps_remains: bool = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., keeps_remains: bool = ...) -> None: ...
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]

@@ -19,6 +19,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.branchgraph.api.ActivitiesGrpc;
+import org.branchgraph.api.ActivityReport;
+import org.branchgraph.api.ActivityRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
@@ -34,6 +37,8 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
+import org.branchgraph.api.UsageReport;
+import org.branchgraph.api.UsageRequest;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Merger;
 import org.branchgraph.pump.Remote;
@@ -198,6 +203,30 @@ public final class Database implements AutoCloseable {
       request.setCursor(page.getCursor());
     } while (!request.getCursor().isEmpty());
     return rows;
+  }
+
+  /** The open transactions and the calls under way, of one user or, with "", of all. */
+  public ActivityReport activity(String user) {
+    return call(
+        ActivitiesGrpc.getListActivityMethod(), ActivityRequest.newBuilder().setUser(user).build());
+  }
+
+  /** Ends the work with an id that {@link #activity} lists, and returns it if it could. */
+  public ActivityReport cancel(String id) {
+    return call(ActivitiesGrpc.getCancelMethod(), ActivityRequest.newBuilder().setId(id).build());
+  }
+
+  /** As {@link #cancel}, for all that a user is doing. */
+  public ActivityReport cancelUser(String user) {
+    return call(
+        ActivitiesGrpc.getCancelMethod(), ActivityRequest.newBuilder().setUser(user).build());
+  }
+
+  /** What each user has used over the last so long, and the slowest requests. */
+  public UsageReport usage(Duration since) {
+    return call(
+        ActivitiesGrpc.getGetUsageMethod(),
+        UsageRequest.newBuilder().setMillis(since.toMillis()).build());
   }
 
   /** Digests, compares and checks branches, at any stamps, several pages at a time. */

@@ -19,6 +19,7 @@ import java.io.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import org.branchgraph.api.ActivitiesGrpc;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.CollectorGrpc;
@@ -59,6 +60,8 @@ final class Bridge {
               CompareGrpc.getDiffMethod(),
               CompareGrpc.getHistoryMethod(),
               CommitsGrpc.getLogMethod(),
+              ActivitiesGrpc.getListActivityMethod(),
+              ActivitiesGrpc.getGetUsageMethod(),
               CollectorGrpc.getGetCollectionMethod(),
               SyncSourceGrpc.getListPartnersMethod(),
               SyncTargetGrpc.getGetSyncProgressMethod()),

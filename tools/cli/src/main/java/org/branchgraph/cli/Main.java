@@ -39,6 +39,10 @@ public final class Main {
           RetireCommand.class,
           ReviveCommand.class,
           TokenCommand.class,
+          ActivityCommands.ListAll.class,
+          ActivityCommands.Cancel.class,
+          ActivityCommands.Usage.class,
+          ActivityCommands.Slow.class,
 
           // Working with graphs.
           BranchCommand.class,

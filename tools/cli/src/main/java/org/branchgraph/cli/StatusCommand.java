@@ -14,6 +14,7 @@ import org.branchgraph.api.DiskUse;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.StatusQuery;
+import org.branchgraph.api.UserUsage;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +33,7 @@ final class StatusCommand extends ClientCommand {
   @Option(
       names = "--top",
       paramLabel = "N",
-      description = "Also list the N busiest and the N largest branches.")
+      description = "Also list the N busiest users, and the N busiest and largest branches.")
   private int top;
 
   private boolean well;
@@ -59,6 +60,10 @@ final class StatusCommand extends ClientCommand {
     Map<String, Object> json = ProtoJson.of(status);
     String text = summary(status) + recent(status) + nodes(status) + disks(status) + shards(status);
     if (top > 0) {
+      List<UserUsage> users =
+          db.usage(Duration.ofMinutes(1)).getUsersList().stream().limit(top).toList();
+      json.put("users", users.stream().map(ProtoJson::of).toList());
+      text += "\n" + ActivityCommands.users("USER, LAST MINUTE", users);
       List<BranchUsages.Row> rows = BranchUsages.fetch(db);
       var busiest = BranchUsages.busiest(rows, top);
       var largest = BranchUsages.largest(rows, top);

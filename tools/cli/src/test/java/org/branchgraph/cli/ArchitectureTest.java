@@ -25,7 +25,7 @@ class ArchitectureTest {
   private static final List<List<String>> CORE_TIERS =
       List.of(
           List.of("runtime", "store", "net", "log"),
-          List.of("graph", "catalog", "api"),
+          List.of("graph", "catalog", "api", "usage"),
           List.of("shard", "view", "transaction"),
           List.of("cluster", "branch", "access"),
           List.of("compare", "commits", "merge", "sync", "collector", "image", "query"),

@@ -75,7 +75,7 @@ class DenialTest {
           READER,
           "GetBranch ListBranches ListTags FindStamp Snapshots Diff Digest CheckGraph CheckReplicas"
               + " History Table GetStatus GetCollection CutChunks GetSyncProgress ListPartners"
-              + " BeginChange ListUsage Match Log GetCommit",
+              + " BeginChange ListUsage Match Log GetCommit ListActivity Cancel GetUsage",
           WRITER,
           "Fork DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
               + " Release ResolveChange",

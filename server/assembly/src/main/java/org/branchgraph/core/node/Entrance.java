@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.branchgraph.api.ActivitiesGrpc;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.Requests;
@@ -130,7 +131,19 @@ final class Entrance implements Frontend {
         throw UNAVAILABLE.because("the caller left before the call began");
       }
     }
-    return api.call(method, caller, request, deadline);
+    Caller known = caller;
+    // Those who look are not to find only themselves.
+    return ActivitiesGrpc.SERVICE_NAME.equals(method.getServiceName())
+        ? api.call(method, known, request, deadline)
+        : gateway
+            .sessions()
+            .tabs()
+            .serve(
+                known.user(),
+                method,
+                request,
+                deadline,
+                watched -> api.call(method, known, request, watched));
   }
 
   @Override

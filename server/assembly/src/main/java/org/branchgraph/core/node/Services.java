@@ -21,6 +21,7 @@ import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.sync.SyncApi;
 import org.branchgraph.core.sync.SyncJanitor;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.ActivityApi;
 
 /** What one lane offers: its public calls, its calls from other nodes, and its background jobs. */
 record Services(Host host, Membership membership, Gateway gateway, Replicas replicas, Api api) {
@@ -40,6 +41,9 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
         .register(api);
     new ChangeApi(gateway, host.secrets()).register(api);
     new ClusterApi(gateway.lane(), gateway.catalog(), gateway.clock(), membership).register(api);
+    int clientLanes = Math.max(1, host.lanes().size() - 1);
+    new ActivityApi(gateway.rpc(), clientLanes, gateway.catalog(), gateway.sessions().tabs())
+        .register(api);
     CollectorApi.register(api, gateway);
     new ActivityService(replicas, gateway.clock()).serve(gateway.rpc());
     long lanesHeap = host.heap().heapBytes() / host.lanes().size();

@@ -1,6 +1,7 @@
 // Shows the page that the address names, as in #entity?branch=main&id=root.
 import { session } from './lib/api.js';
 import { h, link } from './lib/dom.js';
+import { activity } from './pages/activity.js';
 import { branches } from './pages/branches.js';
 import { diff } from './pages/diff.js';
 import { entity } from './pages/entity.js';
@@ -17,6 +18,7 @@ const PAGES = new Map([
   ['shards', ['Shards', shards]],
   ['branches', ['Branches', branches]],
   ['usage', ['Usage', usage]],
+  ['activity', ['Activity', activity]],
   ['query', ['Query', query]],
   ['entity', ['Entity', entity]],
   ['log', ['Log', log]],

@@ -21,6 +21,7 @@ import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stopwatch;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -157,11 +158,12 @@ final class ThreadLane implements Lane {
   @Override
   public <T> Promise<T> offload(Supplier<T> work) {
     Invariants.check(Thread.currentThread() == thread, "work is offloaded from its lane");
+    Supplier<T> timed = Stopwatch.carriedInto(work);
     Promise<T> result = new Promise<>();
     workers.execute(
         () -> {
           try {
-            T value = work.get();
+            T value = timed.get();
             execute(() -> result.complete(value));
           } catch (RuntimeException e) {
             // A fiber tells failures from bugs.

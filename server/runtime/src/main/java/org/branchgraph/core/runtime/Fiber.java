@@ -58,11 +58,13 @@ public final class Fiber implements Runnable {
   }
 
   private final Object continuation;
+  private final @Nullable Stopwatch stopwatch;
 
   /** Queues its next step on its lane. */
   private Executor scheduler;
 
-  private Fiber(Lane lane, Runnable body) {
+  private Fiber(Lane lane, @Nullable Stopwatch stopwatch, Runnable body) {
+    this.stopwatch = stopwatch;
     scheduler = lane;
     try {
       continuation = (Object) CREATE.invokeExact(body);
@@ -72,8 +74,17 @@ public final class Fiber implements Runnable {
   }
 
   static <T> Promise<T> start(Lane lane, Supplier<T> body) {
+    return start(lane, stopwatch(), body);
+  }
+
+  static @Nullable Stopwatch stopwatch() {
+    Fiber running = RUNNING.get().fiber;
+    return running == null ? null : running.stopwatch;
+  }
+
+  static <T> Promise<T> start(Lane lane, @Nullable Stopwatch stopwatch, Supplier<T> body) {
     Promise<T> result = new Promise<>();
-    new Fiber(lane, () -> runBody(lane, body, result)).run();
+    new Fiber(lane, stopwatch, () -> runBody(lane, body, result)).run();
     return result;
   }
 
@@ -149,12 +160,18 @@ public final class Fiber implements Runnable {
       running.recordsBeforeStep = running.records;
     }
     running.fiber = this;
+    // A fiber's first step is part of a step of the one that starts it.
+    Stopwatch timed = outer == null || outer.stopwatch == null ? stopwatch : null;
+    long began = timed == null ? 0 : timed.lane.nanos();
     try {
       RESUME.invokeExact(continuation);
     } catch (Throwable e) {
       throw unchecked(e);
     } finally {
       running.fiber = outer;
+      if (timed != null) {
+        timed.addStep(timed.lane.nanos() - began);
+      }
     }
   }
 

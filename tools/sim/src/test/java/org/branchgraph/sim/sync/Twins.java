@@ -51,11 +51,12 @@ final class Twins {
 
   /** Ids that were used again after their remains were pruned. For the twin that was an update. */
   private final Set<String> collected = new HashSet<>();
-private final Set<String> madeAgain = new HashSet<>();
+
+  private final Set<String> madeAgain = new HashSet<>();
 
   private int names;
   private boolean replayed;
-private int merges;
+  private int merges;
   private int compared;
 
   private record Tagged(String branch, long stamp, String twin) {}
@@ -346,7 +347,7 @@ private int merges;
     Graph graph = place.site.graph(branch);
     Graph twin = plain.graph(place.twins.get(branch));
     collected.addAll(Sets.difference(twin.entities().keySet(), graph.entities().keySet()));
-assertThat(graph.live()).as(branch).isEqualTo(twin.live());
+    assertThat(graph.live()).as(branch).isEqualTo(twin.live());
     assertThat(graph).as(branch).isEqualTo(twin.only(graph.entities()::containsKey));
   }
 

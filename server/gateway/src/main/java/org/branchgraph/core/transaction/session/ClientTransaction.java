@@ -3,9 +3,11 @@ package org.branchgraph.core.transaction.session;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.Activity;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
@@ -22,6 +24,7 @@ import org.branchgraph.core.graph.FrameEdits;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.LaneShares;
 import org.branchgraph.core.shard.Attempt;
@@ -35,11 +38,14 @@ import org.branchgraph.core.transaction.read.FrameReader;
 import org.branchgraph.core.transaction.read.GraphReader;
 import org.branchgraph.core.transaction.read.ReplyDraft;
 import org.branchgraph.core.transaction.read.Traversals;
+import org.branchgraph.core.usage.Tab;
+import org.branchgraph.core.usage.Task;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of one client's transaction, within that client's rights and limits. */
-final class ClientTransaction {
+final class ClientTransaction implements Task {
+  private static final int QUERY_SHOWN_MAX = 200;
 
   private static final int LATE_COMMITS_MAX = 2;
   private static final long RESEND_MILLIS_MAX = 30_000;
@@ -56,6 +62,7 @@ final class ClientTransaction {
   private final HeapBudget heap;
   private final QueryEngine.Factory queryEngines;
   private final Caller caller;
+  private final Tab tab;
   private final TimeChecks.Check timeCheck;
   private @Nullable Traversals traversals;
   private @Nullable QueryEngine queries;
@@ -74,6 +81,10 @@ final class ClientTransaction {
   private boolean ageUnknown;
   private boolean busy;
   private boolean over;
+  private Request.OperationCase operation = Request.OperationCase.OPERATION_NOT_SET;
+  private String lastQuery = "";
+  private Task.@Nullable Label label;
+  private @Nullable Failure cancelled;
 
   ClientTransaction(
       Transactions transactions,
@@ -83,6 +94,7 @@ final class ClientTransaction {
       HeapBudget heap,
       QueryEngine.Factory queryEngines,
       Caller caller,
+      Tab tab,
       TimeChecks.Check timeCheck,
       long beganNanos) {
     this.transactions = transactions;
@@ -92,6 +104,7 @@ final class ClientTransaction {
     this.heap = heap;
     this.queryEngines = queryEngines;
     this.caller = caller;
+    this.tab = tab;
     this.timeCheck = timeCheck;
 
     this.beganNanos = beganNanos;
@@ -114,6 +127,42 @@ final class ClientTransaction {
     return over;
   }
 
+  boolean isActive() {
+    return busy || !over;
+  }
+
+  @Override
+  public Task.Label label() {
+    label = label == null ? new Task.Label(caller.user(), beganNanos) : label;
+    return label;
+  }
+
+  @Override
+  public Activity.Builder describe() {
+    return Activity.newBuilder()
+        .setBranch(transaction == null ? "" : transaction.branch().getName())
+        .setOperation(
+            operation == Request.OperationCase.OPERATION_NOT_SET
+                ? "edit"
+                : Ascii.toLowerCase(operation.name()))
+        .setQuery(lastQuery);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return !busy;
+  }
+
+  @Override
+  public boolean cancel(Failure reason) {
+    // Only the commit itself may say how it has ended.
+    if (operation != Request.OperationCase.COMMIT) {
+      cancelled = reason;
+      end();
+    }
+    return cancelled != null;
+  }
+
   /** A request in flight runs to its end first. */
   void end() {
     if (!over) {
@@ -128,7 +177,10 @@ final class ClientTransaction {
   void serve(Request request, boolean late, Deadline deadline, ReplyDraft reply) {
     if (busy) {
       throw INVALID_ARGUMENT.because("a transaction takes one request at a time");
+    } else if (cancelled != null) {
+      throw cancelled;
     }
+    operation = request.getOperationCase();
     busy = true;
     try (Account requests = account.forRequest()) {
       if ((transaction == null && !account.tryTake(Weights.TRANSACTION))
@@ -148,7 +200,10 @@ final class ClientTransaction {
       open.showEdits(request.hasEditsSeen() ? request.getEditsSeen() : edits);
       // Read afterwards: a rollback may end the transaction while the operation waits.
       over = operateInTurn(open, request, late, reply) || over;
-      if (!request.hasCommit() && open.snapshot() != 0) {
+      if (cancelled != null) {
+        throw cancelled;
+      } else if (!request.hasCommit() && open.snapshot() != 0) {
+        tab.countRead();
         open.layers().requireUnerased();
         Quarantine.requireWhole(open.layers().branch(), open.snapshot());
       }
@@ -156,7 +211,7 @@ final class ClientTransaction {
       reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
     } catch (RuntimeException failure) {
       over = true;
-      throw failure;
+      throw cancelled == null || !(failure instanceof Failure) ? failure : cancelled;
     } finally {
       busy = false;
       releaseIfIdle();
@@ -215,6 +270,7 @@ final class ClientTransaction {
   private void add(Transaction open, Checked checked) {
     checked.steps().forEach(open::add);
     bytes += checked.bytes();
+    tab.countBytes(checked.bytes());
     edits += checked.steps().size();
   }
 
@@ -316,11 +372,17 @@ final class ClientTransaction {
       reply.more().setCommitted(Committed.newBuilder().setUnfinished(true).setLate(late));
     } else {
       reply.setCommitted(stamp);
+      if (edits > 0) {
+        tab.countCommit();
+      }
     }
     return stamp != Transaction.UNFINISHED;
   }
 
   private QueryPage query(Transaction open, Request request) {
+    if (request.getQuery().getCursor() == 0) {
+      lastQuery = Ascii.truncate(request.getQuery().getText(), QUERY_SHOWN_MAX, "...");
+    }
     Deadline deadline = open.deadline();
     open.setDeadline(deadline.abandonedWhen(() -> over || deadline.abandoned().getAsBoolean()));
     if (queries == null) {

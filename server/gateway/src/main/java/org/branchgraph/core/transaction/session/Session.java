@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
@@ -15,6 +16,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
@@ -24,6 +26,7 @@ import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.StartQueue;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.read.ReplyDraft;
+import org.branchgraph.core.usage.Tab;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ public final class Session {
   private final Consumer<Session> whenClosed;
   private final Lane lane;
   private final Caller caller;
+  private final Tab tab;
   private final Consumer<ReplyBatch> client;
   private final StartQueue.Line line;
   private final Long2ObjectMap<ClientTransaction> open = new SteadyMap<>();
@@ -74,6 +78,7 @@ public final class Session {
       Referrals referrals,
       Resolver resolver,
       Caller caller,
+      Tab tab,
       Supplier<ClientTransaction> transactions,
       Consumer<ReplyBatch> client,
       Consumer<Session> whenClosed) {
@@ -85,6 +90,7 @@ public final class Session {
     this.transactions = transactions;
     this.whenClosed = whenClosed;
     this.caller = caller;
+    this.tab = tab;
     this.client = client;
 
     line = starts.new Line(caller, this::start);
@@ -168,7 +174,8 @@ public final class Session {
                 && (known == null || !known.wasLate()));
     // The client's reckoning may be what is late, so only it can say how much time is left.
     Deadline deadline = lane.deadline(late ? millisLeft : Math.max(0, millisLeft - travelled));
-    new Call(request, late, deadline.abandonedWhen(isClosed)).start();
+    long beganNanos = waitedMillis == 0 ? heardNanos : lane.nanos() - waitedMillis * 1_000_000;
+    new Call(request, late, beganNanos, deadline.abandonedWhen(isClosed)).start();
     return true;
   }
 
@@ -176,10 +183,12 @@ public final class Session {
   private final class Call {
     private final Request request;
     private final boolean late;
+    private final long beganNanos;
     private final Deadline deadline;
     private final ReplyDraft reply;
 
-    Call(Request request, boolean late, Deadline deadline) {
+    Call(Request request, boolean late, long beganNanos, Deadline deadline) {
+      this.beganNanos = beganNanos;
       this.request = request;
       this.late = late;
       this.deadline = deadline;
@@ -210,11 +219,17 @@ public final class Session {
     }
 
     private void serveInFiber(ClientTransaction transaction) {
-      lane.start(() -> transaction.serve(request, late, deadline, reply))
+      tab.stopwatch()
+          .spawn(
+              () -> {
+                transaction.serve(request, late, deadline, reply);
+                return Done.DONE;
+              })
           .onDone(done -> served(transaction, done.failure()));
     }
 
     private void served(ClientTransaction transaction, @Nullable Failure failure) {
+      tab.answered(transaction, beganNanos);
       if (transaction.isOver()) {
         open.remove(request.getTransaction(), transaction);
       }
@@ -259,6 +274,10 @@ public final class Session {
     }
   }
 
+  Stream<ClientTransaction> tasks() {
+    return open.values().stream().filter(ClientTransaction::isActive);
+  }
+
   boolean hasOpenFrom(long nanos) {
     return open.values().stream().anyMatch(each -> each.beganNanos - nanos <= 0);
   }
@@ -298,6 +317,7 @@ public final class Session {
   private void flush() {
     ReplyBatch batch = outgoing;
     outgoing = new ReplyBatch();
+    tab.countBytes(batch.size());
     batch.finish(clock.now(), news());
     if (!closed) {
       client.accept(batch);

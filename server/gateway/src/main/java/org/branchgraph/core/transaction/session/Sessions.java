@@ -6,13 +6,17 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.StartQueue;
 import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.branchgraph.core.usage.Tab;
+import org.branchgraph.core.usage.Tabs;
 
 /** The clients' sessions on one lane. */
 public final class Sessions {
@@ -29,6 +33,7 @@ public final class Sessions {
   private final Admission admission = new Admission();
   private final StartQueue starts;
   private final Set<Session> open = new LinkedHashSet<>();
+  private final Tabs tabs;
   private long drainedNanos;
 
   public Sessions(
@@ -50,12 +55,27 @@ public final class Sessions {
     this.heap = heap;
     this.queries = queries;
     this.starts = starts;
-    lane.every(LEASE_CHECK_MILLIS, () -> List.copyOf(open).forEach(Session::checkLeases));
+    tabs =
+        new Tabs(
+            lane,
+            () -> new WallTimes(resolver.catalog().view()).toUnixMillis(clock.now()),
+            () -> open.stream().flatMap(Session::tasks));
+    lane.every(
+        LEASE_CHECK_MILLIS,
+        () -> {
+          List.copyOf(open).forEach(Session::checkLeases);
+          tabs.closePeriod();
+        });
+  }
+
+  public Tabs tabs() {
+    return tabs;
   }
 
   /** The consumer is called on this lane, first with an empty batch. */
   public Session open(Caller caller, Consumer<ReplyBatch> replies) {
     TimeChecks.Check timeCheck = timeChecks.new Check();
+    Tab tab = tabs.of(caller.user());
     Supplier<ClientTransaction> begin =
         () ->
             new ClientTransaction(
@@ -66,6 +86,7 @@ public final class Sessions {
                 heap,
                 queries,
                 caller,
+                tab,
                 timeCheck,
                 lane.nanos());
     Session session =
@@ -77,6 +98,7 @@ public final class Sessions {
             referrals,
             resolver,
             caller,
+            tab,
             begin,
             replies,
             open::remove);

@@ -1,0 +1,72 @@
+"""Who is doing what, and who has done how much."""
+
+import warnings
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from datetime import datetime, timezone
+
+from branchgraph import _values
+from branchgraph._nodes import Nodes
+from branchgraph.v1 import activity_pb2 as pb
+
+
+@dataclass(frozen=True)
+class Activity:
+    """An open transaction, a call under way, or a slow request that has ended."""
+
+    id: str | None
+    user: str
+    node: str
+    branch: str | None
+    operation: str
+    query: str | None
+    began: datetime
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Usage:
+    """What one user has used."""
+
+    user: str
+    cpu_seconds: float
+    reads: int
+    commits: int
+    bytes: int
+
+
+def find(nodes: Nodes, call: str, id: str | None, user: str | None) -> list[Activity]:
+    request = pb.ActivityRequest(
+        id=_values.text("the id", id or ""), user=_values.text("the user", user or "")
+    )
+    report = nodes.call(f"Activities/{call}", request, pb.ActivityReport)
+    _warn_of(report.silent)
+    return activities(report.activities)
+
+
+def past(nodes: Nodes, since: _values.Span) -> pb.UsageReport:
+    request = pb.UsageRequest(millis=_values.span_millis("since", since))
+    report = nodes.call("Activities/GetUsage", request, pb.UsageReport)
+    _warn_of(report.silent)
+    return report
+
+
+def activities(found: Iterable[pb.Activity]) -> list[Activity]:
+    return [
+        Activity(
+            each.id or None,
+            each.user,
+            each.node,
+            each.branch or None,
+            each.operation,
+            each.query or None,
+            datetime.fromtimestamp(each.began_unix_millis / 1000, timezone.utc),
+            each.seconds,
+        )
+        for each in found
+    ]
+
+
+def _warn_of(silent: Sequence[str]) -> None:
+    if silent:
+        warnings.warn(f"no answer from {', '.join(silent)}", RuntimeWarning, stacklevel=4)
