@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.cluster.recovery.Salvage;
+import org.branchgraph.core.image.ImageReader;
 import org.branchgraph.core.image.Images;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.node.Node;
@@ -69,6 +70,12 @@ public final class SimNode implements Server {
   /** The running node's, on its control lane. */
   public Gateway gateway() {
     return Invariants.present(node, "a node that was started").gateway();
+  }
+
+  public List<ImageReader> imageReaders() {
+    return Invariants.present(node, "a node that was started").frontends().stream()
+        .map(each -> images().readerOn(each.lane()))
+        .toList();
   }
 
   public Images images() {

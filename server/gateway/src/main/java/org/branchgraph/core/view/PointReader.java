@@ -13,6 +13,7 @@ import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -26,9 +27,9 @@ import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one lane's {@link PointRead}s. The router picks a replica for each, and retries and hedges
- * each by itself. Those that it sends to one lane of one node within a turn share a call, whatever
- * their shards. Nothing here waits.
+ * Sends one lane's {@link PointRead}s, unless an image has the answers. The router picks a replica
+ * for each, and retries and hedges each by itself. Those that it sends to one lane of one node
+ * within a turn share a call, whatever their shards. Nothing here waits.
  */
 final class PointReader {
   private static final int READS_PER_CALL = 32;
@@ -40,6 +41,7 @@ final class PointReader {
   private final Router router;
   private final PointReads here;
   private final Map<String, Destination> destinations = new HashMap<>();
+  private @Nullable LayerImages images;
 
   PointReader(Rpc rpc, Router router) {
     this.rpc = rpc;
@@ -52,9 +54,29 @@ final class PointReader {
     return layer.settledAt() == 0 && span.isPoint();
   }
 
+  void useImages(LayerImages source) {
+    images = source;
+  }
+
   Promise<PointAnswer> read(
       Layer layer, Span span, boolean liveOnly, int limit, Deadline deadline) {
-    int shard = router.shardToRead(router.map(), span.position(layer.id()));
+    boolean isImaged = liveOnly && layer.pinned() && span.parts() < 1 << Part.IN.code();
+    // This lane's own replica is dearer than a share in a call, but spares a lone client the wait.
+    return images != null
+            && isImaged
+            && (rpc.lane().pace().gathers() || router.replicaHere(shardOf(layer, span)) == null)
+        ? images.read(
+            layer, span, deadline, () -> fromShard(layer, span, liveOnly, limit, deadline))
+        : fromShard(layer, span, liveOnly, limit, deadline);
+  }
+
+  private int shardOf(Layer layer, Span span) {
+    return router.shardToRead(router.map(), span.position(layer.id()));
+  }
+
+  private Promise<PointAnswer> fromShard(
+      Layer layer, Span span, boolean liveOnly, int limit, Deadline deadline) {
+    int shard = shardOf(layer, span);
     PointRead read =
         new PointRead(
             shard, layer.id(), layer.stamp(), layer.pinned(), liveOnly, limit, span.packedBounds());

@@ -112,6 +112,10 @@ public final class ViewReader {
         .toList();
   }
 
+  public void useImages(LayerImages source) {
+    points.useImages(source);
+  }
+
   public LayerReader layers() {
     return layers;
   }

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.Map;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -22,15 +23,20 @@ final class Directory {
   /** For so long, a reader that can wait trusts the layout without asking. */
   private static final long TRUST_MILLIS = 5000;
 
-  /** How long the shards are read in place of a holder that has failed. */
-  private static final long AVOID_MILLIS = 2000;
+  /** How often a holder that has failed is asked whether it is back. */
+  private static final long PROBE_MILLIS = 250;
 
   private final Rpc rpc;
   private final Lane lane;
   private final Router router;
   private final ImageCounts.Kind counts;
   private final ImageSubject subject;
+
+  /** The holders that have failed, each with the time of its next probe. */
   private final Map<String, Deadline> avoided = new HashMap<>();
+
+  private long catalogVersion = -1;
+  private boolean current;
   private ImageLayout layout = ImageLayout.getDefaultInstance();
   private Deadline trusted;
   private boolean reporting;
@@ -76,8 +82,36 @@ final class Directory {
     return layout;
   }
 
+  /** Whether the catalog still shows its branch, and no revival since. */
+  boolean isCurrent() {
+    CatalogView catalog = router.map();
+    if (catalog.version() != catalogVersion) {
+      catalogVersion = catalog.version();
+      current = Subjects.isCurrent(catalog, subject);
+    }
+    return current;
+  }
+
+  /** If it has failed, this also sees to it that it is probed. */
   boolean isUsable(String holder) {
-    return !holder.isEmpty() && !(avoided.get(holder) instanceof Deadline until && !until.passed());
+    Deadline nextProbe = avoided.isEmpty() ? null : avoided.get(holder);
+    if (nextProbe != null && nextProbe.passed()) {
+      probe(holder);
+    }
+    return nextProbe == null && !holder.isEmpty();
+  }
+
+  private void probe(String holder) {
+    Deadline deadline = lane.deadline(PROBE_MILLIS);
+    avoided.put(holder, deadline);
+    PartName name = ImageCalls.partOf(layout, layout.getHoldersList().indexOf(holder));
+    rpc.call(holder, rpc.ownSlot(), ImageCalls.PROBE, name, deadline)
+        .onDone(
+            done -> {
+              if (done.failure() == null) {
+                avoided.remove(holder);
+              }
+            });
   }
 
   /** The holder answers on the lane that has the socket. */
@@ -92,7 +126,7 @@ final class Directory {
     reply.onDone(
         done -> {
           if (done.failure() != null) {
-            avoided.put(holder, lane.deadline(AVOID_MILLIS));
+            avoided.put(holder, lane.deadline(0));
           }
         });
     return reply;

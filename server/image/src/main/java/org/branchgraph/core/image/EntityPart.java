@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entities of one range of hashes at the image's stamp, numbered from 0 in the order of their
@@ -47,6 +49,16 @@ public final class EntityPart extends HeldPart {
   /** It starts before the first entity. */
   public Cursor cursor() {
     return new Cursor();
+  }
+
+  /** What the entity with this hash and id owns. Null if that takes more than so many bytes. */
+  @Nullable Page recordsOf(long hash, byte[] id, int from, int to, int bytesMax) {
+    RowReader row = new RowReader(chunks.get(chunkOf(hash)));
+    if (!row.find(hash, id, from, to)) {
+      return Pages.EMPTY;
+    }
+    Page records = row.rowBytes() <= bytesMax ? row.records() : null;
+    return records != null && records.bytes() <= bytesMax ? records : null;
   }
 
   private int firstOf(int chunk) {

@@ -49,6 +49,8 @@ final class Holder {
         ImageCalls.WALK,
         (slot, walk) ->
             Promise.of(readable(walk.getName(), walk.getWindow(), LinkPart.class).walk(walk)));
+    rpc.serveSteps(ImageCalls.READ, (slot, call) -> Promise.of(EntityCall.serve(call, this)));
+    serve(rpc, ImageCalls.PROBE, name -> part(name).requireServes(0));
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
       serve(rpc, ImageCalls.RESERVE, request -> reserve(request, lane, catalog));
       serve(rpc, ImageCalls.RENEW, name -> renew(name, lane, catalog));

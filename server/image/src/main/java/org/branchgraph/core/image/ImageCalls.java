@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import org.branchgraph.core.net.Method;
 
@@ -14,6 +15,13 @@ public final class ImageCalls {
       new Method<>("image.extract", ExtractRequest.parser(), Extract.parser());
   public static final Method<WalkPart, PartLists> WALK =
       new Method<>("image.walk", WalkPart.parser(), PartLists.parser());
+
+  /** See {@link EntityCall}. */
+  public static final Method<BytesValue, BytesValue> READ =
+      new Method<>("image.read", BytesValue.parser(), BytesValue.parser());
+
+  static final Method<PartName, Empty> PROBE =
+      new Method<>("image.probe", PartName.parser(), Empty.parser());
   static final Method<ReservePart, Empty> RESERVE =
       new Method<>("image.reserve", ReservePart.parser(), Empty.parser());
   static final Method<PutChunk, Empty> PUT =

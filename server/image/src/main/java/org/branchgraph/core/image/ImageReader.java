@@ -1,21 +1,28 @@
 package org.branchgraph.core.image;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.PointAnswer;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.read.LinkSource;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.LayerImages;
 import org.jspecify.annotations.Nullable;
 
-/** One lane's way to images, for its walks and queries. */
-public final class ImageReader {
+/** One lane's way to images, for its reads, walks and queries. */
+public final class ImageReader implements LayerImages {
   /** Shorter walks are served as well by the cache of inherited entities. */
   private static final int DEPTH_MIN = 3;
 
@@ -32,6 +39,9 @@ public final class ImageReader {
   private final Holder holder;
   private final ImageCounts counts;
   private final SequencedMap<ImageSubject, Directory> directories = new LinkedHashMap<>();
+
+  /** By layer. */
+  private final Int2ObjectMap<EntityReads> entityReads = new Int2ObjectOpenHashMap<>();
 
   ImageReader(Rpc rpc, Router router, HeapBudget heap, Holder holder, ImageCounts counts) {
     this.rpc = rpc;
@@ -64,6 +74,24 @@ public final class ImageReader {
     return holder.readable(name, 0, EntityPart.class);
   }
 
+  @Override
+  public Promise<PointAnswer> read(
+      Layer layer, Span span, Deadline deadline, Supplier<Promise<PointAnswer>> fromShards) {
+    return readsOf(layer.id()) instanceof EntityReads reads
+        ? reads.read(layer.stamp(), span, deadline, fromShards)
+        : fromShards.get();
+  }
+
+  private @Nullable EntityReads readsOf(int layer) {
+    if (entityReads.get(layer) instanceof EntityReads known && known.directory().isCurrent()) {
+      return known;
+    } else if (directoryOf(layer, ImageKind.ENTITIES) instanceof Directory directory) {
+      entityReads.put(layer, new EntityReads(router, directory));
+      return entityReads.get(layer);
+    }
+    return null;
+  }
+
   LinkSource linksFor(Transaction transaction, Traverse query, LinkSource.Progress progress) {
     Branch branch = transaction.branch();
     boolean isShort =
@@ -90,7 +118,7 @@ public final class ImageReader {
   /** Null if the layer can have no image. */
   @Nullable Directory directoryOf(int layer, ImageKind kind) {
     if (directories.size() > DIRECTORIES_MAX) {
-      directories.pollFirstEntry();
+      entityReads.remove(directories.pollFirstEntry().getKey().getLayer());
     }
     return Subjects.of(router.map(), layer, kind) instanceof ImageSubject subject
         ? directories.computeIfAbsent(

@@ -31,6 +31,7 @@ public final class Images {
     Rpc rpc = gateway.rpc();
     ImageReader reader = new ImageReader(rpc, gateway.router(), gateway.heap(), holder, counts);
     gateway.transactions().walkWith(reader::linksFor);
+    gateway.reader().useImages(reader);
     rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc, replicas, gateway.heap())::extract);
     holder.serve(rpc, gateway.catalog(), replicas);
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {

@@ -1,14 +1,24 @@
 package org.branchgraph.core.image;
 
 import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Bytes that grow at their end. */
 final class Output {
-  private byte[] array = new byte[64];
+  private byte[] array;
   private int size;
+
+  Output() {
+    this(128);
+  }
+
+  Output(int expectedBytes) {
+    array = new byte[expectedBytes];
+  }
 
   byte[] array() {
     return array;
@@ -70,5 +80,15 @@ final class Output {
   /** Shares the array. */
   ByteBuffer view() {
     return ByteBuffer.wrap(array, 0, size);
+  }
+
+  ByteString shared() {
+    return UnsafeByteOperations.unsafeWrap(array, 0, size);
+  }
+
+  /** Adds so many bytes, and returns a buffer to fill them through. */
+  ByteBuffer room(int bytes) {
+    int start = extend(bytes);
+    return ByteBuffer.wrap(array, start, bytes);
   }
 }

@@ -2,11 +2,14 @@ package org.branchgraph.sim.image;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.ListLinks;
@@ -26,13 +29,15 @@ import org.branchgraph.sim.world.World;
 final class River {
   static final int REACHES = 1500;
   static final String LAKE = "lake";
+  static final int INHERITED_BYTES = 14 << 10;
   private static final int NODES = 7;
-  private static final int INHERITED_BYTES = 14 << 10;
+  private static final int HOLDER_BYTES = 24 << 10;
   private static final List<String> TYPES = List.of("feeds", "near");
 
   final World world;
   final SimCluster cluster;
   final SimBranch main;
+  private final Set<String> changed = new LinkedHashSet<>();
   private int serial;
 
   River(World world, long retentionMillis) {
@@ -40,14 +45,27 @@ final class River {
   }
 
   River(World world, long retentionMillis, long inheritedBytes) {
+    this(world, retentionMillis, inheritedBytes, 0);
+  }
+
+  River(World world, long retentionMillis, long inheritedBytes, long holderBytes) {
     this.world = world;
     SimSpec spec = SimSpec.of(NODES).withShards(4, 1).withRetention(retentionMillis);
     cluster = SimCluster.empty(world, spec);
     cluster.limitInheritedBytes(inheritedBytes);
+    cluster.allowHolderBytes(holderBytes);
     IntStream.range(0, NODES).forEach(unused -> cluster.addNode());
     cluster.awaitHealthy();
     main = cluster.client().branch("main");
     main.write(this::create);
+  }
+
+  static River withRoomForEntities(World world, long retentionMillis) {
+    return new River(world, retentionMillis, INHERITED_BYTES, HOLDER_BYTES);
+  }
+
+  static List<String> ids() {
+    return IntStream.range(0, REACHES).mapToObj(River::id).toList();
   }
 
   /** Most ids differ only in a number, and some in other ways. */
@@ -61,7 +79,8 @@ final class River {
 
   private void create(SimTransaction tx) {
     tx.create(LAKE, "Lake", Map.of());
-    IntStream.range(0, REACHES).forEach(reach -> tx.create(id(reach), "Reach", Map.of()));
+    IntStream.range(0, REACHES)
+        .forEach(reach -> tx.create(id(reach), "Reach", Map.of("flow", reach / 7.0)));
     for (int reach = 0; reach < REACHES; reach++) {
       String source = reach == 0 ? "root" : id(reach % 30 == 0 ? reach - 30 : reach - 1);
       tx.link(source, "feeds", id(reach), "a", Map.of());
@@ -98,6 +117,42 @@ final class River {
         }
       }
     }
+  }
+
+  /** As {@link #change}, and also sets props and content, and creates or deletes some ponds. */
+  void changeEntities(SimTransaction tx) {
+    change(tx);
+    for (int i = 0; i < 3; i++) {
+      String reach = id(world.random().nextInt(12));
+      String pond = "pond/" + world.random().nextInt(6);
+      changed.addAll(List.of(reach, pond));
+      tx.set(
+          reach,
+          Map.of(world.pick(List.of("flow", "name")), world.pick(List.of(serial++, 0.5, "x"))));
+      tx.setContent(reach, ByteString.copyFromUtf8("x".repeat(serial % 3)));
+      if (tx.get(pond) == null) {
+        tx.create(pond, "Pond", Map.of("depth", serial));
+        tx.keep(pond);
+      } else {
+        tx.delete(pond);
+      }
+    }
+  }
+
+  /** Those whose bodies {@link #changeEntities} has changed, in any branch. */
+  List<String> changedIds() {
+    return List.copyOf(changed);
+  }
+
+  SimNode leaderOf(SimBranch fork) {
+    return cluster.leaderOf(cluster.shardOf(fork, LAKE).getId());
+  }
+
+  /** A fork whose client asks only its leader. */
+  SimBranch settledFork() {
+    SimBranch fork = main.fork("fork");
+    world.sleep(30_000);
+    return cluster.client(leaderOf(fork)).branch(fork);
   }
 
   static Traverse.Builder whole(boolean incoming) {

@@ -5,7 +5,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 
 /** Says when one of a lane's calls is so late that another node is worth asking. */
-final class Hedging {
+public final class Hedging {
   /** A call is late after two or three of these. Calls made within one share a timer. */
   private static final long TICK_MILLIS = 8;
 
@@ -27,12 +27,12 @@ final class Hedging {
   private long usualNanos;
   private int credit = CREDIT_MAX;
 
-  Hedging(Lane lane) {
+  public Hedging(Lane lane) {
     this.lane = lane;
   }
 
   /** Ends with the reply, or once a healthy node would have given it. */
-  Promise<Done> doneOrLate(Promise<?> reply) {
+  public Promise<Done> doneOrLate(Promise<?> reply) {
     long now = Math.floorDiv(lane.nanos(), 1_000_000);
     long ticks = Math.max(TICKS_MIN, TIMES_USUAL * usualNanos / 1_000_000 / TICK_MILLIS);
     long due = (Math.floorDiv(now, TICK_MILLIS) + ticks) * TICK_MILLIS;
@@ -48,16 +48,16 @@ final class Hedging {
     return woken;
   }
 
-  void noteReply(long tookNanos) {
+  public void noteReply(long tookNanos) {
     usualNanos += (tookNanos - usualNanos) / REPLIES_AVERAGED;
     credit = Math.min(CREDIT_MAX, credit + 1);
   }
 
-  boolean mayHedge() {
+  public boolean mayHedge() {
     return credit >= CALLS_PER_HEDGE;
   }
 
-  void noteHedge() {
+  public void noteHedge() {
     credit -= CALLS_PER_HEDGE;
   }
 }

@@ -1,0 +1,18 @@
+package org.branchgraph.core.view;
+
+import java.util.function.Supplier;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.PointAnswer;
+
+/** Copies of the farthest layers that are cheaper to ask than their shards. One for each lane. */
+public interface LayerImages {
+  /**
+   * The live records of a {@linkplain Span#isPoint point} within what an entity owns. Never waits.
+   *
+   * @param fromShards starts the same read, for when no image gives the answer soon
+   */
+  Promise<PointAnswer> read(
+      Layer layer, Span span, Deadline deadline, Supplier<Promise<PointAnswer>> fromShards);
+}

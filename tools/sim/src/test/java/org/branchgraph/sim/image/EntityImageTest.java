@@ -1,0 +1,267 @@
+package org.branchgraph.sim.image;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.Found;
+import org.branchgraph.api.Get;
+import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.ShardStatus;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.image.ImageCalls;
+import org.branchgraph.core.image.ImageCounts;
+import org.branchgraph.core.image.ImageLayout;
+import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.Frames;
+import org.junit.jupiter.api.Test;
+
+/** What a fork inherits of single entities is the same with an image as without. */
+class EntityImageTest {
+  private static final long HOUR = 3_600_000;
+
+  @Test
+  void forksAtOtherStampsAndOfForksReadTheirOwnEntities() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          List<SimBranch> forks = new ArrayList<>(List.of(river.main.fork("early")));
+          long beforeImage = river.main.write(river::changeEntities);
+          river.main.write(river::changeEntities);
+          SimBranch imaged = river.main.fork("imaged");
+          awaitImage(river, imaged);
+          imaged.write(river::changeEntities);
+          SimBranch nested = imaged.fork("nested");
+          nested.write(river::changeEntities);
+          long between = river.main.write(river::changeEntities);
+          river.main.write(river::changeEntities);
+          forks.addAll(List.of(imaged, nested, river.main.fork("late")));
+
+          for (SimBranch fork : forks) {
+            awaitImage(river, fork);
+            requireAllAsStored(river, fork.weak());
+          }
+          requireAllAsStored(river, river.main.forkAt("between", between).strong());
+          requireAllAsStored(river, imaged.at(beforeImage));
+          for (String id : river.changedIds()) {
+            // What one fork has cached must not reach another for which it differs.
+            forks.forEach(fork -> requireAsStored(fork.weak(), List.of(id)).rollback());
+          }
+        });
+  }
+
+  @Test
+  void largeEntitiesAndHubsAreReadFromTheirShards() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = new River(world, HOUR, River.INHERITED_BYTES, 1 << 20);
+          river.main.write(
+              tx -> {
+                tx.create("survey", "Table", Map.of("rows", "x".repeat(3 << 20)));
+                tx.create("series", "Table", Map.of("rows", "x".repeat(300 << 10)));
+                tx.create("note", "Table", Map.of("rows", "x".repeat(17 << 10)));
+              });
+          SimBranch fork = river.main.fork("fork");
+          awaitImage(river, fork);
+          for (String id : List.of("survey", "series", "note", River.LAKE)) {
+            assertThat(requireAsStored(fork.weak(), List.of(id)).get(id)).isNotNull();
+          }
+        });
+  }
+
+  @Test
+  void aLostPartIsReplacedWhileTheOthersServe() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = river.settledFork();
+          SimNode gateway = river.leaderOf(fork);
+          awaitImage(river, fork);
+          ImageLayout before = layoutAt(river, gateway);
+          assertThat(before.getHoldersCount()).isGreaterThan(1);
+          String keeper = keeperOf(river, fork);
+          int lost = before.getHolders(0).equals(keeper) ? 1 : 0;
+
+          river.nodeAt(before.getHolders(lost)).crash();
+          assertThat(servedShare(river, fork)).isBetween(0.3, 0.9);
+          awaitImage(river, fork);
+
+          ImageLayout after = layoutAt(river, gateway);
+          assertThat(after.getImage()).isEqualTo(before.getImage());
+          assertThat(after.getHolders(1 - lost)).isEqualTo(before.getHolders(1 - lost));
+        });
+  }
+
+  @Test
+  void aPausedHolderCostsAReadOnlyAHedge() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = river.settledFork();
+          SimNode gateway = river.leaderOf(fork);
+          awaitImage(river, fork);
+          river.nodeAt(layoutAt(river, gateway).getHolders(0)).pause();
+
+          for (int reach = 0; reach < River.REACHES; reach++) {
+            long began = world.millis();
+            SimTransaction tx = fork.weak();
+            assertThat(tx.get(get(List.of(River.id(reach)), false)).getFirst().hasEntity())
+                .isTrue();
+            tx.rollback();
+            assertThat(world.millis() - began).isLessThan(100);
+          }
+        });
+  }
+
+  @Test
+  void aHolderThatComesToLeadForksGivesItsPartUp() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = river.settledFork();
+          SimNode gateway = river.leaderOf(fork);
+          awaitImage(river, fork);
+          SimNode holder = river.nodeAt(layoutAt(river, gateway).getHolders(0));
+          assertThat(holder.images().limitBytes()).isGreaterThan(River.INHERITED_BYTES);
+          ShardStatus shard = river.cluster.shardOf(fork, River.LAKE);
+          if (!shard.getReplicasList().contains(holder.name())) {
+            MoveRequest.Builder move =
+                MoveRequest.newBuilder()
+                    .setShard(shard.getId())
+                    .setFrom(shard.getLeader())
+                    .setTo(holder.name());
+            river.cluster.client().call(ClusterGrpc.getMoveReplicaMethod(), move.build());
+            world.sleep(5000);
+          }
+
+          river.cluster.replication().usurp(shard.getId(), holder.address());
+          world.sleep(3000);
+          assertThat(river.cluster.leaderOf(shard.getId())).isSameAs(holder);
+          assertThat(holder.images().limitBytes()).isEqualTo(River.INHERITED_BYTES);
+        });
+  }
+
+  @Test
+  void readsAreRightUnderFaultsWhileMainChangesAndIsPruned() {
+    Seeds.run(
+        4,
+        world -> {
+          River river = River.withRoomForEntities(world, 30_000);
+          List<SimBranch> forks = new ArrayList<>(List.of(river.main.fork("first")));
+          awaitImage(river, forks.getFirst());
+          Nemesis nemesis = Nemesis.start(river.cluster, Nemesis.someFaults(world), 8000);
+          int compared = 0;
+          for (int step = 0; step < 30; step++) {
+            try {
+              world.pick(List.of(river.main, world.pick(forks))).write(river::changeEntities);
+              if (step % 3 == 0) {
+                forks.add(world.pick(List.of(river.main, world.pick(forks))).fork("f" + step));
+              }
+              List<String> ids = new ArrayList<>(river.changedIds());
+              Stream.generate(river::anyReach).limit(200).forEach(ids::add);
+              requireAsStored(world.pick(forks).weak(), ids).rollback();
+              compared++;
+            } catch (ClientError refused) {
+              world.sleep(1000);
+            }
+            world.sleep(1000);
+          }
+          nemesis.stop();
+          assertThat(compared).isGreaterThan(10);
+        });
+  }
+
+  private static void awaitImage(River river, SimBranch fork) {
+    for (int tries = 0; servedShare(river, fork) < 0.9; tries++) {
+      assertThat(tries).as("passes before an image serves them").isLessThan(30);
+      river.world.sleep(2000);
+    }
+  }
+
+  /** Reads all reaches. */
+  private static double servedShare(River river, SimBranch fork) {
+    ToLongFunction<ToLongFunction<ImageCounts.Kind>> sum =
+        count ->
+            river.cluster.nodes().stream()
+                .filter(SimNode::isUp)
+                .map(node -> node.images().counts().entities)
+                .mapToLong(count)
+                .sum();
+    long served = -sum.applyAsLong(ImageCounts.Kind::served);
+    long missed = -sum.applyAsLong(ImageCounts.Kind::missed);
+    SimTransaction tx = fork.weak();
+    Lists.partition(River.ids(), 16).forEach(ids -> tx.get(get(ids, false)));
+    tx.rollback();
+    served += sum.applyAsLong(ImageCounts.Kind::served);
+    missed += sum.applyAsLong(ImageCounts.Kind::missed);
+    return (double) served / Math.max(1, served + missed);
+  }
+
+  private static ImageLayout layoutAt(River river, SimNode node) {
+    Branch main = requireNonNull(node.gateway().catalog().view().branch(river.main.id()));
+    return node.imageReaders().stream()
+        .map(reader -> reader.entities(main))
+        .filter(Objects::nonNull)
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Empty if the fork's leader is the keeper. */
+  private static String keeperOf(River river, SimBranch fork) {
+    String[] keeper = {""};
+    Runnable stop =
+        river
+            .world
+            .network()
+            .tap(
+                (from, to, frame) -> {
+                  keeper[0] = Frames.calls(frame, ImageCalls.DEMAND) ? to : keeper[0];
+                  return 0;
+                });
+    river.world.sleep(1000);
+    servedShare(river, fork);
+    stop.run();
+    return keeper[0];
+  }
+
+  private static void requireAllAsStored(River river, SimTransaction tx) {
+    requireAsStored(requireAsStored(tx, River.ids()), river.changedIds()).rollback();
+  }
+
+  /** A read with content uses neither the cache nor an image. */
+  private static SimTransaction requireAsStored(SimTransaction tx, List<String> all) {
+    for (List<String> ids : Lists.partition(all, 10)) {
+      List<Found> found = tx.get(get(ids, false));
+      assertThat(found)
+          .isEqualTo(Lists.transform(tx.get(get(ids, true)), EntityImageTest::withoutContent));
+    }
+    return tx;
+  }
+
+  private static Found withoutContent(Found found) {
+    return found.hasEntity()
+        ? found.toBuilder().setEntity(found.getEntity().toBuilder().clearContent()).build()
+        : found;
+  }
+
+  private static Get get(List<String> ids, boolean content) {
+    return Get.newBuilder().addAllIds(ids).setLinks(true).setContent(content).build();
+  }
+}
