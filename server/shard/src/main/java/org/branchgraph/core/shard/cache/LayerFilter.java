@@ -74,17 +74,21 @@ final class LayerFilter {
     pages.add(new Page(0, 0));
   }
 
-  /** False only if the store has no record in the row. */
-  boolean mayHave(long position, Side side) {
+  /** A bit for each part of the sides on which the store may have records at the position. */
+  int partsAt(long position) {
     int page = pageOf(position);
     if (page < 0 || pages.get(page).words == 0) {
-      return true;
+      return -1;
     }
-    long row = row(position, side);
-    return (~cache.word(key(page), word(page, row)) & bits(row)) == 0;
+    long unset = ~cache.word(key(page), word(page, row(position, Side.STATE)));
+    int parts = 0;
+    for (Side side : Side.ALL) {
+      parts |= (unset & bits(row(position, side))) == 0 ? side.parts() : 0;
+    }
+    return parts;
   }
 
-  /** To be told of every write. Returns what {@link #mayHave} would have said before it. */
+  /** To be told of every write. Returns false only if the row had no record before it. */
   boolean add(long position, Side side) {
     long row = row(position, side);
     if (written != null) {

@@ -41,10 +41,14 @@ final class LayerRows {
   /** Stands for a row that was too long to keep, so that reading it is not tried again. */
   private static final byte[] TOO_LONG = {};
 
-  private static final Side[] SIDES = Side.values();
 
   /** A row that takes more steps through the store is loaded by a worker. */
   private static final int LANE_STEPS_MAX = 4096;
+
+  /** A seek in the store costs about as much as following so many writes. */
+  private static final int WRITES_PER_LOAD = 8;
+
+  private static final int READS_MIN = 16;
 
   /** The rows of one position that a worker is loading, and the versions stored there meanwhile. */
   private record Loading(long position, Set<Side> sides, List<Batch.Put> missed) {}
@@ -64,6 +68,8 @@ final class LayerRows {
   private Set<Side> lastLongSides = Set.of();
   private boolean hasLongRows;
   private boolean hasHeaderKeys;
+  private long reads;
+  private long writesSinceRead;
 
   LayerRows(Lane lane, Store store, RowCache cache, int layer, Shard shard) {
     this.lane = lane;
@@ -80,22 +86,23 @@ final class LayerRows {
   Rows.@Nullable Present read(
       Span span, long since, int limit, int bytesMax, Function<KeyRange, Cursor> source) {
     long position = span.position(layer);
-    int parts = span.parts();
-    Map<Side, byte[]> loaded = Map.of();
+    int parts = span.parts() & filter.partsAt(position);
+    reads++;
+    writesSinceRead = 0;
+    Map<Side, byte[]> loaded = null;
     Rows.Present all = Rows.Present.NOTHING;
-    for (int i = 0; i < SIDES.length && all.page().isLast(); i++) {
-      Side side = SIDES[i];
+    for (int i = 0; parts != 0 && i < Side.ALL.length && all.page().isLast(); i++) {
+      Side side = Side.ALL[i];
       if ((parts & side.parts()) == 0) {
         continue;
       }
-      Object row = loaded.containsKey(side) ? null : known(position, side, true);
-      if (row == null && !loaded.containsKey(side)) {
+      byte[] fresh = loaded == null ? null : loaded.get(side);
+      Object row = fresh == null ? cached(position, side, true) : keepLoaded(position, side, fresh);
+      if (row == null) {
         loaded = loadIfShort(position, missing(position, side, parts), source);
         if (loaded.isEmpty()) {
           return null;
         }
-      }
-      if (row == null) {
         row = keepLoaded(position, side, Invariants.present(loaded.get(side), "a loaded row"));
       }
       Page before = all.page();
@@ -149,7 +156,12 @@ final class LayerRows {
 
   /** The present version of one record, if memory has its row. */
   Rows.@Nullable Present peek(byte[] stored) {
-    Object row = known(Longs.fromByteArray(stored), Side.of(stored), false);
+    long position = Longs.fromByteArray(stored);
+    Side side = Side.of(stored);
+    if ((filter.partsAt(position) & side.parts()) == 0) {
+      return Rows.Present.NOTHING;
+    }
+    Object row = cached(position, side, false);
     return row == null
         ? null
         : present(row, Spans.of(Keys.recordKey(stored)), 0, 1, Integer.MAX_VALUE);
@@ -166,17 +178,22 @@ final class LayerRows {
     cache.offHeap.put(headerKey(Keys.hash(header)), header.toByteArray());
   }
 
+  /** Whether keeping the rows exact has cost more since the last read than loading them would. */
+  boolean isNeglected() {
+    return writesSinceRead > WRITES_PER_LOAD * Math.max(READS_MIN, reads);
+  }
+
   /** Follows a stored version, as far as the use says. */
   void put(byte[] key, byte[] value, Rows.Use use) {
     long position = Longs.fromByteArray(key);
     Side side = Side.of(key);
+    writesSinceRead++;
     forgetHeader(key);
     boolean isFirst = !filter.add(position, side);
-    Object row = cached(position, side, false);
-    if (row == null && isFirst && use == Rows.Use.ROWS) {
-      row = Row.EMPTY;
-    }
-    update(row, key, value);
+    boolean begins = isFirst && use == Rows.Use.ROWS;
+    // Pruning may have emptied a long row, which is still there.
+    Object row = begins && !hasLongRows ? null : cached(position, side, false);
+    update(row == null && begins ? Row.EMPTY : row, key, value);
     if (loading != null && loading.position() == position && loading.sides().contains(side)) {
       loading.missed().add(new Batch.Put(Column.GRAPH, key, value));
       if (loading.missed().size() > LANE_STEPS_MAX) {
@@ -272,10 +289,10 @@ final class LayerRows {
   /** The side, and the later ones with some of the parts that memory does not have either. */
   private Set<Side> missing(long position, Side first, int parts) {
     Set<Side> missing = EnumSet.of(first);
-    for (Side side : SIDES) {
+    for (Side side : Side.ALL) {
       if (side.compareTo(first) > 0
           && (parts & side.parts()) != 0
-          && known(position, side, false) == null) {
+          && cached(position, side, false) == null) {
         missing.add(side);
       }
     }
@@ -298,10 +315,6 @@ final class LayerRows {
         ? Rows.Present.NOTHING
         : new Rows.Present(
             Row.page(packed, span, since, limit), Row.newest(packed), Row.count(packed));
-  }
-
-  private @Nullable Object known(long position, Side side, boolean use) {
-    return filter.mayHave(position, side) ? cached(position, side, use) : Row.EMPTY;
   }
 
   private @Nullable Object cached(long position, Side side, boolean use) {

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The present state of a replica's layers, from the node's {@link RowCache}, and kept exact by
  * every write that the replica applies. A seek in the store costs more than all the rest of a
- * commit. A layer that this replica has never been asked about costs it nothing.
+ * commit. A layer that this replica has never been asked about costs it nothing, and a follower
+ * drops one that it is no longer asked about.
  */
 public final class Rows {
   /** From this many checks or changes on, a commit is taken for part of a bulk load. */
@@ -188,6 +189,9 @@ public final class Rows {
           if (rows != null) {
             past.put(rows, key, value);
             rows.put(key, value, useOf(Keys.layer(key), batch));
+            if (!replica.isLeader() && rows.isNeglected()) {
+              layers.remove(Keys.layer(key));
+            }
           }
         }
         case Batch.Delete(Column column, byte[] key) -> {

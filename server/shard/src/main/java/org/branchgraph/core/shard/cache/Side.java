@@ -17,6 +17,8 @@ public enum Side {
   OUTGOING(Part.OUT.code(), Part.IN.code(), 8 << 20, RowCache.Kind.OUTGOING_ROW),
   INCOMING(Part.IN.code(), (byte) Part.values().length, 512 << 10, RowCache.Kind.INCOMING_ROW);
 
+  static final Side[] ALL = values();
+
   /** A longer row would crowd out too many others, and is left to the store. */
   final int rowBytesMax;
 

@@ -300,9 +300,7 @@ public final class Leader {
     } else if ((request.getParticipantsCount() > 0 || request.getOperationsCount() > 0)
         && preparedAt(Attempt.of(request)) != 0) {
       throw IdChecks.reused();
-    } else if (state.prepares.of(id).stream()
-        .anyMatch(
-            other -> other.getRequest().getClaim().getOwner() != request.getClaim().getOwner())) {
+    } else if (state.prepares.hasOtherOwner(id, request.getClaim().getOwner())) {
       throw IdChecks.reused();
     }
     proposer.requireRoom();

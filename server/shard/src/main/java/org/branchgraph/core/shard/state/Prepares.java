@@ -76,6 +76,12 @@ public final class Prepares {
     return byAttempt.values();
   }
 
+  /** Whether another transaction than the owner's has prepared a commit with this id. */
+  public boolean hasOtherOwner(CommitId id, long owner) {
+    return !byAttempt.isEmpty()
+        && of(id).stream().anyMatch(other -> other.getRequest().getClaim().getOwner() != owner);
+  }
+
   public List<Prepared> of(CommitId id) {
     return byCommit.get(id);
   }
