@@ -284,7 +284,10 @@ final class ClientTransaction implements Task {
       bytes += edit.getSerializedSize();
     }
     Limits.checkTransaction(expanded.size(), bytes);
-    boolean hasRows = edits.stream().anyMatch(Edit::hasSetFrame);
+    boolean hasRows = false;
+    for (int i = 0; i < edits.size(); i++) {
+      hasRows |= edits.get(i).hasSetFrame();
+    }
     List<Plan.Step> steps = new ArrayList<>(expanded.size());
     for (Edit edit : expanded) {
       steps.add(

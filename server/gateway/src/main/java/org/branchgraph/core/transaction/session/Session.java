@@ -13,7 +13,6 @@ import org.branchgraph.api.Replies;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -41,6 +40,7 @@ public final class Session {
   private static final long STANDSTILL_MILLIS_MIN = 1000;
   private static final int BUSY_REQUESTS = 48;
   private static final int BATCH_BYTES = 1 << 20;
+  private static final int WAITING_BYTES_MAX = 16 << 10;
 
   /** Told of each request as it arrives. */
   @FunctionalInterface
@@ -50,6 +50,7 @@ public final class Session {
 
   private final Clock clock;
   private final Admission admission;
+  private final ReplyBursts bursts;
   private final Referrals referrals;
   private final Resolver resolver;
   private final Supplier<ClientTransaction> transactions;
@@ -65,7 +66,9 @@ public final class Session {
   private Meter meter = (requestId, operation) -> {};
   private ReplyBatch outgoing = new ReplyBatch();
   private int inFlight;
+  private boolean patient;
   private boolean flushDue;
+  private long batchesSent;
   private long heardNanos;
   private long nodesDueNanos;
   private boolean closed;
@@ -74,6 +77,7 @@ public final class Session {
       Lane lane,
       Clock clock,
       Admission admission,
+      ReplyBursts bursts,
       StartQueue starts,
       Referrals referrals,
       Resolver resolver,
@@ -85,6 +89,7 @@ public final class Session {
     this.lane = lane;
     this.clock = clock;
     this.admission = admission;
+    this.bursts = bursts;
     this.referrals = referrals;
     this.resolver = resolver;
     this.transactions = transactions;
@@ -104,7 +109,7 @@ public final class Session {
 
   /** As the other, for an encoded batch. A malformed one is refused whole. */
   public void receive(byte[] frame, Runnable started) {
-    receive(Protos.parseClients(Requests.parser(), frame), started);
+    receive(RequestParser.parse(frame), started);
   }
 
   /** Runs the task once all the requests have started, which new ones may have to wait for. */
@@ -123,7 +128,8 @@ public final class Session {
     if (requests.getRequestsCount() == 0) {
       greet();
     } else {
-      Pace.Urgency urgency = requests.getPatient() ? Pace.Urgency.PATIENT : Pace.Urgency.HURRIED;
+      patient = requests.getPatient();
+      Pace.Urgency urgency = patient ? Pace.Urgency.PATIENT : Pace.Urgency.HURRIED;
       lane.pace().noteClient(urgency, requests.getRequestsCount());
     }
     for (int i = 0; i < requests.getRequestsCount(); i++) {
@@ -197,6 +203,9 @@ public final class Session {
 
     void start() {
       inFlight++;
+      if (request.hasCommit()) {
+        bursts.commitBegan();
+      }
       admission.beginRequest();
       if (request.hasResolve()) {
         lane.start(this::resolve).onDone(done -> answer(done.failure()));
@@ -241,8 +250,17 @@ public final class Session {
 
     private void answer(@Nullable Failure failure) {
       inFlight--;
+      if (request.hasCommit()) {
+        bursts.commitAnswered();
+      }
       admission.endRequest();
-      send(failure == null ? reply : ReplyDraft.of(request.getId(), referrals.explain(failure)));
+      if (failure != null) {
+        send(ReplyDraft.of(request.getId(), referrals.explain(failure)));
+      } else if (request.getLast() && request.hasGet()) {
+        sendWithBurst(reply);
+      } else {
+        send(reply);
+      }
     }
   }
 
@@ -310,6 +328,26 @@ public final class Session {
     if (outgoing.size() >= BATCH_BYTES) {
       flush();
     } else {
+      greet();
+    }
+  }
+
+  /** For the answer that ends a transaction, so that no transaction waits more than once. */
+  private void sendWithBurst(ReplyDraft reply) {
+    if (!patient || flushDue || !bursts.isOneComing()) {
+      send(reply);
+      return;
+    }
+    outgoing.add(reply);
+    if (outgoing.size() >= WAITING_BYTES_MAX) {
+      flush();
+    } else if (outgoing.replies().size() == 1) {
+      bursts.join(this::sendWhatWaits);
+    }
+  }
+
+  private void sendWhatWaits() {
+    if (!outgoing.replies().isEmpty()) {
       greet();
     }
   }

@@ -31,6 +31,7 @@ public final class Sessions {
   private final HeapBudget heap;
   private final QueryEngine.Factory queries;
   private final Admission admission = new Admission();
+  private final ReplyBursts bursts;
   private final StartQueue starts;
   private final Set<Session> open = new LinkedHashSet<>();
   private final Tabs tabs;
@@ -55,6 +56,7 @@ public final class Sessions {
     this.heap = heap;
     this.queries = queries;
     this.starts = starts;
+    bursts = new ReplyBursts(lane);
     tabs =
         new Tabs(
             lane,
@@ -94,6 +96,7 @@ public final class Sessions {
             lane,
             clock,
             admission,
+            bursts,
             starts,
             referrals,
             resolver,

@@ -41,7 +41,6 @@ final class LayerRows {
   /** Stands for a row that was too long to keep, so that reading it is not tried again. */
   private static final byte[] TOO_LONG = {};
 
-
   /** A row that takes more steps through the store is loaded by a worker. */
   private static final int LANE_STEPS_MAX = 4096;
 
