@@ -38,4 +38,55 @@ and took that back: it only renames the failure to `Conflict`, and it had [been 
 
 **Wrong guess: the queue was all of it.** Even with one reader at a time, 2% were retried. A reader of two hot entities gave back the lease that it had just queued for, in order to queue for the other.
 
-**Not built.** A read could declare that it will write, as `SELECT FOR UPDATE` does. Mere readers would then never cause a retry, which is the way to get well under twice. It changes both clients' interfaces, and helps only programs that use it.
+## Predicting who writes
+
+**Problem.** On 600 nodes the strong p99 was 6 s in calm periods. The test above had missed it, because only its clients were far away. With 10 ms between all parties,
+a quarter of the transactions took over 2 s, and 9% were refused.
+
+**Where the entity's time goes**, in round trips, when the gateway is not its leader:
+
+| Step | Round trips |
+| --- | --- |
+| The grant reaches the gateway, which reads again. Meanwhile the weak edits that waited are replicated | 1.5 |
+| To the client and back | 1 |
+| Prepare, replication, answer and decision | 2.5 |
+| The same for those who share the lease, before the writer may prepare | 0 to 3 |
+
+The hottest of 24 million entities gets 10 writers a second, so it is full at a round trip of 12 to 20 ms. No design takes that to 60 ms: the value must travel to each writer's client
+and back, which is two round trips through a gateway, or 1.25 s in each second.
+
+Below that limit the time went to three faults. Sharers that both wrote ran again, and so came twice. A wait of 10 ms was taken for a deadlock, although an ordinary holder needed 40.
+And a lease of 100 ms ended before its commit arrived.
+
+**Choice.** The gateway predicts for each entity of a read whether it will be written, as processors predict read-modify-write sequences, and tells the leader how long such transactions take.
+That replaces the leader's memory of each entity's readers. A program that cannot be predicted is treated as before. Nothing changes in the clients.
+
+One seed of 30 s each, with 3,000 transfers. Draws are from 400,000 entities, whose hottest gets 13 writers a second.
+
+| Round trip to clients; between nodes | Before: p75; p99; retried; refused | After |
+| --- | --- | --- |
+| 20; 1 | 50; 108; 30; 0 | 49; 90; 13; 0 |
+| 40; 1 | 127; 345; 195; 0 | 102; 292; 18; 0 |
+| 60; 1 | 415; 3,807; 635; 0 | 177; 2,156; 31; 0 |
+| 5; 5 | 62; 335; 117; 0 | 49; 190; 13; 0 |
+| 10; 10 | 2,023; 9,051; 754; 279 | 175; 4,930; 39; 27 |
+| 20; 20 | 4,944; 11,003; 967; 681 | 1,799; 5,360; 94; 379 |
+
+With 24 million entities, on eight seeds, the p99 at "20; 1" is 72 to 87 ms, or 1.5 to 1.9 times the uniform one. At "10; 10" it is 0.3 to 2 s, and nobody is refused.
+
+**Cost.** Weak edits of the eight hottest entities wait for longer rounds: their p99 rose from 103 to 118 ms at "40; 1", and from 394 to 538 at "20; 20". It was the same at "20; 1".
+
+| Deadlock after; lease, in usual times | p99 and retries at "20; 1" | Refused at "10; 10" | Edit p99 there |
+| --- | --- | --- | --- |
+| 1; 6 | 98, 17 | 68 | 215 |
+| **2; 6** | 90, 13 | 27 | 198 |
+| 2; 12 | 96, 12 | 62 | 368 |
+| 4; 12 | 93, 22 | 159 | 407 |
+
+**A fault on the way.** A transaction that was refused in the queue counted as one that had only read. So under overload writers came to share, and retries rose fourfold. A failed read now teaches nothing.
+
+| Not built | Why |
+| --- | --- |
+| A read declares that it will write, as in `SELECT FOR UPDATE` | It helps only programs that use it |
+| The next writer reads a value that is not yet durable | It saves up to three round trips, but shows a program data that may be lost, or half of a commit |
+| A commit bounds its stamp in advance, so that its read locks end by time | The bound must cover the tail of the network's delay. Where that is seven times the median, waiting for the decision is quicker |

@@ -137,7 +137,7 @@ final class CommitLoop implements AutoCloseable {
         work,
         () -> {
           Claim queued = shell.getClaim().toBuilder().setRetries(retries).build();
-          return snapshots.strong(layers, queued, shell.getAfter(), false);
+          return snapshots.forEdits(layers, queued, shell.getAfter());
         });
   }
 
@@ -170,7 +170,7 @@ final class CommitLoop implements AutoCloseable {
     request.setAfter(Longs.max(shell.getAfter(), snapshot.stamp(), basis.stamp()));
     basis.addTo(request);
     if (snapshot instanceof StrongSnapshot strong && strong.stamp() != 0) {
-      request.addReads(strong.reads());
+      strong.addTo(request);
     }
     return request;
   }

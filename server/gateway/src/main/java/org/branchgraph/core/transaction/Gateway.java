@@ -26,6 +26,7 @@ import org.branchgraph.core.transaction.session.Referrals;
 import org.branchgraph.core.transaction.session.Sessions;
 import org.branchgraph.core.transaction.session.TimeChecks;
 import org.branchgraph.core.transaction.snapshot.Fallbacks;
+import org.branchgraph.core.transaction.snapshot.Habits;
 import org.branchgraph.core.transaction.snapshot.RollCall;
 import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
 import org.branchgraph.core.transaction.snapshot.SnapshotFloor;
@@ -81,7 +82,8 @@ public final class Gateway {
                 views,
                 router,
                 fallbacks,
-                new RollCall(fallbacks, clock)),
+                new RollCall(fallbacks, clock),
+                new Habits()),
             new Committer.Factory(
                 router,
                 clock,

@@ -38,6 +38,7 @@ public final class SimNetwork {
   private double lossChance;
   private double delayChance;
   private long delayMillisMax;
+  private long roundTripNanos;
 
   SimNetwork(World world) {
     this.world = world;
@@ -70,6 +71,11 @@ public final class SimNetwork {
   public void setDelay(double chance, long millisMax) {
     delayChance = chance;
     delayMillisMax = millisMax;
+  }
+
+  /** Sets all hosts so far apart. Each way then varies by half of its mean. */
+  public void setRoundTripMillis(long millis) {
+    roundTripNanos = millis * MILLISECOND;
   }
 
   /** Ends every cut, loss and delay. Taps stay. */
@@ -182,6 +188,12 @@ public final class SimNetwork {
 
   long travelNanos() {
     long held = world.chance(delayChance) ? world.random().nextLong(delayMillisMax + 1) : 0;
-    return held * MILLISECOND + world.random().nextLong(50 * MICROSECOND, 700 * MICROSECOND);
+    long distance =
+        roundTripNanos == 0
+            ? 0
+            : world.random().nextLong(roundTripNanos / 4, roundTripNanos * 3 / 4);
+    return held * MILLISECOND
+        + distance
+        + world.random().nextLong(50 * MICROSECOND, 700 * MICROSECOND);
   }
 }

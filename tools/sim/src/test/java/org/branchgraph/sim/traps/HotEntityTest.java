@@ -31,6 +31,8 @@ class HotEntityTest {
   /** Draws are as from so many entities. The cold ones stand in for each other. */
   private static final double DRAWN_FROM = 400_000;
 
+  private static final double FULL_BASIN = 24_000_000;
+
   /** Edits of the others hardly ever meet a transfer, and are left out. */
   private static final int EDITED = 8;
 
@@ -46,10 +48,38 @@ class HotEntityTest {
           Load skewed = new Load(world, main, 20, true).play();
 
           assertThat(skewed.refusals).isZero();
-          assertThat(skewed.conflicts).isLessThan(skewed.transfers.size() / 40);
+          assertThat(skewed.conflicts).isLessThan(skewed.transfers.size() / 100);
           assertThat(percentile(skewed.transfers, 99))
-              .isLessThan(percentile(uniform.transfers, 99) * 11 / 4);
+              .isLessThan(percentile(uniform.transfers, 99) * 9 / 4);
           assertThat(percentile(skewed.edits, 99)).isLessThan(60);
+        });
+  }
+
+  @Test
+  void onTheFullBasinSkewDoesNotDoubleTheSlowestTransfers() {
+    Seeds.run(
+        2,
+        world -> {
+          SimBranch main = start(world);
+          Load uniform = new Load(world, main, 20, false).play();
+          Load skewed = new Load(world, main, 20, true).onFullBasin().play();
+          assertThat(skewed.refusals).isZero();
+          assertThat(percentile(skewed.transfers, 99))
+              .isLessThan(2 * percentile(uniform.transfers, 99));
+        });
+  }
+
+  @Test
+  void nodesThatAreAsFarApartAsTheirClientsRefuseNobody() {
+    Seeds.run(
+        2,
+        world -> {
+          SimBranch main = start(world);
+          world.network().setRoundTripMillis(10);
+          Load load = new Load(world, main, 10, true).onFullBasin().play();
+          assertThat(load.refusals).isZero();
+          assertThat(load.conflicts).isLessThan(load.transfers.size() / 40);
+          assertThat(percentile(load.transfers, 75)).isLessThan(200);
         });
   }
 
@@ -112,12 +142,18 @@ class HotEntityTest {
     private final SimBranch main;
     private final long roundTripMillis;
     private final boolean skewed;
+    private double drawnFrom = DRAWN_FROM;
 
     Load(World world, SimBranch main, long roundTripMillis, boolean skewed) {
       this.world = world;
       this.main = main;
       this.roundTripMillis = roundTripMillis;
       this.skewed = skewed;
+    }
+
+    Load onFullBasin() {
+      drawnFrom = FULL_BASIN;
+      return this;
     }
 
     Load play() {
@@ -141,14 +177,18 @@ class HotEntityTest {
       if (!skewed) {
         return world.random().nextInt(ENTITIES);
       }
-      int rank = (int) (0.7 * Math.pow(DRAWN_FROM, world.random().nextDouble()) - 0.7);
+      int rank = (int) (0.7 * Math.pow(drawnFrom, world.random().nextDouble()) - 0.7);
       return rank < ENTITIES ? rank : world.random().nextInt(ENTITIES / 4, ENTITIES);
     }
 
     private void edit(String id) {
       SimTransaction tx = main.weak();
       tx.set(id, Map.of("level", world.millis()));
-      fromAfar(tx::commit);
+      try {
+        fromAfar(tx::commit);
+      } catch (ClientError error) {
+        refusals++;
+      }
     }
 
     private void copy(String from, String to) {

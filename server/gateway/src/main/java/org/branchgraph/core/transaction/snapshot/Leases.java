@@ -2,20 +2,28 @@ package org.branchgraph.core.transaction.snapshot;
 
 import static org.branchgraph.core.runtime.Failure.Kind.CONTENDED;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.Claims;
+import org.branchgraph.core.shard.CommitRequestOrBuilder;
 import org.branchgraph.core.shard.Contention;
 import org.branchgraph.core.shard.LayerPages;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StrongRead;
 import org.branchgraph.core.shard.TurnRequest;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.commit.Participants;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One strong transaction's leases on busy entities. A read takes those that are free, and is turned
@@ -29,9 +37,24 @@ final class Leases {
   /** Shorter than the wait for an answer, so that a queue is never taken for a dead node. */
   private static final long ASK_MILLIS = 500;
 
+  /** Then one that may write shares too. Other values are in journal/design/shared-leases.md. */
+  private static final long SHARE_AFTER_MILLIS = 30;
+
+  private static final int STUDIED_WRITES_MAX = 1024;
+
   private final Router router;
   private final int layer;
-  private final Claim claim;
+  private final Habits habits;
+  private Claim claim;
+  private Habits.@Nullable Habit habit;
+
+  /** The hashes of the first entities that it has read, in that order. */
+  private final LongList entities = new LongArrayList();
+
+  private long lastReadNanos;
+
+  /** If it ends so, it has failed, and what it would have written is unknown. */
+  private boolean inMidRead;
 
   /** Where it may have a lease. */
   private final Set<Span> held = new LinkedHashSet<>(0);
@@ -39,10 +62,66 @@ final class Leases {
   /** It has read under a lease or has queued for it, and so does not give that back. */
   private boolean inUse;
 
-  Leases(Router router, int layer, Claim claim) {
+  Leases(Router router, int layer, Claim claim, Habits habits) {
     this.router = router;
+    this.habits = habits;
     this.layer = layer;
     this.claim = claim;
+  }
+
+  Claim claim() {
+    return claim;
+  }
+
+  /** Has a read of these spans ask for leases. */
+  void claimFor(StrongRead.Builder read, List<Span> spans) {
+    if (habit == null) {
+      habit = habits.of(spans.size());
+      claim = claim.toBuilder().setUsualMillis(habit.usualMillis()).build();
+    }
+    inMidRead = true;
+    lastReadNanos = router.lane().nanos();
+    read.setClaim(claim).clearShared();
+    for (Span span : spans.subList(0, Math.min(spans.size(), Habits.ENTITIES_MAX))) {
+      if (span.isWithinEntity()) {
+        if (entities.size() < Habits.ENTITIES_MAX && !entities.contains(span.hash())) {
+          entities.add(span.hash());
+        }
+        if (intentFor(span) == Habits.Intent.READS) {
+          read.addShared(span.hash());
+        }
+      }
+    }
+  }
+
+  private Habits.Intent intentFor(Span span) {
+    Habits.Intent usual =
+        Invariants.present(habit, "a read").intentFor(entities.indexOf(span.hash()));
+    // A retry has probably just lost the entity to one that it shared it with.
+    return usual == Habits.Intent.UNSURE && claim.getRetries() > 0 ? Habits.Intent.WRITES : usual;
+  }
+
+  /** Learns from the transaction, once. The commit is empty if there is none. */
+  void noteEnd(CommitRequestOrBuilder commit) {
+    if (habit == null || inMidRead || entities.isEmpty()) {
+      return;
+    }
+    if (commit.getRecordCount() + commit.getOperationsCount() <= STUDIED_WRITES_MAX) {
+      LongList written = new LongArrayList();
+      for (PageCursor write = PageCursor.of(commit.getRecords()); write.valid(); write.next()) {
+        if (write.part().isOwned()) {
+          written.add(write.hash());
+        }
+      }
+      commit.getOperationsList().forEach(each -> written.add(Keys.hash(each.getKey())));
+      habit.noteWrites(entities, written);
+      habit.noteMillis((router.lane().nanos() - lastReadNanos) / 1_000_000);
+    }
+    entities.clear();
+  }
+
+  void noteAnswered() {
+    inMidRead = false;
   }
 
   void noteRead(List<Span> spans, LayerPages reply) {
@@ -74,8 +153,14 @@ final class Leases {
             .setClaim(claim)
             .setHolding(keeps);
     Deadline patience = deadline.within(deadline.millisLeft() / 2);
-    while (!patience.passed()) {
-      request.setWaitMillis((int) Math.min(ASK_MILLIS, patience.millisLeft()));
+    for (int asked = 0; !patience.passed(); asked++) {
+      Habits.Intent intent = intentFor(contended);
+      boolean sharesLater = intent == Habits.Intent.UNSURE && asked == 0 && !keeps;
+      boolean mayChange = sharesLater || Invariants.present(habit, "a read").isNew();
+      long millis = mayChange ? Math.min(SHARE_AFTER_MILLIS * (asked + 1), ASK_MILLIS) : ASK_MILLIS;
+      request
+          .setShared(intent != Habits.Intent.WRITES && !sharesLater)
+          .setWaitMillis((int) Math.min(millis, patience.millisLeft()));
       long stamp = ask(contended.position(layer), request.build(), deadline);
       if (stamp != 0) {
         inUse = true;

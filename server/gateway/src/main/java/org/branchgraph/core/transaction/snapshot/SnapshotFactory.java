@@ -19,7 +19,8 @@ public record SnapshotFactory(
     Views views,
     Router router,
     Fallbacks fallbacks,
-    RollCall rollCall) {
+    RollCall rollCall,
+    Habits habits) {
 
   /** For the past, or a mirror. */
   public static boolean isFixed(Branch branch, Begin begin) {
@@ -40,7 +41,13 @@ public record SnapshotFactory(
   }
 
   public StrongSnapshot strong(BranchReader layers, Claim claim, long after, boolean collector) {
-    return new StrongSnapshot(layers, clock, floor, views, router, claim, after, collector);
+    return new StrongSnapshot(layers, clock, floor, views, router, habits, claim, after, collector);
+  }
+
+  /** For what edits depend on, which they write whatever the programs' habits. */
+  public StrongSnapshot forEdits(BranchReader layers, Claim claim, long after) {
+    return new StrongSnapshot(
+        layers, clock, floor, views, router, new Habits(), claim, after, false);
   }
 
   private View mirrorView(Branch mirror, long after, Deadline deadline) {

@@ -15,6 +15,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Contention;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
@@ -79,6 +80,7 @@ public final class StrongSnapshot implements Snapshot {
       SnapshotFloor floor,
       Views views,
       Router router,
+      Habits habits,
       Claim claim,
       long after,
       boolean collector) {
@@ -90,7 +92,7 @@ public final class StrongSnapshot implements Snapshot {
     this.floor = floor;
     this.views = views;
     this.router = router;
-    leases = new Leases(router, layers.branch().getId(), claim);
+    leases = new Leases(router, layers.branch().getId(), claim, habits);
   }
 
   /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
@@ -124,6 +126,7 @@ public final class StrongSnapshot implements Snapshot {
     oldest = first ? stamp : oldest;
     List<Page> pages = inherited.under(reply.pages());
     remember(spans, pages);
+    leases.noteAnswered();
     return pages;
   }
 
@@ -172,10 +175,15 @@ public final class StrongSnapshot implements Snapshot {
 
   private LayerPages readLeased(
       GetRequest.Builder request, List<Span> spans, long lowest, Deadline deadline) {
-    StrongRead.Builder strong = StrongRead.newBuilder().setConfirm(!fresh).setClaim(claim);
+    StrongRead.Builder strong = StrongRead.newBuilder().setConfirm(!fresh);
     request.setFreshness(Freshness.LATEST);
     long least = lowest;
-    for (int queueings = 1; ; queueings++) {
+    for (int queueings = 0; ; queueings++) {
+      if (queueings < QUEUEINGS_MAX) {
+        leases.claimFor(strong, spans);
+      } else {
+        strong.clearClaim();
+      }
       if (stamp == 0 && layers.isWide()) {
         // With no floor in common, the shards' answers might hold at no one stamp.
         request.setStamp(Math.max(least, clock.now()));
@@ -189,9 +197,6 @@ public final class StrongSnapshot implements Snapshot {
       }
       strong.setTurnedBack(contention);
       least = Math.max(least, leases.queue(contention, spans, deadline));
-      if (queueings == QUEUEINGS_MAX) {
-        strong.clearClaim();
-      }
     }
   }
 
@@ -237,7 +242,14 @@ public final class StrongSnapshot implements Snapshot {
         .spawn(() -> router.leaderCall(shard, ShardCalls.REFRESH, request, deadline));
   }
 
+  /** Has the commit check what was read. It may wait. */
+  public void addTo(CommitRequest.Builder commit) {
+    commit.addReads(reads()).setClaim(leases.claim());
+    leases.noteEnd(commit);
+  }
+
   public void releaseLeases() {
+    leases.noteEnd(CommitRequest.getDefaultInstance());
     leases.release();
   }
 

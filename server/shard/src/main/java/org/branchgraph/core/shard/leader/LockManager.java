@@ -17,20 +17,20 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.Claims;
 import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.TurnRequest;
 import org.branchgraph.core.shard.state.Footprint;
 import org.branchgraph.core.shard.state.Locks;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides who gets a leader's locks next. Each entity has one queue: commits first, since they keep
- * it only for a moment, then readers that hold a lease elsewhere, then the others, each kind oldest
- * first. A request that holds locks and has waited for a while may be in a deadlock, and then the
- * younger side gives way: a lease is revoked, and a prepare aborts.
+ * it only for a moment, then readers that share it, then those that hold a lease elsewhere, then
+ * the others, each kind oldest first. A request that holds locks and has waited for a while may be
+ * in a deadlock, and then the younger side gives way: a lease is revoked, and a prepare aborts.
  *
- * <p>A reader normally has an entity to itself, because of two that share it and both write it, one
- * must run again. That costs more than a short wait, and less than a long one. So those who have
- * waited long, or who hold up another entity meanwhile, share it, unless its readers all tend to
- * write it. A commit that writes the entity waits for all of them, so those that only read it pass.
+ * <p>Of two readers that both go on to write the entity, one must run again. So a busy entity is
+ * leased in rounds: to one reader that means to write it, together with all that do not. The
+ * writer's commit waits for theirs. However long the writers' queue, the others wait one round.
  */
 public final class LockManager {
   /** Several round trips on a busy network: a lease that ends early costs a retry. */
@@ -41,11 +41,15 @@ public final class LockManager {
   /** About as long as an ordinary holder keeps its locks. */
   private static final long DEADLOCK_MILLIS = 10;
 
+  /** A lease lasts so many times what its owner usually needs, if that is longer. */
+  private static final long LEASE_TIMES_USUAL = 6;
+
   /** See journal/design/shared-leases.md for what other values gave. */
-  private static final long SHARE_AFTER_MILLIS = 30;
+  private static final long DEADLOCK_TIMES_USUAL = 2;
 
   private enum Kind {
     COMMIT,
+    SHARING_READER,
     HOLDING_READER,
     READER
   }
@@ -79,7 +83,6 @@ public final class LockManager {
   private final Locks locks;
   private final Proposer proposer;
   private final Long2ObjectMap<NavigableSet<Request>> queues = new Long2ObjectOpenHashMap<>();
-  private final ReaderHabits habits = new ReaderHabits();
   private long requests;
 
   LockManager(Lane lane, Locks locks, Proposer proposer) {
@@ -116,49 +119,47 @@ public final class LockManager {
   }
 
   /** Whether a reader of the one entity could have a lease without waiting. */
-  boolean isFree(Footprint read, Claim claim) {
-    return leaseOf(claim, read.position(0)) != null
-        || (othersLease(read, claim) == null
-            && ahead(new Request(Kind.READER, claim, read, false)) == null);
+  boolean isFree(Footprint read, Claim claim, boolean shared) {
+    return leaseInTheWay(read, claim, shared) == null
+        && ahead(new Request(shared ? Kind.SHARING_READER : Kind.READER, claim, read, false))
+            == null;
   }
 
   /** Waits for a lease, and says whether it came in time. */
-  boolean awaitLease(Footprint read, Claim claim, boolean holding, Deadline patience) {
-    Request request = new Request(holding ? Kind.HOLDING_READER : Kind.READER, claim, read, false);
-    long position = read.position(0);
-    habits.noteQueue(position);
-    Deadline alone = lane.deadline(holding ? 0 : SHARE_AFTER_MILLIS);
-    boolean free = await(request, patience, () -> leaseInTheWay(position, claim, alone.passed()));
+  boolean awaitLease(Footprint read, TurnRequest turn, Deadline patience) {
+    Claim claim = turn.getClaim();
+    boolean shared = turn.getShared();
+    Kind kind =
+        shared ? Kind.SHARING_READER : turn.getHolding() ? Kind.HOLDING_READER : Kind.READER;
+    boolean free =
+        await(
+            new Request(kind, claim, read, false),
+            patience,
+            () -> leaseInTheWay(read, claim, shared));
     if (free) {
-      lease(read, claim);
+      lease(read, claim, shared);
     }
     return free;
   }
 
-  /** Two retries never share, since both have probably just tried to write the entity. */
-  private Locks.@Nullable Hold leaseInTheWay(long position, Claim claim, boolean wouldShare) {
-    if (leaseOf(claim, position) != null) {
-      return null;
-    }
-    boolean shares = wouldShare && habits.isWorthSharing(position);
-    return locks.first(
-        position, hold -> hold.isLease && (!shares || (isRetry(claim) && isRetry(hold.claim))));
-  }
-
-  private static boolean isRetry(@Nullable Claim claim) {
-    return claim != null && claim.getRetries() > 0;
+  Locks.@Nullable Hold leaseInTheWay(Footprint read, Claim claim, boolean shared) {
+    long position = read.position(0);
+    return shared || leaseOf(claim, position) != null
+        ? null
+        : locks.first(position, hold -> hold.isLease && !hold.isShared);
   }
 
   /** It must be the reader's turn. Reading it again does not make the lease longer. */
-  void lease(Footprint read, Claim claim) {
+  void lease(Footprint read, Claim claim, boolean shared) {
     long position = read.position(0);
     if (locks.first(
             position, hold -> hold.isLeaseOf(claim) && hold.footprint.readsAllOf(read, position))
         == null) {
       Locks.Hold lease = locks.lease(read, claim);
+      lease.isShared = shared;
+      long millis = LEASE_MILLIS << Math.min(claim.getRetries(), LEASE_DOUBLINGS_MAX);
       lane.schedule(
-          LEASE_MILLIS << Math.min(claim.getRetries(), LEASE_DOUBLINGS_MAX),
-          () -> end(lease, false));
+          Math.max(millis, LEASE_TIMES_USUAL * claim.getUsualMillis()), () -> locks.release(lease));
     }
   }
 
@@ -166,24 +167,13 @@ public final class LockManager {
     for (int i = 0; i < footprint.size() && locks.hasLeases(); i++) {
       long position = footprint.position(i);
       for (Locks.Hold own = leaseOf(claim, position); own != null; own = leaseOf(claim, position)) {
-        end(own, own.footprint.readsWritesOf(footprint, position));
+        locks.release(own);
       }
-    }
-  }
-
-  private void end(Locks.Hold lease, boolean wrote) {
-    if (!lease.released.isDone()) {
-      habits.noteEnd(lease.footprint.position(0), wrote);
-      locks.release(lease);
     }
   }
 
   Locks.@Nullable Hold leaseOf(Claim claim, long position) {
     return locks.first(position, hold -> hold.isLeaseOf(claim));
-  }
-
-  Locks.@Nullable Hold othersLease(Footprint read, Claim claim) {
-    return locks.first(read.position(0), hold -> hold.isLease && !hold.isLeaseOf(claim));
   }
 
   private boolean await(
@@ -200,7 +190,7 @@ public final class LockManager {
         } else if (hold != null && endsTie(request, hold)) {
           continue;
         } else if (suspicion == null) {
-          suspicion = holdsLocks(request) ? patience.within(DEADLOCK_MILLIS) : patience;
+          suspicion = holdsLocks(request) ? patience.within(ordinaryMillis(hold)) : patience;
         } else if (suspicion.passed() && revokesOrAborts(request, hold, ahead)) {
           continue;
         }
@@ -218,6 +208,12 @@ public final class LockManager {
     }
   }
 
+  /** A wait for this hold that is no longer is no sign of a deadlock. */
+  private static long ordinaryMillis(Locks.@Nullable Hold hold) {
+    long usual = hold == null || hold.claim == null ? 0 : hold.claim.getUsualMillis();
+    return Math.max(DEADLOCK_MILLIS, DEADLOCK_TIMES_USUAL * usual);
+  }
+
   /** Two who share an entity and both write it are in a deadlock for certain. */
   private boolean endsTie(Request request, Locks.Hold theirs) {
     if (request.kind != Kind.COMMIT || !theirs.isLease) {
@@ -230,7 +226,7 @@ public final class LockManager {
         break;
       } else if (theirs.isLeaseOf(other.claim)
           && own.footprint.readsWritesOf(other.footprint, position)) {
-        end(Claims.OLDEST_FIRST.compare(request.claim, other.claim) < 0 ? theirs : own, true);
+        locks.release(Claims.OLDEST_FIRST.compare(request.claim, other.claim) < 0 ? theirs : own);
         return true;
       }
     }
@@ -290,8 +286,9 @@ public final class LockManager {
       NavigableSet<Request> queue = queues.get(position);
       if (queue != null && leaseOf(request.claim, position) == null) {
         for (Request other : queue.headSet(request, false).descendingSet()) {
-          if (other.kind != Kind.COMMIT
-              || request.footprint.competesWith(other.footprint, position)) {
+          if (other.kind == Kind.COMMIT
+              ? request.footprint.competesWith(other.footprint, position)
+              : other.kind != Kind.SHARING_READER) {
             return other;
           }
         }

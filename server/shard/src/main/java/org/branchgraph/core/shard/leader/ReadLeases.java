@@ -73,8 +73,7 @@ public final class ReadLeases {
     Span span = Span.of(request.getReads().getSpans(0));
     replica.requireHolds(span.position(layer));
     Deadline patience = replica.lane.deadline(request.getWaitMillis());
-    if (!manager.awaitLease(
-        Footprint.ofLease(layer, span), request.getClaim(), request.getHolding(), patience)) {
+    if (!manager.awaitLease(Footprint.ofLease(layer, span), request, patience)) {
       return Stamped.getDefaultInstance();
     }
     awaitWriters(span);
@@ -102,8 +101,9 @@ public final class ReadLeases {
         // Before any look at the cache, which must hold only this shard's rows.
         replica.requireHolds(position);
         Footprint footprint = Footprint.ofLease(layer, span);
-        if (!manager.isFree(footprint, claim)) {
-          Locks.Hold lease = manager.othersLease(footprint, claim);
+        boolean shared = read.getSharedList().contains(span.hash());
+        if (!manager.isFree(footprint, claim, shared)) {
+          Locks.Hold lease = manager.leaseInTheWay(footprint, claim, shared);
           Claim holder = lease == null || lease.claim == null ? claim : lease.claim;
           return Contention.newBuilder().setSpan(span.toMessage()).setHolder(holder).build();
         } else if (claim.getRetries() != 0
@@ -113,7 +113,10 @@ public final class ReadLeases {
         }
       }
     }
-    leased.forEach(span -> manager.lease(Footprint.ofLease(layer, span), claim));
+    leased.forEach(
+        span ->
+            manager.lease(
+                Footprint.ofLease(layer, span), claim, read.getSharedList().contains(span.hash())));
     return null;
   }
 

@@ -32,6 +32,9 @@ public final class Locks {
     public final boolean isLease;
     public final Promise<Done> released = new Promise<>();
 
+    /** A lease whose owner does not mean to write the entity. */
+    public boolean isShared;
+
     /** The commit's own stamp, once this leader knows it; else 0. */
     public long committedAt;
 
