@@ -8,7 +8,7 @@ with db.branch("main").transaction("strong") as tx:
     tx.link("root", "contains", "reach/1")
 """
 
-from branchgraph._activity import Activity, Usage
+from branchgraph._activity import Activity, Quota, Usage
 from branchgraph._branch import Branch
 from branchgraph._compare import (
     Digest,
@@ -32,6 +32,7 @@ from branchgraph._errors import (
     InvalidArgument,
     NotFound,
     OutcomeUnknown,
+    QuotaExceeded,
     StillLinked,
     Unavailable,
 )
@@ -65,6 +66,8 @@ __all__ = [
     "NotFound",
     "OutcomeUnknown",
     "Path",
+    "Quota",
+    "QuotaExceeded",
     "Result",
     "Revision",
     "Row",

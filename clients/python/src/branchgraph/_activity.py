@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 from branchgraph import _values
 from branchgraph._nodes import Nodes
 from branchgraph.v1 import activity_pb2 as pb
+from branchgraph.v1 import settings_pb2
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,32 @@ class Usage:
     reads: int
     commits: int
     bytes: int
+
+
+@dataclass(frozen=True)
+class Quota:
+    """A user's limits, None where there is none, and what counts against them."""
+
+    user: str | None
+    """None for the default."""
+    branches: int | None
+    bytes: int | None
+    branches_used: int
+    bytes_used: int
+
+
+def quotas(nodes: Nodes) -> list[Quota]:
+    request = settings_pb2.ListQuotasRequest()
+    return [
+        Quota(
+            each.user or None,
+            each.branches if each.HasField("branches") else None,
+            each.bytes if each.HasField("bytes") else None,
+            each.branches_used,
+            each.bytes_used,
+        )
+        for each in nodes.call("Settings/ListQuotas", request, settings_pb2.QuotaList).quotas
+    ]
 
 
 def find(nodes: Nodes, call: str, id: str | None, user: str | None) -> list[Activity]:

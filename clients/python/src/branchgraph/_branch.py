@@ -23,10 +23,12 @@ from branchgraph._query import Parameters, Result
 from branchgraph._transaction import Transaction
 from branchgraph._values import text
 from branchgraph.v1 import branches_pb2 as pb
+from branchgraph.v1.cluster_pb2 import Accepted
 from branchgraph.v1.commits_pb2 import CommitInfo, LogRequest
 from branchgraph.v1.compare_pb2 import Snapshot
 from branchgraph.v1.frames_pb2 import Frame
 from branchgraph.v1.merge_pb2 import CommitRange, MergeRequest
+from branchgraph.v1.settings_pb2 import SetRetentionRequest
 from branchgraph.v1.transactions_pb2 import Begin, Request
 
 T = TypeVar("T")
@@ -230,6 +232,12 @@ class Branch:
         """Has the branch deleted this many seconds from now, or never."""
         request = pb.AlterBranchRequest(name=self._ref, ttl_millis=_values.ttl_millis(ttl))
         _changes.make(self._nodes, "Branches/AlterBranch", request, pb.BranchInfo)
+
+    def set_retention(self, retention: _values.Span | None) -> None:
+        """For admins: keeps this branch's past for longer. None returns to the cluster's time."""
+        millis = 0 if retention is None else _values.span_millis("retention", retention)
+        request = SetRetentionRequest(branch=self._ref, millis=millis)
+        _changes.make(self._nodes, "Settings/SetRetention", request, Accepted)
 
     def protect(self, writers: Iterable[str]) -> None:
         """Lets only these users write the branch. An empty list lifts the protection."""

@@ -4,12 +4,13 @@ import os
 import weakref
 from collections.abc import Iterable
 from fnmatch import fnmatchcase
+from types import EllipsisType
 from typing import Any
 
 from google.protobuf.message import Message
 
 from branchgraph import _activity, _changes, _compare, _config, _query, _values
-from branchgraph._activity import Activity, Usage
+from branchgraph._activity import Activity, Quota, Usage
 from branchgraph._branch import Branch, Isolation, When
 from branchgraph._channel import require_unforked
 from branchgraph._compare import Row
@@ -20,6 +21,8 @@ from branchgraph._nodes import Attempts, Nodes
 from branchgraph._query import Parameters, Result
 from branchgraph._session import M
 from branchgraph.v1 import branches_pb2 as pb
+from branchgraph.v1 import settings_pb2
+from branchgraph.v1.cluster_pb2 import Accepted
 
 
 def connect(
@@ -88,6 +91,14 @@ class Database:
     def delete_branch(self, name: str) -> None:
         """Deletes a branch and frees its name. Its forks are unharmed."""
         self.call("Branches/DeleteBranch", _named(name), pb.BranchInfo)
+
+    def delete_branches(self, branches: Iterable[str | Branch]) -> None:
+        """Deletes up to 20,000 branches, all or none. Those that are gone already are no error."""
+        if isinstance(branches, str):
+            raise _values.refusal("branches", branches, "a list of names or branches")
+        names = (at._on(self._nodes)._ref if isinstance(at, Branch) else at for at in branches)
+        request = pb.DeleteBranchesRequest(names=_values.texts("the branches", names))
+        self.call("Branches/DeleteBranches", request, pb.DeletedBranches)
 
     def undelete_branch(self, name: str) -> Branch:
         """Brings back the most recently deleted branch of this name, within retention."""
@@ -182,6 +193,35 @@ class Database:
     def slow(self, since: _values.Span = "12h") -> list[Activity]:
         """The slowest requests of the last so long."""
         return _activity.activities(_activity.past(self._nodes, since).slowest)
+
+    def set_quota(
+        self,
+        user: str | None,
+        *,
+        branches: int | EllipsisType | None = ...,
+        bytes: int | EllipsisType | None = ...,
+    ) -> None:
+        """For admins: limits a user, or with None all others. A limit of None is removed."""
+        request = settings_pb2.SetQuotaRequest(user=_values.text("the user", user or ""))
+        for name, limit in (("branches", branches), ("bytes", bytes)):
+            if limit is None:
+                setattr(request, name, -1)
+            elif isinstance(limit, int) and 0 <= limit <= _values.INTEGER_MAX:
+                setattr(request, name, limit)
+            elif limit is not ...:
+                raise _values.refusal(name, limit, "a whole number from 0, or None")
+        self.call("Settings/SetQuota", request, Accepted)
+
+    def quotas(self) -> list[Quota]:
+        """For admins: the default, and each user who has a quota or a branch."""
+        return _activity.quotas(self._nodes)
+
+    def set_retention(self, retention: _values.Span) -> None:
+        """For admins: changes how long the cluster keeps the past."""
+        millis = _values.span_millis("retention", retention)
+        self.call(
+            "Settings/SetRetention", settings_pb2.SetRetentionRequest(millis=millis), Accepted
+        )
 
     def call(
         self, method: str, request: Message, reply: type[M], timeout: float | None = None

@@ -108,6 +108,10 @@ class Denied(Error):
     """The token is missing, revoked, or does not allow this."""
 
 
+class QuotaExceeded(Denied):
+    """A user owns too many branches, or they store too much. Deleting always works."""
+
+
 _BY_CODE: dict[int, type[Error]] = {
     graph_pb2.CONFLICT: Conflict,
     graph_pb2.UNAVAILABLE: Unavailable,
@@ -119,6 +123,7 @@ _BY_CODE: dict[int, type[Error]] = {
     graph_pb2.EXPIRED: Expired,
     graph_pb2.INVALID_ARGUMENT: InvalidArgument,
     graph_pb2.DENIED: Denied,
+    graph_pb2.QUOTA_EXCEEDED: QuotaExceeded,
 }
 _CODE_BY_NAME = {
     value.name: value.number

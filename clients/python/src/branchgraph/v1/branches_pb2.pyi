@@ -26,7 +26,7 @@ class AlterBranchRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., ttl_millis: _Optional[int] = ..., writers: _Optional[_Union[AlterBranchRequest.Writers, _Mapping]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class BranchInfo(_message.Message):
-    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "unconfirmed", "writers"]
+    __slots__ = ["best_node", "expires_unix_millis", "forked_at", "generation", "id", "mirror", "name", "owner", "parent", "parent_id", "partners", "ref", "retention_millis", "unconfirmed", "writers"]
     BEST_NODE_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FORKED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +39,7 @@ class BranchInfo(_message.Message):
     PARENT_ID_FIELD_NUMBER: _ClassVar[int]
     PARTNERS_FIELD_NUMBER: _ClassVar[int]
     REF_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_MILLIS_FIELD_NUMBER: _ClassVar[int]
     UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     WRITERS_FIELD_NUMBER: _ClassVar[int]
     best_node: str
@@ -53,9 +54,10 @@ class BranchInfo(_message.Message):
     parent_id: int
     partners: _containers.RepeatedScalarFieldContainer[str]
     ref: str
+    retention_millis: int
     unconfirmed: bool
     writers: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ..., unconfirmed: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., parent: _Optional[str] = ..., forked_at: _Optional[int] = ..., mirror: bool = ..., best_node: _Optional[str] = ..., partners: _Optional[_Iterable[str]] = ..., writers: _Optional[_Iterable[str]] = ..., expires_unix_millis: _Optional[int] = ..., parent_id: _Optional[int] = ..., generation: _Optional[int] = ..., ref: _Optional[str] = ..., owner: _Optional[str] = ..., unconfirmed: bool = ..., retention_millis: _Optional[int] = ...) -> None: ...
 
 class BranchList(_message.Message):
     __slots__ = ["branches", "cursor"]
@@ -92,6 +94,33 @@ class BranchUsage(_message.Message):
     owner: str
     partial: bool
     def __init__(self, name: _Optional[str] = ..., owner: _Optional[str] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., last_write_unix_millis: _Optional[int] = ..., partial: bool = ..., commits: _Optional[int] = ...) -> None: ...
+
+class DeleteBranchesRequest(_message.Message):
+    __slots__ = ["names", "request_id", "skip_refused", "ticket"]
+    NAMES_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    SKIP_REFUSED_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
+    names: _containers.RepeatedScalarFieldContainer[str]
+    request_id: int
+    skip_refused: bool
+    ticket: _changes_pb2.Ticket
+    def __init__(self, names: _Optional[_Iterable[str]] = ..., skip_refused: bool = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
+
+class DeletedBranches(_message.Message):
+    __slots__ = ["count", "refused"]
+    class RefusedEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    count: int
+    refused: _containers.ScalarMap[str, str]
+    def __init__(self, count: _Optional[int] = ..., refused: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class FindStampRequest(_message.Message):
     __slots__ = ["branch", "when"]

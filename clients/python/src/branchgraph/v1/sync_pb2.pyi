@@ -232,7 +232,7 @@ class Manifest(_message.Message):
         pin: Manifest.Pin
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., pin: _Optional[_Union[Manifest.Pin, _Mapping]] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "pins", "rebased_at", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "pins", "rebased_at", "retention", "stamp", "writers"]
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         EARLIER_TAGS_FIELD_NUMBER: _ClassVar[int]
@@ -244,6 +244,7 @@ class Manifest(_message.Message):
         OWNER_FIELD_NUMBER: _ClassVar[int]
         PINS_FIELD_NUMBER: _ClassVar[int]
         REBASED_AT_FIELD_NUMBER: _ClassVar[int]
+        RETENTION_FIELD_NUMBER: _ClassVar[int]
         STAMP_FIELD_NUMBER: _ClassVar[int]
         WRITERS_FIELD_NUMBER: _ClassVar[int]
         bases: _containers.RepeatedCompositeFieldContainer[Manifest.Base]
@@ -257,9 +258,10 @@ class Manifest(_message.Message):
         owner: str
         pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
         rebased_at: int
+        retention: int
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., keeps_remains: bool = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ...) -> None: ...
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]

@@ -210,6 +210,11 @@ public final class Branch {
         .toList();
   }
 
+  /** For an admin: keeps this branch's past for longer. Zero returns to the cluster's retention. */
+  public void setRetention(Duration retention) {
+    database.setRetention(ref(), retention);
+  }
+
   /** Has the branch deleted this long from now, or never if it is zero. */
   public void setTimeToLive(Duration timeToLive) {
     alter(AlterBranchRequest.newBuilder().setTtlMillis(millis(timeToLive)));

@@ -59,6 +59,7 @@ public class BranchgraphException extends RuntimeException {
       case CONDITION_FAILED -> new ConditionFailedException(message);
       case EXPIRED -> new ExpiredException(message);
       case INVALID_ARGUMENT -> new InvalidArgumentException(message);
+      case QUOTA_EXCEEDED -> new QuotaExceededException(message);
       case DENIED -> new DeniedException(message);
       case INTERNAL, UNRECOGNIZED -> new BranchgraphException(ErrorCode.INTERNAL, message);
     };

@@ -30,15 +30,21 @@ import org.branchgraph.api.ChangeFields;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.CompareGrpc;
+import org.branchgraph.api.DeleteBranchesRequest;
 import org.branchgraph.api.ListBranchesRequest;
+import org.branchgraph.api.ListQuotasRequest;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.SetQuotaRequest;
+import org.branchgraph.api.SetRetentionRequest;
+import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
 import org.branchgraph.api.UsageReport;
 import org.branchgraph.api.UsageRequest;
+import org.branchgraph.api.UserQuota;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Merger;
 import org.branchgraph.pump.Remote;
@@ -153,6 +159,35 @@ public final class Database implements AutoCloseable {
   /** Deletes a branch and frees its name. Its forks are unharmed. */
   public void deleteBranch(String name) {
     call(BranchesGrpc.getDeleteBranchMethod(), named(name));
+  }
+
+  /** Deletes up to 20,000 branches, all or none. Those that are gone already are no error. */
+  public void deleteBranches(List<String> names) {
+    call(
+        BranchesGrpc.getDeleteBranchesMethod(),
+        DeleteBranchesRequest.newBuilder().addAllNames(names).build());
+  }
+
+  /** For an admin. */
+  public void setQuota(SetQuotaRequest quota) {
+    call(SettingsGrpc.getSetQuotaMethod(), quota);
+  }
+
+  /** For an admin: the default, and each user who has a quota or a branch. */
+  public List<UserQuota> quotas() {
+    return call(SettingsGrpc.getListQuotasMethod(), ListQuotasRequest.getDefaultInstance())
+        .getQuotasList();
+  }
+
+  /** For an admin: changes how long the cluster keeps the past. */
+  public void setRetention(Duration retention) {
+    setRetention("", retention);
+  }
+
+  void setRetention(String branch, Duration retention) {
+    var request =
+        SetRetentionRequest.newBuilder().setBranch(branch).setMillis(retention.toMillis());
+    call(SettingsGrpc.getSetRetentionMethod(), request.build());
   }
 
   /** The ref of another cluster's branch would name one of this cluster's here. */

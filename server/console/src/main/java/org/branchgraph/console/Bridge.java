@@ -155,7 +155,7 @@ final class Bridge {
   private static Response refusal(Problem problem) throws IOException {
     int status =
         switch (problem.getCode()) {
-          case DENIED -> 403;
+          case DENIED, QUOTA_EXCEEDED -> 403;
           case NOT_FOUND -> 404;
           case EXPIRED -> 410;
           case UNAVAILABLE -> 503;

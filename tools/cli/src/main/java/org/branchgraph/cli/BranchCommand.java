@@ -1,24 +1,21 @@
 package org.branchgraph.cli;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.DeleteBranchesRequest;
 import org.branchgraph.api.Glob;
 import org.branchgraph.client.Branch;
-import org.branchgraph.client.BranchgraphException;
 import org.branchgraph.client.Database;
-import org.branchgraph.client.NotFoundException;
-import org.branchgraph.client.UnavailableException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -38,6 +35,7 @@ import picocli.CommandLine.Parameters;
       BranchCommand.Undelete.class,
       BranchCommand.Purge.class,
       BranchCommand.TimeToLive.class,
+      RetentionCommand.OfBranch.class,
       BranchCommand.Protect.class
     })
 final class BranchCommand {
@@ -48,7 +46,8 @@ final class BranchCommand {
       long forkedAt,
       boolean mirror,
       List<String> writers,
-      @Nullable String expires) {
+      @Nullable String expires,
+      @Nullable String retention) {
 
     static Row of(Branch branch) {
       BranchInfo info = branch.info();
@@ -60,7 +59,10 @@ final class BranchCommand {
           branch.forkedAt(),
           info.getMirror(),
           info.getWritersList(),
-          expires == 0 ? null : Instant.ofEpochSecond(expires / 1000).toString());
+          expires == 0 ? null : Instant.ofEpochSecond(expires / 1000).toString(),
+          info.getRetentionMillis() == 0
+              ? null
+              : Durations.format(Duration.ofMillis(info.getRetentionMillis())));
     }
 
     String notes() {
@@ -73,6 +75,9 @@ final class BranchCommand {
       }
       if (expires != null) {
         notes.add("expires " + expires);
+      }
+      if (retention != null) {
+        notes.add("retention " + retention);
       }
       return String.join("; ", notes);
     }
@@ -156,7 +161,7 @@ final class BranchCommand {
 
   @Command(name = "delete", description = "Delete branches. Their forks are unharmed.")
   static final class Delete extends ClientCommand {
-    private static final int AT_ONCE = 16;
+    private static final int AT_ONCE = 5000;
     private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
 
     @Parameters(paramLabel = "NAME", description = "The branch, or a glob such as 'run-*'.")
@@ -191,26 +196,11 @@ final class BranchCommand {
     }
 
     private static void deleteAll(Database db, List<Branch> branches) {
-      Map<String, String> errors = new ConcurrentSkipListMap<>();
-      var outage = new AtomicBoolean();
-      try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
-        for (Branch branch : branches) {
-          threads.execute(
-              () -> {
-                if (outage.get()) {
-                  errors.put(branch.name(), "not tried, as the cluster is unavailable");
-                  return;
-                }
-                try {
-                  db.deleteBranch(branch.ref());
-                } catch (NotFoundException deletedMeanwhile) {
-                  // It is gone, as was asked.
-                } catch (BranchgraphException e) {
-                  outage.compareAndSet(false, e instanceof UnavailableException);
-                  errors.put(branch.name(), e.getMessage());
-                }
-              });
-        }
+      Map<String, String> errors = new TreeMap<>();
+      for (List<String> refs : Lists.partition(Lists.transform(branches, Branch::ref), AT_ONCE)) {
+        var request = DeleteBranchesRequest.newBuilder().addAllNames(refs).setSkipRefused(true);
+        errors.putAll(
+            db.call(BranchesGrpc.getDeleteBranchesMethod(), request.build()).getRefusedMap());
       }
       if (!errors.isEmpty()) {
         throw new Failure(

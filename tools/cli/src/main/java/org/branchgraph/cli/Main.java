@@ -39,6 +39,8 @@ public final class Main {
           RetireCommand.class,
           ReviveCommand.class,
           TokenCommand.class,
+          QuotaCommand.class,
+          RetentionCommand.class,
           ActivityCommands.ListAll.class,
           ActivityCommands.Cancel.class,
           ActivityCommands.Usage.class,

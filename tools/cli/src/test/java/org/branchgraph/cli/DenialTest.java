@@ -77,11 +77,11 @@ class DenialTest {
               + " History Table GetStatus GetCollection CutChunks GetSyncProgress ListPartners"
               + " BeginChange ListUsage Match Log GetCommit ListActivity Cancel GetUsage",
           WRITER,
-          "Fork DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
+          "Fork DeleteBranches DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
               + " Release ResolveChange",
           ADMIN,
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
-              + " PurgeBranch DeclareLost ReviveShards AcceptBranches",
+              + " PurgeBranch DeclareLost ReviveShards AcceptBranches SetQuota ListQuotas SetRetention",
           PARTNER,
           "GetHoldings ApplyChunks Settle Prune MirrorSnapshots MirrorDigest");
 

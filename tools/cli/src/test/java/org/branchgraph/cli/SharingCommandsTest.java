@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.DeniedException;
 import org.branchgraph.client.Isolation;
+import org.branchgraph.client.QuotaExceededException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
@@ -17,9 +24,11 @@ import org.branchgraph.local.Ports;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What an admin of many users does, through the commands. */
+@Timeout(300)
 class SharingCommandsTest {
   @TempDir static Path dir;
   private static LocalCluster cluster;
@@ -56,6 +65,52 @@ class SharingCommandsTest {
                         && each.get("cpu_seconds").asDouble() > 0);
       }
       assertThat(json("slow").has("slowest")).isTrue();
+    }
+  }
+
+  @Test
+  void aQuotaStopsForksAndThenWritesUntilBranchesAreDeleted() {
+    json("quota", "set", "olga", "--branches", 2, "--bytes", "100KiB");
+    try (Database olga = user("olga", "writer")) {
+      Branch main = olga.branch("main");
+      List<Branch> own = main.forkMany(List.of("olga-large", "olga-small"));
+      assertThatThrownBy(() -> main.fork("third")).isInstanceOf(QuotaExceededException.class);
+
+      byte[] noise = new byte[1 << 20];
+      new Random(1).nextBytes(noise);
+      setContent(own.getFirst(), noise);
+      await(() -> !setContent(own.getLast(), new byte[1]));
+      assertThat(run("quota", "list").out()).containsPattern("olga +2 +2 ");
+
+      json("branch", "delete", "olga-l*");
+      await(() -> setContent(own.getLast(), new byte[1]));
+      assertThat(main.fork("third").name()).isEqualTo("third");
+    }
+  }
+
+  @Test
+  void retentionIsChangedForTheClusterAndForOneBranch() {
+    json("retention", "48h");
+    assertThat(run("status").out()).contains("retention 2d");
+    assertThat(json("branch", "retention", "main", "30d").get("retention").asText())
+        .isEqualTo("30d");
+    assertThat(run("branch", "retention", "main", "1h").err()).contains("shorter");
+    assertThat(json("branch", "retention", "main", "default").get("retention").isNull()).isTrue();
+  }
+
+  private static void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+    }
+  }
+
+  /** False if the quota refuses it. */
+  private static boolean setContent(Branch branch, byte[] content) {
+    try (Transaction tx = branch.transaction(Isolation.WEAK)) {
+      tx.setContent("root", ByteString.copyFrom(content));
+      return tx.commit() > 0;
+    } catch (QuotaExceededException refused) {
+      return false;
     }
   }
 

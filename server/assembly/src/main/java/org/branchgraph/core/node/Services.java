@@ -5,6 +5,7 @@ import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
 import org.branchgraph.core.branch.ChangeApi;
 import org.branchgraph.core.branch.Janitor;
+import org.branchgraph.core.branch.SettingsApi;
 import org.branchgraph.core.cluster.ClusterApi;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.Membership;
@@ -37,6 +38,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
 
   void registerOnEveryLane() {
     new BranchApi(gateway).register(api);
+    new SettingsApi(gateway).register(api);
     new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets(), host.store())
         .register(api);
     new ChangeApi(gateway, host.secrets()).register(api);

@@ -41,10 +41,7 @@ public final class Policy {
           "%s replicas need as many nodes, but the cluster would start with %s"
               .formatted(replicas, founders));
     }
-    long retention = rules.getRetentionMillis();
-    if (retention <= 0 || retention > RETENTION_MAX.toMillis()) {
-      throw INVALID_ARGUMENT.because("retention must be longer than zero, and at most ten years");
-    }
+    checkRetention(rules.getRetentionMillis());
     if (rules.getSplitBytes() <= 0 || rules.getAbsentAfterMillis() <= 0) {
       throw INVALID_ARGUMENT.because("split_bytes and absent_after_millis must be positive");
     }
@@ -53,6 +50,12 @@ public final class Policy {
         throw INVALID_ARGUMENT.because(
             "founders, main_shards and fork_shards may each be at most " + FIRST_SHARDS_MAX);
       }
+    }
+  }
+
+  public static void checkRetention(long millis) {
+    if (millis <= 0 || millis > RETENTION_MAX.toMillis()) {
+      throw INVALID_ARGUMENT.because("retention must be longer than zero, and at most ten years");
     }
   }
 }

@@ -16,11 +16,13 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.usage.QuotaCheck;
 import org.jspecify.annotations.Nullable;
 
 /** Finds branches, and the views of them that callers ask for. */
@@ -34,6 +36,7 @@ public final class Views {
   private static final long QUARANTINE_REFRESH_MILLIS = 1000;
 
   private final Catalog catalog;
+  private final QuotaCheck quotas;
   private final Clock clock;
   private final Barriers barriers;
   private final Liveness liveness;
@@ -44,6 +47,7 @@ public final class Views {
     this.mirrors = mirrors;
     this.liveness = liveness;
     this.catalog = catalog;
+    quotas = new QuotaCheck(catalog);
     this.clock = clock;
     barriers = new Barriers(router, catalog, clock);
   }
@@ -64,6 +68,10 @@ public final class Views {
       throw NOT_FOUND.because(name + " has been deleted");
     }
     return branch;
+  }
+
+  public QuotaCheck quotas() {
+    return quotas;
   }
 
   /** Asks the catalog only if this node's copy says no. The shards see to a yes that is too old. */
@@ -186,15 +194,17 @@ public final class Views {
     boolean pinned =
         stamp == branch.getForkedAt() || Pins.hold(catalog.view(), branch.getId(), stamp);
     boolean beforeRestore = isLostInRestore(catalog.view(), branch, stamp);
-    if (!pinned && (beforeRestore || stamp < clock.now() - catalog.view().retention())) {
+    long recent = Math.max(clock.now() - catalog.view().retention(), catalog.view().horizon());
+    if (!pinned && (beforeRestore || stamp < recent)) {
       CatalogView current = catalog.refresh(deadline);
       pinned = Pins.hold(current, branch.getId(), stamp);
-      if (!pinned
-          && (isLostInRestore(current, branch, stamp)
-              || stamp < Ages.at(current, clock.now()).ago(current.retention()))) {
+      Branch maker = Retention.makerOf(current, branch, stamp);
+      long keptSince = Retention.keptSince(current, maker.getId(), Ages.at(current, clock.now()));
+      if (!pinned && (isLostInRestore(current, branch, stamp) || stamp < keptSince)) {
         throw EXPIRED.because(
             "stamp " + stamp + " is past retention; a tag keeps a stamp for longer");
       }
+      pinned |= Retention.holds(current, branch, stamp);
     }
     return View.of(catalog.view(), branch, stamp, pinned);
   }
@@ -269,6 +279,7 @@ public final class Views {
         && stamp < now.horizon()
         && stamp != branch.getForkedAt()
         && !Pins.hold(now, branch.getId(), stamp)
+        && !Retention.holds(now, branch, stamp)
         && !Pins.linger(now, branch.getId(), stamp)) {
       throw EXPIRED.because("stamp " + stamp + " is past retention, and its tag is gone");
     }

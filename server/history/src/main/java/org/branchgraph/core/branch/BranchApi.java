@@ -18,9 +18,11 @@ import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
 
 /** The public calls on branches and tags. */
@@ -46,6 +48,10 @@ public final class BranchApi {
     api.serve(BranchesGrpc.getListUsageMethod(), reader, this::usage);
     api.serve(BranchesGrpc.getForkMethod(), writer, this::fork);
     api.serve(BranchesGrpc.getDeleteBranchMethod(), writer, describing(lifecycle::delete));
+    api.serve(
+        BranchesGrpc.getDeleteBranchesMethod(),
+        writer,
+        (caller, request, deadline) -> new BulkDeletion(gateway, caller, request).run(deadline));
     api.serve(BranchesGrpc.getUndeleteBranchMethod(), writer, describing(lifecycle::undelete));
     api.serve(BranchesGrpc.getPurgeBranchMethod(), Caller.Role.ADMIN, describing(lifecycle::purge));
     api.serve(BranchesGrpc.getAlterBranchMethod(), writer, describing(lifecycle::alter));
@@ -139,6 +145,7 @@ public final class BranchApi {
         .setParentId(branch.getParent())
         .setForkedAt(branch.getForkedAt())
         .setMirror(branch.getMirror())
+        .setRetentionMillis(Retention.own(view, id) / Stamps.MILLISECOND)
         .setBestNode(nodes.isEmpty() ? "" : nodes.getFirst())
         .addAllPartners(nodes.stream().skip(1).filter(node -> !node.isEmpty()).toList())
         .addAllWriters(branch.getWritersList())

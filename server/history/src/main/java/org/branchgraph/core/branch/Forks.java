@@ -22,6 +22,7 @@ import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Span;
@@ -29,6 +30,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.Quotas;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.Views;
@@ -99,6 +101,8 @@ public record Forks(Gateway gateway) {
       Branch mortal =
           ttl == 0 ? fork : ages(update, request).expireIn(ttl, fork.toBuilder()).build();
       requireKept(update, asked.getId(), parent.getId(), point.stamp());
+      Quotas.takeBranches(
+          update, caller.user(), request.getNamesList().contains("") ? 0 : request.getNamesCount());
       return add(update, mortal, request.getNamesList(), tries.getAndIncrement());
     };
   }
@@ -190,7 +194,9 @@ public record Forks(Gateway gateway) {
     boolean kept =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : stamp >= update.horizon() || Pins.hold(update, holder, stamp);
+            : stamp >= update.horizon()
+                || Retention.holds(update, branch, stamp)
+                || Pins.hold(update, holder, stamp);
     if (!kept && stamp != branch.getForkedAt()) {
       throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");
     }

@@ -32,6 +32,7 @@ public final class Janitor {
   private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
   private static final long PERIOD_MILLIS = 1000;
   private static final long RECEIPTS_PERIOD_MILLIS = 30_000;
+  private static final long MEASURE_PERIOD_MILLIS = 10_000;
   private static final long STEP_MILLIS = 5000;
   private static final int BATCH = 500;
 
@@ -50,6 +51,7 @@ public final class Janitor {
 
   public void register(Duties duties) {
     duties.every(PERIOD_MILLIS, this::expire);
+    duties.every(MEASURE_PERIOD_MILLIS, new OwnerUsage(gateway)::recordOverdrafts);
     duties.every(PERIOD_MILLIS, this::tellShards);
     duties.every(RECEIPTS_PERIOD_MILLIS, this::discardReceipts);
     duties.every(RECEIPTS_PERIOD_MILLIS, this::discardQuotas);
@@ -90,7 +92,7 @@ public final class Janitor {
         calls.add(
             lane.start(
                 () -> {
-                  lifecycle.tell(state, deadline);
+                  lifecycle.tell(List.of(state), deadline);
                   told.add(state);
                 }));
       }

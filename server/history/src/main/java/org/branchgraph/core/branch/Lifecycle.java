@@ -9,8 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.branchgraph.api.AlterBranchRequest;
 import org.branchgraph.api.BranchName;
@@ -28,6 +31,7 @@ import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerState;
@@ -36,6 +40,7 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.LayerStates;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.Quotas;
 import org.branchgraph.core.view.Liveness;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +55,7 @@ public record Lifecycle(Gateway gateway) {
 
   private static final long TTL_MILLIS_MAX = Duration.ofDays(3650).toMillis();
   private static final long CLOCK_ERROR_MILLIS = 100;
+  private static final int LAYERS_AT_ONCE = 1000;
 
   /** As a difference of stamps. */
   static long ttl(long ttlMillis) {
@@ -86,6 +92,7 @@ public record Lifecycle(Gateway gateway) {
               Branch branch =
                   change.requireUnchanged(update, lastDeleted(update, request.getName()));
               requireMayDelete(caller, branch);
+              Quotas.takeBranches(update, branch.getOwner(), 1);
               setLife(
                   update,
                   branch.toBuilder().clearDeletedAt().clearExpiresAt(),
@@ -176,7 +183,7 @@ public record Lifecycle(Gateway gateway) {
     }
   }
 
-  private static void requireMortal(Branch branch) {
+  static void requireMortal(Branch branch) {
     if (branch.getName().equals(Charter.MAIN)) {
       throw INVALID_ARGUMENT.because("the branch 'main' cannot be deleted");
     }
@@ -196,14 +203,16 @@ public record Lifecycle(Gateway gateway) {
   }
 
   Receipt awaitShards(Receipt receipt, Deadline deadline) {
-    awaitShards(
-        receipt.getBranchesList().stream()
-            .map(gateway.catalog().view()::branch)
-            .filter(Objects::nonNull)
-            .map(Branch::getName)
-            .collect(Collectors.toSet()),
-        deadline);
+    awaitShards(namesIn(receipt), deadline);
     return receipt;
+  }
+
+  Set<String> namesIn(Receipt receipt) {
+    return receipt.getBranchesList().stream()
+        .map(gateway.catalog().view()::branch)
+        .filter(Objects::nonNull)
+        .map(Branch::getName)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -212,29 +221,32 @@ public record Lifecycle(Gateway gateway) {
    */
   public void awaitShards(Set<String> names, Deadline deadline) {
     CatalogView view = gateway.catalog().view();
-    List<Promise<Done>> calls = new ArrayList<>();
-    for (LayerState untold : view.rows(LayerStates.UNTOLD, "").values()) {
-      Branch branch = view.branch(untold.getLayer());
-      if (branch != null && names.contains(branch.getName())) {
-        calls.add(gateway.lane().start(() -> tell(untold, deadline)));
-      }
-    }
-    if (calls.stream().anyMatch(call -> call.settle() != null)) {
+    List<LayerState> untold =
+        view.rows(LayerStates.UNTOLD, "").values().stream()
+            .filter(
+                each ->
+                    view.branch(each.getLayer()) instanceof Branch branch
+                        && names.contains(branch.getName()))
+            .toList();
+    if (gateway.lane().start(() -> tell(untold, deadline)).settle() != null) {
       throw OUTCOME_UNKNOWN.because(
           "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it");
     }
   }
 
-  void tell(LayerState state, Deadline deadline) {
-    CatalogView view = gateway.catalog().view();
-    if (view.branch(state.getLayer()) == null) {
-      return;
-    }
-    // Any row may have taken the place of one that told of new writers.
-    long version = view.versionOf(LayerStates.UNTOLD, Integer.toString(state.getLayer()));
-    LayerState news = state.toBuilder().setWritersChangedIn(version).build();
+  void tell(List<LayerState> states, Deadline deadline) {
+    Map<Integer, ReplicaStatus> leaders = new TreeMap<>();
+    BinaryOperator<ReplicaStatus> later =
+        BinaryOperator.maxBy(Comparator.comparingLong(ReplicaStatus::getAppliedIndex));
+    Parallel.forEach(
+        gateway.lane(),
+        states,
+        LAYERS_AT_ONCE,
+        state ->
+            tellLeaders(state, deadline)
+                .forEach(leader -> leaders.merge(leader.getShard().getId(), leader, later)));
     List<Promise<Done>> replicas = new ArrayList<>();
-    for (ReplicaStatus leader : LayerStates.tell(gateway.router(), news, deadline)) {
+    for (ReplicaStatus leader : leaders.values()) {
       CatalogView map = gateway.catalog().view();
       Shard shard = map.shard(leader.getShard().getId());
       if (shard != null) {
@@ -248,6 +260,17 @@ public record Lifecycle(Gateway gateway) {
       }
     }
     Promise.awaitAll(replicas);
+  }
+
+  private List<ReplicaStatus> tellLeaders(LayerState state, Deadline deadline) {
+    CatalogView view = gateway.catalog().view();
+    if (view.branch(state.getLayer()) == null) {
+      return List.of();
+    }
+    // Any row may have taken the place of one that told of new writers.
+    long version = view.versionOf(LayerStates.UNTOLD, Integer.toString(state.getLayer()));
+    LayerState news = state.toBuilder().setWritersChangedIn(version).build();
+    return LayerStates.tell(gateway.router(), news, deadline);
   }
 
   /** Waits until the replica has come as far as its leader, or is too old to serve weak reads. */

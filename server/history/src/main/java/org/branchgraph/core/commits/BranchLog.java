@@ -22,6 +22,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Rebases;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Deadline;
@@ -162,8 +163,8 @@ public final class BranchLog {
     CatalogView catalog = gateway.catalog().view();
     return branch.getMirror()
         ? published().getFirst()
-        : Longs.max(
-            branch.getRestoredAt(), catalog.horizon(), gateway.ages().ago(catalog.retention()));
+        : Math.max(
+            branch.getRestoredAt(), Retention.keptSince(catalog, branch.getId(), gateway.ages()));
   }
 
   private IndexedCommits find(LogRequest request, CommitsQuery.Builder query) {

@@ -8,8 +8,10 @@ import java.util.stream.Collectors;
 import org.branchgraph.api.Revision;
 import org.branchgraph.api.Revisions;
 import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Deadline;
@@ -42,7 +44,10 @@ public final class Attribution {
   /** Notes who makes a commit that the catalog decides, and forgets those past retention. */
   public static void record(Catalog.Update update, int layer, long stamp, int author) {
     for (String key : List.copyOf(update.unguarded().rows(UNJOURNALED, "").keySet())) {
-      if (Long.parseLong(key, 0, key.indexOf('/'), 10) < update.unguarded().horizon()) {
+      int slash = key.indexOf('/');
+      long horizon =
+          Retention.horizon(update.unguarded(), Integer.parseInt(key.substring(slash + 1)));
+      if (Long.parseLong(key, 0, slash, 10) < horizon) {
         update.remove(UNJOURNALED, key);
       }
     }
@@ -67,9 +72,11 @@ public final class Attribution {
         id -> ask(id, byIssuer.getOrDefault(Stamps.issuerOf(id), List.of()), patience));
 
     Map<Integer, String> users = Tokens.usersByAuthor(catalog);
+    Branch branch = Snapshots.branch(catalog, view.top().id());
     Revisions.Builder named = revisions.toBuilder();
     for (Revision.Builder revision : named.getRevisionsBuilderList()) {
-      revision.setFolded(revision.getStamp() < catalog.horizon());
+      Branch maker = Retention.makerOf(catalog, branch, revision.getStamp());
+      revision.setFolded(revision.getStamp() < Retention.horizon(catalog, maker.getId()));
       // A folded one may show values that others wrote before the commit whose stamp it bears.
       if (!revision.getFolded()) {
         revision.setAuthor(users.getOrDefault(authorOf(revision.getStamp(), view), ""));

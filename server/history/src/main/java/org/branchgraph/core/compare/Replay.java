@@ -19,6 +19,7 @@ import org.branchgraph.api.Revision;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
@@ -196,7 +197,7 @@ final class Replay {
   /** Where pruning may have been, what is left need not be a state that ever was. */
   private static boolean wasSpared(CatalogView catalog, Branch branch, long stamp, long next) {
     if (next == Long.MAX_VALUE || !branch.getMirror()) {
-      return next > catalog.horizon();
+      return next > Retention.horizon(catalog, branch.getId());
     }
     return branch.getPublishedList().stream()
         .anyMatch(each -> stamp <= each.getStamp() && each.getStamp() < next);

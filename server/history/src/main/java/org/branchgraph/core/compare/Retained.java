@@ -18,6 +18,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.view.Layer;
 
@@ -74,7 +75,7 @@ public final class Retained {
     boolean recent =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : stamp >= Math.max(catalog.horizon(), branch.getRestoredAt());
+            : stamp >= Math.max(Retention.horizon(catalog, branch.getId()), branch.getRestoredAt());
     return recent || isPinned(branch, stamp);
   }
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
@@ -74,7 +75,7 @@ final class Absences {
           !upgraded && forgotten.isEmpty(),
           upgraded,
           Math.max(
-              upgradedAt - catalog.retention(),
+              upgradedAt - Retention.shortestEver(catalog),
               forgotten.isEmpty() ? 0 : prunedUntil(catalog, branches)),
           upgraded
               && branches.stream()
@@ -99,7 +100,7 @@ final class Absences {
      */
     private static long prunedUntil(CatalogView catalog, List<Branch> branches) {
       return branches.stream()
-          .mapToLong(branch -> branch.getRestoredAt() - catalog.retention())
+          .mapToLong(branch -> branch.getRestoredAt() - Retention.shortestEver(catalog))
           .reduce(catalog.horizon(), Math::max);
     }
 

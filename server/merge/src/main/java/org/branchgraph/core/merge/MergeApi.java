@@ -121,6 +121,9 @@ public final class MergeApi {
       Limits.checkMessage(request.getMessage());
       Branch source = gateway.views().branch(request.getSource(), deadline);
       check(request, source, target);
+      if (!request.getDryRun()) {
+        gateway.views().quotas().requireRoom(target, deadline);
+      }
       Optional<MergeResult> result =
           request.hasRebaseAt()
               ? beginRebase(caller, request, target, deadline)

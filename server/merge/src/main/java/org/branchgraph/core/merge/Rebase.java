@@ -23,6 +23,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.commits.LayerLog;
 import org.branchgraph.core.compare.Snapshots;
@@ -226,6 +227,7 @@ final class Rebase {
     Stream.concat(old.getTagHoldersList().stream(), Stream.of(old.getId()))
         .filter(id -> !Pins.tags(update, id).isEmpty())
         .forEach(heir::addTagHolders);
+    Retention.setOwn(update, draft.getId(), Retention.own(update, old.getId()));
     Lifecycle lifecycle = new Lifecycle(gateway);
     lifecycle.markDeleted(update, old);
     if (old.getWritersCount() > 0) {

@@ -7,6 +7,8 @@ public enum Figure {
   /** Random, and fixed when the cluster is founded. */
   CLUSTER_ID,
   RETENTION,
+  /** The shortest that the retention was before a change. */
+  SHORTEST_RETENTION,
   HORIZON,
   /** From this stamp on, sweeps leave remains. Those of data formats 1 and 2 left none. */
   REMAINS_SINCE,

@@ -40,7 +40,7 @@ final class Refusal extends RuntimeException {
               "Neo.ClientError.Schema.ConstraintValidationFailed";
           case EXPIRED -> "Neo.ClientError.Transaction.TransactionNotFound";
           case INVALID_ARGUMENT -> ARGUMENT;
-          case DENIED -> "Neo.ClientError.Security.Forbidden";
+          case DENIED, QUOTA_EXCEEDED -> "Neo.ClientError.Security.Forbidden";
           case INTERNAL, UNRECOGNIZED -> "Neo.DatabaseError.General.UnknownError";
         };
     return new Refusal(code, problem.getMessage());

@@ -141,7 +141,7 @@ abstract class LaneCall<Q, R> extends ServerCall.Listener<Q> {
       case STILL_LINKED, CONDITION_FAILED -> Status.FAILED_PRECONDITION;
       case EXPIRED -> Status.OUT_OF_RANGE;
       case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
-      case DENIED -> Status.PERMISSION_DENIED;
+      case DENIED, QUOTA_EXCEEDED -> Status.PERMISSION_DENIED;
       case INTERNAL, UNRECOGNIZED -> Status.INTERNAL;
     };
   }

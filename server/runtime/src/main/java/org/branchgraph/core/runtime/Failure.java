@@ -39,7 +39,8 @@ public final class Failure extends RuntimeException {
      */
     UNORDERED(ErrorCode.UNAVAILABLE),
     /** Nothing was done: other transactions took all turns at an entity. */
-    CONTENDED(ErrorCode.UNAVAILABLE);
+    CONTENDED(ErrorCode.UNAVAILABLE),
+    QUOTA_EXCEEDED(ErrorCode.QUOTA_EXCEEDED);
 
     private final ErrorCode code;
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Charter;
@@ -34,7 +35,7 @@ public final class Ranges {
   static void plan(Census census, Plan plan, long now) {
     // A commit's outcome is looked up in the shard that it was made in.
     long forgotten =
-        Ages.at(census.view, now).ago(Math.max(Outcomes.KEPT_MIN, census.view.retention()));
+        Ages.at(census.view, now).ago(Math.max(Outcomes.KEPT_MIN, Retention.longest(census.view)));
     Set<Integer> parents =
         census.view.shards().stream()
             .filter(shard -> shard.getBornAt() > forgotten)

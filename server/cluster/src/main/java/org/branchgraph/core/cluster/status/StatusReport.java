@@ -77,7 +77,7 @@ public final class StatusReport {
         .setHealthy(!doubted && shards.stream().allMatch(ShardStatus::getHealthy))
         .setClusterId(Roster.clusterId(census.view))
         .setReplicas(census.rules.getReplicas())
-        .setRetentionMillis(census.rules.getRetentionMillis())
+        .setRetentionMillis(census.view.retention() / Stamps.MILLISECOND)
         .setBranches(census.view.countNames())
         .setLagMillis(shards.stream().mapToLong(ShardStatus::getLagMillis).max().orElse(0))
         .setChanges(census.view.rows(Changes.TABLE, "").size())

@@ -12,6 +12,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Parallel;
@@ -60,6 +61,7 @@ public final class Burials {
         (update, layers) -> {
           for (int layer : layers) {
             update.put(ERASED, key(layer), erased);
+            Retention.setOwn(update, layer, 0);
             if (Pins.forgottenUntil(update, layer) != 0) {
               update.remove(Pins.FORGOTTEN, Integer.toString(layer));
             }

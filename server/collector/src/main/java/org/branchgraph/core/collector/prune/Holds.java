@@ -19,6 +19,7 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.prune.Relatives.Relative;
@@ -48,8 +49,16 @@ final class Holds {
 
   private final List<Branch> trunks = new ArrayList<>();
 
+  /** Of the layers with a retention of their own. */
+  private final NavigableMap<Integer, Long> ownHorizons;
+
+  /** By shard: from where on its journal has the log of such a layer. */
+  private final Map<Integer, Long> logsKeptFrom = new HashMap<>();
+
   Holds(CatalogView catalog) {
     this.catalog = catalog;
+    ownHorizons = Retention.ownHorizons(catalog);
+    ownHorizons.forEach(this::keepLog);
     List<Relative> merging = new ArrayList<>();
 
     for (Branch branch : catalog.branches().toList()) {
@@ -95,6 +104,22 @@ final class Holds {
           trunk.getId(),
           new Relatives(trunk.getMirror() ? Stream.concat(others, Stream.of(source)) : others));
     }
+  }
+
+  /** What was committed before a split is in the parent's journal. */
+  private void keepLog(int layer, long from) {
+    for (Shard shard : catalog.shardsOf(layer)) {
+      for (Shard each = shard;
+          each != null;
+          each = each.getBornAt() > from ? catalog.shard(each.getParent()) : null) {
+        logsKeptFrom.merge(each.getId(), from, Math::min);
+      }
+    }
+  }
+
+  long journalHorizon(Shard shard) {
+    return Math.min(
+        Horizons.journalHorizon(catalog), logsKeptFrom.getOrDefault(shard.getId(), Long.MAX_VALUE));
   }
 
   private void noteSent(Pin pin) {
@@ -183,7 +208,9 @@ final class Holds {
       return new Needs(0, held, sent, Long.MAX_VALUE, merged, 0, 0);
     }
     return new Needs(
-        branch.getMirror() ? lastPublished(branch, horizon) : horizon,
+        branch.getMirror()
+            ? lastPublished(branch, horizon)
+            : Math.min(horizon, ownHorizons.getOrDefault(layer, horizon)),
         held,
         sent,
         sharedUntil(branch),
@@ -206,13 +233,27 @@ final class Holds {
    * another sum, one has been let go, and versions may be unneeded that no commit has touched.
    */
   long digest(Shard shard, long horizon) {
-    return layersOf(shard).mapToLong(layer -> digest(layer, horizon)).sum();
+    return ownHorizonsDigest(shard)
+        + layersOf(shard).mapToLong(layer -> digest(layer, horizon)).sum();
+  }
+
+  private long ownHorizonsDigest(Shard shard) {
+    return ownHorizons
+        .subMap(Keys.layerAt(shard.getFrom()), true, Keys.layerAt(shard.getTo() - 1), true)
+        .entrySet()
+        .stream()
+        .mapToLong(own -> HashCommon.murmurHash3(own.getValue() + own.getKey()))
+        .sum();
   }
 
   /** As {@link #digest}, of what frees versions that no {@link HeldVersions} lead to. */
   long untrackedDigest(Shard shard, long horizon) {
     long digest =
-        layersOf(shard).filter(this::isMirror).mapToLong(layer -> digest(layer, horizon)).sum();
+        ownHorizonsDigest(shard)
+            + layersOf(shard)
+                .filter(this::isMirror)
+                .mapToLong(layer -> digest(layer, horizon))
+                .sum();
     for (Branch trunk : trunks) {
       boolean isHere =
           Keys.firstPosition(trunk.getId()) < shard.getTo()

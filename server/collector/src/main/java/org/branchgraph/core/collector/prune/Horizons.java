@@ -2,12 +2,16 @@ package org.branchgraph.core.collector.prune;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Fences;
@@ -47,6 +51,7 @@ public final class Horizons {
     Fences.Poll poll = fences.poll();
     release(lingering, poll);
     CatalogView catalog = gateway.catalog().view();
+    raiseOwn(catalog, ages, Math.min(catalog.horizon(), poll.oldestSnapshot()));
     long horizon = Math.min(Math.min(limit, ages.ago(catalog.retention())), poll.oldestSnapshot());
     if (horizon - catalog.horizon() <= catalog.retention() / STEPS_PER_RETENTION) {
       return;
@@ -60,11 +65,29 @@ public final class Horizons {
         .change(
             gateway.lane().deadline(UPDATE_MILLIS),
             update -> {
+              if (Figure.RETENTION.in(update) != catalog.retention()) {
+                return;
+              }
               update.raiseHorizon(horizon);
               if (journal > journalHorizon(update)) {
                 update.put(JOURNAL, "", Milestone.newBuilder().setStamp(journal).build());
               }
             });
+  }
+
+  private void raiseOwn(CatalogView catalog, Ages ages, long limit) {
+    Set<Integer> due =
+        Sets.filter(
+            Retention.ownHorizons(catalog).keySet(),
+            branch -> Retention.nextHorizon(catalog, branch, ages, limit) != 0);
+    for (List<Integer> some : Iterables.partition(due, RELEASES_PER_UPDATE)) {
+      gateway
+          .catalog()
+          .change(
+              gateway.lane().deadline(UPDATE_MILLIS),
+              update ->
+                  some.forEach(branch -> Retention.raiseHorizon(update, branch, ages, limit)));
+    }
   }
 
   /** Lets go of the deleted tags at which the later poll has shown no transaction to be open. */

@@ -121,7 +121,7 @@ final class ShardPruning {
                     .setPruned(horizon)
                     .setHolds(holds.digest(shard, horizon))
                     .setScanDue(scanDue && !scannedAll)
-                    .setJournal(Math.min(horizon, Horizons.journalHorizon(holds.catalog())))));
+                    .setJournal(Math.min(horizon, holds.journalHorizon(shard)))));
     held.untracked = holds.untrackedDigest(shard, horizon);
   }
 

@@ -15,6 +15,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.graph.Keys;
@@ -58,6 +59,10 @@ public final class Sweep {
   private final LongUnaryOperator fence;
   private final Consumer<List<String>> removals;
   private final Terms terms;
+
+  /** What was written above this stamp is young. */
+  private final long old;
+
   private final Pass.Builder pass;
   private final Flags flags;
 
@@ -91,6 +96,10 @@ public final class Sweep {
     this.fence = fence;
     this.removals = removals;
     this.terms = terms;
+    old =
+        Math.min(
+            terms.old(),
+            gateway.ages().ago(Retention.of(gateway.catalog().view(), branch.getId())));
     pass = terms.pass();
     memory = gateway.heap().open();
     flags = new Flags(this.branch, terms.recordsMax() / 2);
@@ -218,7 +227,7 @@ public final class Sweep {
   private boolean sweep(LargeSurvey survey) {
     BitSet doomed = survey.doomed();
 
-    LargeSweep sweep = new LargeSweep(branch, flags, survey, terms.old());
+    LargeSweep sweep = new LargeSweep(branch, flags, survey, old);
     long flagged = terms.times().get(Step.CONDEMN, sweep::condemn);
     long fenced = fence.applyAsLong(flagged);
     if (fenced < flagged) {
@@ -283,7 +292,7 @@ public final class Sweep {
     if (components.isEmpty()) {
       return;
     }
-    new Deletions(branch, terms.old(), fenced)
+    new Deletions(branch, old, fenced)
         .run(
             Component.batches(components, RECORDS_PER_COMMIT),
             (batch, removed) -> {

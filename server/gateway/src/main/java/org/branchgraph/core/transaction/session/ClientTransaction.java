@@ -259,6 +259,7 @@ final class ClientTransaction implements Task {
 
   /** Throws unless the transaction may take all of these edits. */
   private Checked admit(Transaction open, List<Edit> more, long weight) {
+    views.quotas().requireRoom(open.branch(), more, open.deadline());
     long unpacked = Weights.ofUnpackedFrames(more);
     open.work().take(unpacked);
     Checked checked = open.work().compute(weight + unpacked, () -> checked(more));

@@ -19,6 +19,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Copies;
@@ -91,6 +92,7 @@ public final class ManifestWriter {
             .setName(branch.getName())
             .setStamp(goal.getSnapshot().getStamp())
             .setOwner(branch.getOwner())
+            .setRetention(Retention.own(catalog, branch.getId()))
             .addAllWriters(branch.getWritersList())
             .setExpiresAt(ages.expiry(branch));
     goal.getAncestorsList().forEach(ancestor -> entry(ancestor.getBranch()));

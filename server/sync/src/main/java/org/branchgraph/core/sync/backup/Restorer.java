@@ -24,6 +24,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
@@ -160,6 +161,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
                 .clearWriters()
                 .addAllWriters(entry.getWritersList());
         update.put(Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
+        Retention.setOwn(update, copy.layer(), Math.clamp(entry.getRetention(), 0, now));
         SyncPins.pinRestored(update, copy.layer(), copy.last());
         Iterables.concat(backup.pin(update, copy), backup.pinEarlierTags(update, entry))
             .forEach(tag -> restored.addLostTags(name + "@" + tag));

@@ -6,6 +6,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.BasePin;
 
 /** A mirror cannot see what its source's other branches may have, so the source tells it. */
@@ -18,7 +19,9 @@ final class KeptRemains {
       return 0;
     }
     long oldest =
-        branch.getMirror() ? branch.getDescent().getRemainsKeptAfter() : catalog.horizon();
+        branch.getMirror()
+            ? branch.getDescent().getRemainsKeptAfter()
+            : Retention.horizon(catalog, branch.getId());
     for (Branch fork :
         catalog.branches().filter(each -> each.getParent() == branch.getId()).toList()) {
       oldest = Math.min(oldest, fork.getForkedAt());

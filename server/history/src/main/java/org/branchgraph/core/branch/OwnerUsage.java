@@ -1,0 +1,102 @@
+package org.branchgraph.core.branch;
+
+import com.google.common.collect.Sets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.branchgraph.api.BranchUsage;
+import org.branchgraph.api.QuotaList;
+import org.branchgraph.api.UserQuota;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.QuotaLimits;
+import org.branchgraph.core.usage.Quotas;
+
+/** What each user owns, as quotas count it. */
+record OwnerUsage(Gateway gateway) {
+  private static final long MEASURE_MILLIS = 20_000;
+
+  /** Records who stores more than their quota. It costs nothing while there is no such quota. */
+  void recordOverdrafts() {
+    CatalogView catalog = gateway.catalog().view();
+    Map<String, Long> before = Quotas.overdrafts(catalog);
+    Map<String, Long> after = new TreeMap<>();
+    Deadline deadline = gateway.lane().deadline(MEASURE_MILLIS);
+    if (Quotas.rules(catalog).values().stream().anyMatch(QuotaLimits::hasBytes)) {
+      List<BranchUsage> usages = measure(user -> Quotas.of(catalog, user).hasBytes(), deadline);
+      after.putAll(bytesByOwner(usages));
+      // A silent shard must not free its branches' owners.
+      usages.stream()
+          .filter(BranchUsage::getPartial)
+          .forEach(
+              each ->
+                  after.merge(
+                      each.getOwner(), before.getOrDefault(each.getOwner(), 0L), Math::max));
+      after.entrySet().removeIf(each -> !Quotas.isTooMuch(catalog, each.getKey(), each.getValue()));
+    }
+    if (!after.equals(before)) {
+      gateway.catalog().change(deadline, update -> Quotas.setOverdrafts(update, after));
+    }
+  }
+
+  QuotaList list(Deadline deadline) {
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    Map<String, Long> counts =
+        catalog
+            .branches()
+            .filter(Quotas::counts)
+            .collect(Collectors.groupingBy(Branch::getOwner, Collectors.counting()));
+    Map<String, Long> bytes = bytesByOwner(measure(user -> true, deadline));
+    Set<String> users = new TreeSet<>(Sets.union(counts.keySet(), Quotas.rules(catalog).keySet()));
+    users.add("");
+
+    QuotaList.Builder list = QuotaList.newBuilder();
+    for (String user : users) {
+      UserQuota.Builder quota =
+          list.addQuotasBuilder()
+              .setUser(user)
+              .setBranchesUsed(counts.getOrDefault(user, 0L))
+              .setBytesUsed(bytes.getOrDefault(user, 0L));
+      QuotaLimits limits = Quotas.of(catalog, user);
+      if (limits.hasBranches()) {
+        quota.setBranches(limits.getBranches());
+      }
+      if (limits.hasBytes()) {
+        quota.setBytes(limits.getBytes());
+      }
+    }
+    return list.build();
+  }
+
+  private List<BranchUsage> measure(Predicate<String> users, Deadline deadline) {
+    Usage usage = new Usage(gateway);
+    CatalogView catalog = gateway.catalog().view();
+    return usage.of(gateway.lane().offload(() -> stored(catalog, users)).await(), deadline);
+  }
+
+  /** A deleted branch stays stored for its forks, so it counts while its owner has any. */
+  private static List<Branch> stored(CatalogView catalog, Predicate<String> users) {
+    Map<Integer, Branch> found = new LinkedHashMap<>();
+    for (Branch live : catalog.branches().filter(Quotas::counts).toList()) {
+      Branch each = users.test(live.getOwner()) ? live : null;
+      while (each != null
+          && each.getOwner().equals(live.getOwner())
+          && found.put(each.getId(), each) == null) {
+        each = catalog.branch(each.getParent());
+      }
+    }
+    return List.copyOf(found.values());
+  }
+
+  private static Map<String, Long> bytesByOwner(List<BranchUsage> usages) {
+    return usages.stream()
+        .collect(Collectors.toMap(BranchUsage::getOwner, BranchUsage::getBytes, Long::sum));
+  }
+}

@@ -1,0 +1,97 @@
+package org.branchgraph.core.branch;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.function.Consumer;
+import org.branchgraph.api.Accepted;
+import org.branchgraph.api.SetQuotaRequest;
+import org.branchgraph.api.SetRetentionRequest;
+import org.branchgraph.api.SettingsGrpc;
+import org.branchgraph.core.access.TokenApi;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.cluster.Policy;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.Quotas;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The calls that change quotas and retention. */
+public record SettingsApi(Gateway gateway) {
+  private static final Logger LOG = LoggerFactory.getLogger(SettingsApi.class);
+
+  public void register(Api api) {
+    api.serve(SettingsGrpc.getSetQuotaMethod(), Caller.Role.ADMIN, this::setQuota);
+    api.serve(
+        SettingsGrpc.getListQuotasMethod(),
+        Caller.Role.ADMIN,
+        (caller, request, deadline) -> new OwnerUsage(gateway).list(deadline));
+    api.serve(SettingsGrpc.getSetRetentionMethod(), Caller.Role.ADMIN, this::setRetention);
+  }
+
+  private Accepted setQuota(Caller caller, SetQuotaRequest request, Deadline deadline) {
+    if (!request.hasBranches() && !request.hasBytes()) {
+      throw INVALID_ARGUMENT.because("give a limit on branches, on bytes or on both");
+    } else if (!request.getUser().isEmpty()) {
+      TokenApi.checkUser(request.getUser());
+    }
+    make(gateway.change(caller, request, deadline), update -> Quotas.set(update, request));
+    LOG.info("User '{}' changed the quota of '{}'", caller.user(), request.getUser());
+    return Accepted.getDefaultInstance();
+  }
+
+  private Accepted setRetention(Caller caller, SetRetentionRequest request, Deadline deadline) {
+    boolean ofCluster = request.getBranch().isEmpty();
+    if (ofCluster || request.getMillis() != 0) {
+      Policy.checkRetention(request.getMillis());
+    }
+    long length = request.getMillis() * Stamps.MILLISECOND;
+    ClientChange change = gateway.change(caller, request, deadline);
+    make(
+        change,
+        update -> {
+          if (ofCluster) {
+            Retention.setForCluster(update, length);
+          } else {
+            setOwn(
+                update,
+                change.requireUnchanged(update, Names.require(update, request.getBranch())),
+                length);
+          }
+        });
+    LOG.info(
+        "User '{}' set the retention of {} to {} ms",
+        caller.user(),
+        ofCluster
+            ? "the cluster"
+            : "'" + gateway.catalog().view().nameOf(request.getBranch()) + "'",
+        request.getMillis());
+    return Accepted.getDefaultInstance();
+  }
+
+  private static void setOwn(Catalog.Update update, Branch branch, long length) {
+    if (branch.getMirror()) {
+      throw INVALID_ARGUMENT.because(
+          "a mirror has the cluster's retention; tag the snapshots that are to stay longer");
+    } else if (length != 0 && length < Figure.RETENTION.in(update)) {
+      throw INVALID_ARGUMENT.because("a branch's retention cannot be shorter than the cluster's");
+    }
+    Retention.setOwn(update, branch.getId(), length);
+  }
+
+  private static void make(ClientChange change, Consumer<Catalog.Update> body) {
+    change.make(
+        update -> {
+          body.accept(update);
+          return Receipt.newBuilder();
+        });
+  }
+}
