@@ -23,7 +23,7 @@ record Budget(long markBytes, long sweepBytes) {
       throw UNAVAILABLE.because("this node has not joined its cluster yet");
     }
     long ruled = Roster.rules(catalog).getCollectorBytes();
-    long bytes = ruled > 0 ? ruled : Runtime.getRuntime().maxMemory() / 3;
-    return new Budget(bytes, bytes);
+    long heap = Runtime.getRuntime().maxMemory();
+    return ruled > 0 ? new Budget(ruled, ruled) : new Budget(heap / 5 * 2, heap / 3);
   }
 }

@@ -9,17 +9,17 @@ import org.branchgraph.core.collector.prune.Pruner;
 import org.branchgraph.core.collector.prune.Reclaimer;
 import org.branchgraph.core.collector.scan.CommitRate;
 import org.branchgraph.core.collector.scan.Pace;
-import org.branchgraph.core.collector.sweep.Deletions;
+import org.branchgraph.core.collector.sweep.SweepService;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.core.transaction.Gateway;
 
 /** Sets up a node's part in collection. */
 public final class Collector {
-  private static final int REST_PER_SCAN = 11;
+  private static final int REST_PER_PRUNING = 11;
 
-  /** Less, since one node traces what all have scanned, and only as often as they finish. */
-  private static final int REST_PER_TRACE = 2;
+  /** Less, since a whole mark waits for its busiest node, and holds its memory meanwhile. */
+  private static final int REST_PER_MARKING = 2;
 
   private Collector() {}
 
@@ -28,9 +28,9 @@ public final class Collector {
     Gateway control = gates.getFirst().gateway();
     CommitRate commits = new CommitRate();
     // Apart, so that a long mark cannot hold up pruning.
-    Pace marking = new Pace(control.lane(), commits, REST_PER_SCAN);
-    Pace pruning = new Pace(control.lane(), commits, REST_PER_SCAN);
-    Pace tracing = new Pace(control.lane(), commits, REST_PER_TRACE);
+    Pace marking = new Pace(control.lane(), commits, REST_PER_MARKING);
+    Pace pruning = new Pace(control.lane(), commits, REST_PER_PRUNING);
+    Pace tracing = new Pace(control.lane(), commits, REST_PER_MARKING);
     Allowance scanMemory = new Allowance(Budget.scanBytes());
     for (Gatekeeper.Gate gate : gates) {
       commits.add(
@@ -40,9 +40,9 @@ public final class Collector {
       new Pruner(gate.gateway(), gate.replicas(), store, pruning).start();
       new Reclaimer(gate.gateway().lane(), gate.replicas(), store, commits).start();
     }
-    new Gatekeeper(control, gates).start();
+    new Gatekeeper(control, gates, commits).start();
     new MarkWorker(control, tracing, () -> Budget.of(control.catalog().view()).markBytes()).start();
-    Deletions.serve(control);
+    new SweepService(control).start();
     new Coordinator(control).start();
   }
 }

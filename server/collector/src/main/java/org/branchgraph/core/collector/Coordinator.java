@@ -56,7 +56,6 @@ final class Coordinator {
   /** The running pass, then at most one of each kind that waits. */
   private final Deque<PassRun> passes = new ArrayDeque<>();
 
-  private long markBytes;
   private @Nullable AllClear allClear;
   private long idleSinceMillis;
   private Deadline horizonRest;
@@ -162,9 +161,8 @@ final class Coordinator {
   private void runPasses() {
     while (!passes.isEmpty()) {
       PassRun pass = passes.element();
-      pass.run(markBytes, allClear, this::raiseHorizon);
+      pass.run(allClear, this::raiseHorizon);
       pass.logProgress();
-      markBytes = pass.markBytes();
       allClear = pass.allClear();
       if (!pass.isDryRun()) {
         idleSinceMillis = Stamps.toUnixMillis(gateway.clock().now());

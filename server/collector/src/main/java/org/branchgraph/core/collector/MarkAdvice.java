@@ -1,54 +1,56 @@
 package org.branchgraph.core.collector;
 
 import com.google.common.collect.Iterators;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import com.google.common.collect.Lists;
 import java.util.Iterator;
 import java.util.List;
-import org.branchgraph.core.collector.mark.Fingerprints;
+import java.util.Optional;
 import org.branchgraph.core.collector.mark.Mark;
+import org.branchgraph.core.collector.mark.MarkPlan;
+import org.branchgraph.core.collector.mark.Naming;
 import org.branchgraph.core.collector.mark.Suspects;
+import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.sweep.Advice;
+import org.branchgraph.core.transaction.Gateway;
 
 /** Passes on what a mark says of one branch, looking up the ids as they are wanted. */
-final class MarkAdvice implements Advice {
-  private static final int NAMES_AT_ONCE = 2000;
-
-  private final Mark mark;
-  private final Suspects suspects;
-  private final LongSet passedOver = new LongOpenHashSet();
-
-  MarkAdvice(Mark mark, Suspects suspects) {
-    this.mark = mark;
-    this.suspects = suspects;
-  }
+record MarkAdvice(Gateway gateway, Mark source, Suspects suspects, StepTimes times)
+    implements Advice {
+  /** Enough that each of thousands of shards is asked for dozens at a time. */
+  private static final int NAMES_AT_ONCE = 200_000;
 
   @Override
   public Iterator<String> seeds() {
-    return named(
-        Iterators.filter(
-            suspects.unmarked().iterator(), each -> !passedOver.contains((long) each)));
+    return named(suspects.unmarked());
   }
 
   @Override
-  public void passOver(String id) {
-    passedOver.add(Fingerprints.of(id));
+  public int seedCount() {
+    return suspects.unmarked().size();
   }
 
   @Override
   public Iterator<String> flagged() {
-    return named(suspects.flagged().iterator());
+    return named(suspects.flagged());
   }
 
   @Override
   public List<String> unmarkedOf(List<String> ids) {
-    return mark.unmarked(suspects.layer(), ids);
+    return source.unmarked(suspects.layer(), ids);
   }
 
-  private Iterator<String> named(Iterator<Long> entities) {
+  @Override
+  public Optional<MarkPlan> mark() {
+    return Optional.of(source.finishedPlan());
+  }
+
+  private Iterator<String> named(List<Long> entities) {
     return Iterators.concat(
         Iterators.transform(
-            Iterators.partition(entities, NAMES_AT_ONCE),
-            some -> mark.names(suspects.layer(), some).iterator()));
+            Lists.partition(entities, NAMES_AT_ONCE).iterator(),
+            some ->
+                times
+                    .get(StepTimes.Step.LIST, () -> Naming.ids(gateway, suspects.layer(), some))
+                    .iterator()));
   }
 }

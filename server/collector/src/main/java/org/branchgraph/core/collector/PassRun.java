@@ -6,8 +6,6 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -22,6 +20,8 @@ import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.AllClear;
 import org.branchgraph.core.collector.mark.Mark;
+import org.branchgraph.core.collector.mark.MarkPlan;
+import org.branchgraph.core.collector.mark.Staffing;
 import org.branchgraph.core.collector.mark.Suspects;
 import org.branchgraph.core.collector.mark.WorkerState;
 import org.branchgraph.core.collector.scan.StepTimes;
@@ -31,7 +31,6 @@ import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.collector.sweep.Youth;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
@@ -53,6 +52,10 @@ final class PassRun {
   /** How long a sweep waits for open transactions, until all of a pass's have waited so long. */
   private static final long FENCE_MILLIS = 1500;
 
+  /** Much garbage is dear to survey again, so it waits a millisecond for every so many suspects. */
+  private static final int SUSPECTS_PER_FENCE_MILLI = 4;
+
+  private static final long FENCE_MILLIS_MAX = 8000;
   private static final long FENCE_MILLIS_IN_ALL = 30_000;
 
   /**
@@ -72,7 +75,6 @@ final class PassRun {
   private long beganNanos;
   private long fenceMillis;
   private long oldestSnapshot = Long.MAX_VALUE;
-  private long markBytes;
   private @Nullable AllClear allClear;
 
   PassRun(Gateway gateway, Fences fences, boolean dryRun) {
@@ -122,21 +124,15 @@ final class PassRun {
     return oldestSnapshot;
   }
 
-  /** What the mark took on all its workers, or at least would have. */
-  long markBytes() {
-    return markBytes;
-  }
-
   /** What the last mark that counts has found, if it was that there is no garbage. */
   @Nullable AllClear allClear() {
     return allClear;
   }
 
   /** Starts again after a failure; what an earlier attempt removed stays removed. */
-  void run(long expectedMarkBytes, @Nullable AllClear earlier, Runnable prune) {
+  void run(@Nullable AllClear earlier, Runnable prune) {
     allClear = earlier;
     beganNanos = lane.nanos();
-    markBytes = expectedMarkBytes;
     pass.setStartedUnixMillis(Stamps.toUnixMillis(gateway.clock().now()));
     Failure failure = lane.start(this::attempt).settle();
     for (int attempts = 1; isWorthRepeating(failure) && attempts < ATTEMPTS; attempts++) {
@@ -181,8 +177,8 @@ final class PassRun {
       dryRun(old, catalog);
     } else if (allClear == null || !allClear.stands(gateway.catalog().view(), old)) {
       allClear = null;
-      Sweep.Terms terms = new Sweep.Terms(old, budget.sweepBytes(), Gate.oneAtATime(), pass, times);
-      markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, advice, terms));
+      Sweep.Terms terms = new Sweep.Terms(budget.sweepBytes(), pass, times, this::candidates);
+      markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, old, advice, terms));
     }
   }
 
@@ -205,41 +201,20 @@ final class PassRun {
   /** Marks, and visits each branch that has suspects. The figures of both go to {@code report}. */
   private void markAndVisit(
       long old, int alone, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
-    for (long expectedBytes = markBytes; ; ) {
-      List<String> workers = chooseWorkers(expectedBytes);
-      try (Mark mark = new Mark(gateway, workers, old, alone, isDryRun())) {
-        long began = lane.nanos();
-        WorkerState state = mark.run(times, progress -> noteProgress(progress, report));
-        report.setWorkers(workers.size()).setMarkSeconds(secondsSince(began));
-        expectedBytes = state.getOverflowed() ? overflow(workers.size()) : state.getBytes();
-        markBytes = alone == 0 ? expectedBytes : markBytes;
-        if (!state.getOverflowed()) {
-          visitAll(mark, report, visitor);
-          allClear = isDryRun() ? allClear : mark.allClear();
-          return;
-        }
-      }
+    Staffing staffing = new Staffing(gateway.rpc().self(), budget.markBytes(), this::candidates);
+    MarkPlan.Builder scope =
+        MarkPlan.newBuilder().setOld(old).setAlone(alone).setDryRun(isDryRun());
+    try (Mark mark = new Mark(gateway, staffing, times, scope)) {
+      long began = lane.nanos();
+      mark.run(progress -> noteProgress(progress, report.setWorkers(mark.workerCount())));
+      report.setMarkSeconds(secondsSince(began));
+      visitAll(mark, report, visitor);
+      allClear = isDryRun() ? allClear : mark.allClear();
     }
   }
 
-  /** As few as will do, since links between workers cost messages: this node, and then any. */
-  private List<String> chooseWorkers(long bytes) {
-    long wanted = Math.ceilDiv(bytes + bytes / 4 + 1, budget.markBytes());
-    List<String> workers = new ArrayList<>(wanted > 1 ? fences.poll().answered() : List.of());
-    workers.remove(gateway.rpc().self());
-    Collections.shuffle(workers, lane.random());
-    workers.addFirst(gateway.rpc().self());
-    return workers.subList(0, (int) Math.min(wanted, workers.size()));
-  }
-
-  private long overflow(int workers) {
-    if (workers >= fences.poll().answered().size()) {
-      throw INVALID_ARGUMENT.because(
-          "the graph's links do not fit in the memory of the %s nodes that answer; %s"
-              .formatted(workers, "add nodes, or give them larger heaps"));
-    }
-    LOG.info("The mark does not fit on {} nodes, and starts again on more", workers);
-    return workers * budget.markBytes() * 3 / 2;
+  private List<String> candidates() {
+    return fences.poll().answered();
   }
 
   private static void noteProgress(WorkerState state, Pass.Builder report) {
@@ -251,10 +226,10 @@ final class PassRun {
   private void visitAll(Mark mark, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
     report.setPhase(Pass.Phase.SWEEPING).clearBranches().clearBranchesSwept();
     List<Failure> failures = new ArrayList<>();
-    for (Collection<Suspects> lot; !(lot = times.get(Step.LIST, mark::nextSuspects)).isEmpty(); ) {
+    for (List<Suspects> lot; !(lot = times.get(Step.LIST, mark::nextSuspects)).isEmpty(); ) {
       report.setBranches(report.getBranches() + lot.size());
       oldestSnapshot = gateway.clock().now();
-      visitAll(mark, List.copyOf(lot), report, visitor, failures);
+      visitAll(mark, lot, report, visitor, failures);
     }
     if (!failures.isEmpty()) {
       throw UNAVAILABLE.because(
@@ -275,7 +250,7 @@ final class PassRun {
         SWEEPS_AT_ONCE,
         suspects -> {
           Branch branch = liveBranch(suspects.layer());
-          Advice advice = new MarkAdvice(mark, suspects);
+          Advice advice = new MarkAdvice(gateway, mark, suspects, times);
           Failure failure =
               branch == null ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
           if (failure != null && liveBranch(suspects.layer()) != null) {
@@ -285,16 +260,17 @@ final class PassRun {
         });
   }
 
-  private void sweep(Branch branch, Advice advice, Sweep.Terms terms) {
+  private void sweep(Branch branch, long old, Advice advice, Sweep.Terms terms) {
     if (ImportMigration.isDue(gateway.catalog().view(), branch)) {
       return; // It was forked or restored during this pass.
     }
-    if (Youth.isAllYoung(gateway.catalog().view(), branch, terms.old())) {
+    if (Youth.isAllYoung(gateway.catalog().view(), branch, old)) {
       return;
     }
     long before = latestStamp(branch);
-    LongUnaryOperator fence = stamp -> times.get(Step.FENCE, () -> fence(branch, stamp));
-    new Sweep(gateway, branch, advice, fence, ids -> removals.add(branch, before, ids), terms)
+    LongUnaryOperator fence =
+        stamp -> times.get(Step.FENCE, () -> fence(branch, stamp, advice.seedCount()));
+    new Sweep(gateway, branch, old, advice, fence, ids -> removals.add(branch, before, ids), terms)
         .run();
   }
 
@@ -316,9 +292,10 @@ final class PassRun {
    * A transaction that is open when garbage goes can no longer read it. So all are waited for, but
    * not without end, since they may overlap one another for ever.
    */
-  private long fence(Branch branch, long flaggedAt) {
+  private long fence(Branch branch, long flaggedAt, int suspects) {
     long now = Longs.max(flaggedAt, latestStamp(branch) + 1, gateway.clock().now());
-    long patience = fenceMillis < FENCE_MILLIS_IN_ALL ? FENCE_MILLIS : 0;
+    long worth = Math.clamp(suspects / SUSPECTS_PER_FENCE_MILLI, FENCE_MILLIS, FENCE_MILLIS_MAX);
+    long patience = fenceMillis < FENCE_MILLIS_IN_ALL ? worth : 0;
     long overdue = gateway.ages().ago(Math.max(WAIT_MIN, gateway.catalog().view().retention()));
     long fenced = fences.fence(branch.getId(), now, overdue, lane.deadline(patience));
     fenceMillis += fenced < now ? patience : 0;

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.CollectionStatus;
@@ -18,12 +19,12 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.Scan;
 import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
@@ -72,6 +73,13 @@ final class Scene {
     SimNode[] others =
         cluster.nodes().stream().filter(each -> !each.equals(node)).toArray(SimNode[]::new);
     return new Scene(cluster, cluster.client(others));
+  }
+
+  SimNode nodeAt(String address) {
+    return cluster.nodes().stream()
+        .filter(each -> each.address().equals(address))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Makes the entities and links of paths such as {@code root>a>b}, where they are missing. */
@@ -163,6 +171,7 @@ final class Scene {
           new Sweep(
                   gateway,
                   gateway.views().branch(branch.id(), gateway.lane().deadline(5000)),
+                  old,
                   new Listed(unmarked),
                   stamp -> {
                     long fenced =
@@ -172,7 +181,10 @@ final class Scene {
                   },
                   removed -> {},
                   new Sweep.Terms(
-                      old, 60_000_000, Gate.oneAtATime(), pass, new StepTimes(gateway.lane())))
+                      60_000_000,
+                      pass,
+                      new StepTimes(gateway.lane()),
+                      () -> fences.poll().answered()))
               .run();
         };
     world
@@ -238,6 +250,16 @@ final class Scene {
     @Override
     public Iterator<String> seeds() {
       return unmarked.iterator();
+    }
+
+    @Override
+    public int seedCount() {
+      return unmarked.size();
+    }
+
+    @Override
+    public Optional<MarkPlan> mark() {
+      return Optional.empty();
     }
 
     @Override

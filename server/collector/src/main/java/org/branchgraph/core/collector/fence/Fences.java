@@ -5,6 +5,7 @@ import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.session.Session;
 
@@ -32,12 +34,15 @@ public final class Fences {
       (Session.TRANSACTION_MILLIS_MAX + RETIRED_SILENCE_MILLIS) * Stamps.MILLISECOND;
 
   private static final long ANSWER_MILLIS = 1000;
+  private static final long NOTICE_MILLIS = 2500;
+  private static final long QUIET_COMMITS_PER_SECOND = 500;
   private static final long REPOLL_MILLIS = 50;
 
   /**
    * What a poll found.
    *
    * @param stamp the fence that it set
+   * @param answered those that are best given work come first
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
   public record Poll(long stamp, FenceReport report, List<String> answered, long unheardSince) {
@@ -75,16 +80,17 @@ public final class Fences {
    */
   public long fence(int branch, long stamp, long overdue, Deadline patience) {
     FenceRequest request = FenceRequest.newBuilder().setStamp(stamp).build();
-    long fenced = await(branch, request, patience);
+    long fenced = await(branch, request, stamp, patience);
     long going = fenced >= stamp ? fenced : Math.min(fenced, overdue);
     FenceRequest notice = request.toBuilder().putSweeping(branch, going).build();
-    return Math.min(going, polls.submit(notice).await().fenced(branch));
+    // Among hundreds of nodes, one is often late for a single poll.
+    return Math.min(going, await(branch, notice, going, lane.deadline(NOTICE_MILLIS)));
   }
 
-  private long await(int branch, FenceRequest request, Deadline patience) {
+  private long await(int branch, FenceRequest request, long wanted, Deadline patience) {
     while (true) {
       long fenced = polls.submit(request).await().fenced(branch);
-      if (fenced >= request.getStamp() || patience.passed()) {
+      if (fenced >= wanted || patience.passed()) {
         return fenced;
       }
       lane.sleep(REPOLL_MILLIS);
@@ -115,14 +121,14 @@ public final class Fences {
     for (String node : nodesWithClients()) {
       asked.put(node, ask(node, request));
     }
-    List<String> answered = new ArrayList<>();
+    Map<String, Long> commitRates = new HashMap<>();
     List<FenceReport> reports = new ArrayList<>();
     // An old copy of the catalog may lack a node that has joined, or come back.
     long unheardSince = current ? Long.MAX_VALUE : oldestPossible;
     for (Map.Entry<String, Promise<FenceReport>> each : asked.entrySet()) {
       if (each.getValue().settle() == null) {
         heardNanos.put(each.getKey(), began);
-        answered.add(each.getKey());
+        commitRates.put(each.getKey(), each.getValue().await().getCommitsPerSecond());
         reports.add(each.getValue().await());
       } else {
         // A node that is cut off cannot be told from a dead one, and its clients may still read.
@@ -134,7 +140,22 @@ public final class Fences {
       }
     }
     heardNanos.keySet().retainAll(asked.keySet());
-    return new Poll(request.getStamp(), combine(reports), answered, unheardSince);
+    return new Poll(request.getStamp(), combine(reports), quietFirst(commitRates), unheardSince);
+  }
+
+  /**
+   * The order is otherwise the same in every pass, since a node that is given work connects to most
+   * others. Those that serve their copysets' pooled reads come late.
+   */
+  private static List<String> quietFirst(Map<String, Long> commitRates) {
+    double mean = commitRates.values().stream().mapToLong(Long::longValue).average().orElse(0);
+    double busy = Math.max(mean, QUIET_COMMITS_PER_SECOND);
+    return commitRates.entrySet().stream()
+        .sorted(
+            Comparator.comparing((Map.Entry<String, Long> node) -> node.getValue() > busy)
+                .thenComparing(Map.Entry::getKey, Router.POOLING_ORDER.reversed()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** A node that joins or comes back says so first, and then begins no transaction in the past. */

@@ -1,6 +1,7 @@
 package org.branchgraph.core.collector.fence;
 
 import java.util.List;
+import org.branchgraph.core.collector.scan.CommitRate;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -19,8 +20,10 @@ public final class Gatekeeper {
   private final Gateway control;
   private final Lane lane;
   private final List<Gate> gates;
+  private final CommitRate commits;
 
-  public Gatekeeper(Gateway control, List<Gate> gates) {
+  public Gatekeeper(Gateway control, List<Gate> gates, CommitRate commits) {
+    this.commits = commits;
     this.control = control;
     this.gates = gates;
     lane = control.lane();
@@ -35,7 +38,9 @@ public final class Gatekeeper {
         gates.stream()
             .map(gate -> lane.on(gate.gateway().lane(), () -> report(gate, request)))
             .toList();
-    return Fences.combine(Promise.awaitAll(reports));
+    return Fences.combine(Promise.awaitAll(reports)).toBuilder()
+        .setCommitsPerSecond(commits.lately())
+        .build();
   }
 
   private static FenceReport report(Gate gate, FenceRequest request) {

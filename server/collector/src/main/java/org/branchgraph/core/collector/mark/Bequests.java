@@ -36,8 +36,8 @@ final class Bequests {
     }
   }
 
-  long bytes() {
-    return (long) LINK_BYTES * bequests.size() + (long) CUT_BYTES * cutAt.size();
+  static long bytesFor(LayerSummary scan) {
+    return (long) LINK_BYTES * scan.getBequeathedCount() + (long) CUT_BYTES * scan.getCutsCount();
   }
 
   /** Hands over each link that counts, with its layer. */

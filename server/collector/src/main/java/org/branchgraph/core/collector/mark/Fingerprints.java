@@ -31,7 +31,7 @@ public final class Fingerprints {
   }
 
   /** Workers take equal ranges of hashes, so each reads few of a wide branch's shards. */
-  static int worker(long fingerprint, int workers) {
+  public static int worker(long fingerprint, int workers) {
     return (int) ((fingerprint >>> 32) * workers >>> 32);
   }
 

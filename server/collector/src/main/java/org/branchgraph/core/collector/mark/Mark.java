@@ -1,64 +1,86 @@
 package org.branchgraph.core.collector.mark;
 
 import static org.branchgraph.core.collector.mark.MarkCalls.TIMEOUT_MILLIS;
-import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.google.protobuf.MessageLite;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
-import org.branchgraph.core.net.Method;
-import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The coordinator's handle on one mark. The workers keep it, for questions, until it is closed. */
+/**
+ * The coordinator's handle on one mark. The workers keep it, for questions, until it is closed.
+ *
+ * <p>When a worker is lost, before or after the trace has ended, the plan gets a new revision in
+ * which another node has its share. The other workers keep their links and their marks.
+ */
 public final class Mark implements AutoCloseable {
-  /** So many are held at a time. */
-  private static final int SUSPECTS_MAX = 4_000_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Mark.class);
 
   /** A commit is in its leader's store well within this time of its stamp. */
   private static final long LATENESS = Stamps.SECOND;
 
+  /** Ids are hashed, so one such slice shows the size of the whole. */
+  private static final int SAMPLE_SLICES = 4096;
+
+  /** For a suspect or one of its links, while they are sorted, and with room for the sweeps. */
+  private static final int BYTES_PER_LISTED = 64;
+
+  /** Those that a worker reports, such as a shard that it cannot read, which no revision cures. */
+  private static final int PROBLEMS_MAX = 2;
+
+  private static final int REVISIONS_MIN = 4;
+
   private final Gateway gateway;
+  private final Lane lane;
   private final CatalogView catalog;
-  private final MarkPlan plan;
+  private final Staffing staffing;
+  private final StepTimes times;
+  private final Gate repairs = Gate.oneAtATime();
+  private MarkPlan plan;
+
+  /** The last revision under which the trace ended. Only it may be asked about marks. */
+  private MarkPlan finished = MarkPlan.getDefaultInstance();
+
   private WorkerState state = WorkerState.getDefaultInstance();
+  private TraceStage stage = TraceStage.SHORTCUTS;
+  private @Nullable Failure beyondRepair;
+  private int problems;
   private boolean anySuspects;
   private int listedWorkers;
   private int listedVertices;
+  private int listedRevision;
   private boolean closed;
 
   /**
-   * @param old versions above this stamp are young, and make their entities roots
-   * @param alone the one branch to mark as if there were no others, or 0 for all
+   * @param scope a plan with only {@code old}, {@code alone} and {@code dry_run}
    */
-  public Mark(Gateway gateway, List<String> workers, long old, int alone, boolean dryRun) {
+  public Mark(Gateway gateway, Staffing staffing, StepTimes times, MarkPlan.Builder scope) {
     this.gateway = gateway;
+    this.staffing = staffing;
+    this.times = times;
+    lane = gateway.lane();
     catalog = gateway.catalog().view();
     plan =
-        MarkPlan.newBuilder()
-            .setId(gateway.lane().random().nextLong())
-            .addAllWorkers(workers)
-            .setOld(old)
-            .setRecent(Math.max(old, gateway.clock().now() - LATENESS))
+        scope
+            .setId(lane.random().nextLong())
+            .setRecent(Math.max(scope.getOld(), gateway.clock().now() - LATENESS))
             .setCatalogVersion(catalog.version())
-            .setAlone(alone)
-            .setDryRun(dryRun)
             .build();
   }
 
@@ -70,35 +92,101 @@ public final class Mark implements AutoCloseable {
         : gateway.catalog().refresh(gateway.lane().deadline(TIMEOUT_MILLIS));
   }
 
-  /** Marks, and returns the workers' states summed up; the mark is of no use if they overflowed. */
-  public WorkerState run(StepTimes times, Consumer<WorkerState> progress) {
-    times.run(Step.SCAN, () -> load(progress));
-    times.run(Step.TRACE, () -> trace(progress));
+  /** Marks, and meanwhile tells the workers' states, summed up. */
+  public void run(Consumer<WorkerState> progress) {
+    plan = plan.toBuilder().addAllWorkers(times.get(Step.PREPARE, this::chooseWorkers)).build();
+    finish(progress);
+    while (state.getOverflowed()) {
+      LOG.info("The mark does not fit on {} nodes, and starts again on more", workerCount());
+      workers().callAll(MarkCalls.END, share -> share);
+      List<String> more = staffing.moreThan(workerCount());
+      plan =
+          plan.toBuilder()
+              .setId(lane.random().nextLong())
+              .clearRevision()
+              .clearWorkers()
+              .addAllWorkers(more)
+              .build();
+      stage = TraceStage.SHORTCUTS;
+      finish(progress);
+    }
+    finished = plan;
     keepAlive();
-    return state;
+  }
+
+  public int workerCount() {
+    return plan.getWorkersCount();
+  }
+
+  /** With it, any node can ask the {@link Workers}. */
+  public MarkPlan finishedPlan() {
+    return finished;
+  }
+
+  private List<String> chooseWorkers() {
+    AtomicLong graph = new AtomicLong();
+    AtomicLong shortcuts = new AtomicLong();
+    ScanRequest.Builder sample =
+        ScanRequest.newBuilder().setPlan(plan).setSlices(SAMPLE_SLICES).setSample(true);
+    Consumer<LayerSummary> count =
+        scan -> {
+          graph.addAndGet(SAMPLE_SLICES * MarkGraph.bytesFor(scan));
+          shortcuts.addAndGet(SAMPLE_SLICES * Shortcuts.bytesFor(scan));
+        };
+    new SliceLoader(gateway, sample, page -> page.getLayersList().forEach(count)).load(catalog);
+    return staffing.choose(graph.get(), graph.get() + shortcuts.get());
+  }
+
+  /** Brings the trace to its end, or to an overflow, through the loss of workers. */
+  private void finish(Consumer<WorkerState> progress) {
+    Runnable attempt =
+        () -> {
+          times.run(Step.SCAN, () -> load(progress));
+          times.run(Step.TRACE, () -> trace(progress));
+        };
+    while (lane.start(attempt).settle() instanceof Failure failure) {
+      revise(failure);
+    }
+  }
+
+  private void revise(Failure cause) {
+    boolean worthIt =
+        workerCount() > 1
+            && problems < PROBLEMS_MAX
+            && plan.getRevision() < REVISIONS_MIN + workerCount();
+    List<String> workers = worthIt ? staffing.replaceSilent(plan.getWorkersList()) : List.of();
+    if (workers.isEmpty()) {
+      throw cause;
+    }
+    LOG.info("The mark goes on after trouble with a worker: {}", cause.getMessage());
+    plan =
+        plan.toBuilder()
+            .setRevision(plan.getRevision() + 1)
+            .clearWorkers()
+            .addAllWorkers(workers)
+            .build();
   }
 
   private void load(Consumer<WorkerState> progress) {
-    askAll(MarkCalls.BEGIN, plan);
+    Promise.awaitAll(workers().callAll(MarkCalls.BEGIN, share -> plan));
     do {
       poll(progress);
     } while (!state.getOverflowed() && !state.getLoaded());
   }
 
+  /** A replacement is first brought to the stage that the others are in. */
   private void trace(Consumer<WorkerState> progress) {
-    awaitStage(progress);
-    for (TraceStage stage : List.of(TraceStage.FORKS, TraceStage.YOUTH)) {
+    for (TraceStage next : EnumSet.range(stage, TraceStage.YOUTH)) {
       if (!state.getOverflowed()) {
-        askAll(
-            MarkCalls.REACH, Sightings.newBuilder().setMark(plan.getId()).setStage(stage).build());
+        stage = next;
+        Promise.awaitAll(
+            workers()
+                .callAll(
+                    MarkCalls.REACH,
+                    share -> Sightings.newBuilder().setMark(share).setStage(next).build()));
         awaitStage(progress);
       }
     }
-  }
-
-  private void poll(Consumer<WorkerState> progress) {
-    state = askAll(MarkCalls.POLL, id()).stream().reduce(Mark::sum).orElseThrow();
-    progress.accept(state);
   }
 
   /**
@@ -107,17 +195,23 @@ public final class Mark implements AutoCloseable {
    */
   private void awaitStage(Consumer<WorkerState> progress) {
     WorkerState before;
+    poll(progress);
     do {
       before = state;
       poll(progress);
     } while (!state.getOverflowed() && !(state.getIdle() && state.equals(before)));
   }
 
-  /** Null unless the mark met no unreachable entity, old or young. Ask after the last suspects. */
-  public @Nullable AllClear allClear() {
-    return anySuspects || state.getKeptByYouth()
-        ? null
-        : new AllClear(catalog, plan.getRecent(), state.getKeptByForks());
+  private void poll(Consumer<WorkerState> progress) {
+    List<WorkerState> states = Promise.awaitAll(workers().callAll(MarkCalls.POLL, share -> share));
+    for (WorkerState each : states) {
+      if (each.hasProblem()) {
+        problems++;
+        throw UNAVAILABLE.because(each.getProblem());
+      }
+    }
+    state = states.stream().reduce(Mark::sum).orElseThrow();
+    progress.accept(state);
   }
 
   private static WorkerState sum(WorkerState one, WorkerState other) {
@@ -134,111 +228,99 @@ public final class Mark implements AutoCloseable {
         .build();
   }
 
+  /**
+   * Null unless the mark met no unreachable entity, old or young. A replacement cannot tell in
+   * which stage its entities were first reached. Ask after the last suspects.
+   */
+  public @Nullable AllClear allClear() {
+    return anySuspects || state.getKeptByYouth() || plan.getRevision() > 0
+        ? null
+        : new AllClear(catalog, plan.getRecent(), state.getKeptByForks());
+  }
+
   private void keepAlive() {
-    gateway
-        .lane()
-        .schedule(
-            MarkWorker.ABANDONED_MILLIS / 4,
-            () -> {
-              if (!closed) {
-                callAll(MarkCalls.POLL, id());
-                keepAlive();
-              }
-            });
+    lane.schedule(
+        MarkWorker.ABANDONED_MILLIS / 4,
+        () -> {
+          if (!closed) {
+            workers().callAll(MarkCalls.POLL, share -> share);
+            keepAlive();
+          }
+        });
   }
 
   /** The next lot of suspects, by branch; none once all have been taken. */
-  public Collection<Suspects> nextSuspects() {
-    SortedMap<Integer, Suspects> byLayer = new TreeMap<>();
-    for (int count = 0; count < SUSPECTS_MAX && listedWorkers < plan.getWorkersCount(); ) {
-      SuspectsRequest request =
-          SuspectsRequest.newBuilder().setMark(plan.getId()).setFrom(listedVertices).build();
-      SuspectsPage page = call(plan.getWorkers(listedWorkers), MarkCalls.SUSPECTS, request).await();
-      count += file(page.getUnmarked(), byLayer, Suspects::unmarked);
-      count += file(page.getFlagged(), byLayer, Suspects::flagged);
+  public List<Suspects> nextSuspects() {
+    List<SuspectsPage> pages = new ArrayList<>();
+    for (long count = 0;
+        count * BYTES_PER_LISTED < staffing.bytesEach() && listedWorkers < workerCount(); ) {
+      SuspectsPage page = ask(this::nextPage);
+      pages.add(page);
+      count +=
+          (long) page.getDegreesCount()
+              + page.getTargetsCount()
+              + page.getFlagged().getEntitiesCount();
       listedVertices = page.getResume();
       listedWorkers += page.hasResume() ? 0 : 1;
     }
-    anySuspects |= !byLayer.isEmpty();
-    return byLayer.values();
+    List<Suspects> lot = lane.offload(() -> Suspects.of(pages)).await();
+    anySuspects |= !lot.isEmpty();
+    return lot;
   }
 
-  private static int file(
-      Sightings sightings, Map<Integer, Suspects> byLayer, Function<Suspects, LongList> list) {
-    for (int i = 0; i < sightings.getEntitiesCount(); i++) {
-      list.apply(byLayer.computeIfAbsent(sightings.getLayers(i), Suspects::new))
-          .add(sightings.getEntities(i));
+  /** A replacement numbers its vertices otherwise, so its list is taken from the start. */
+  private SuspectsPage nextPage(Workers workers) {
+    listedVertices = listedRevision == workers.plan().getRevision() ? listedVertices : 0;
+    listedRevision = workers.plan().getRevision();
+    SuspectsRequest request =
+        SuspectsRequest.newBuilder()
+            .setMark(workers.share(listedWorkers))
+            .setFrom(listedVertices)
+            .build();
+    return workers.call(listedWorkers, MarkCalls.SUSPECTS, request).await();
+  }
+
+  /** See {@link Workers#unmarked}. */
+  public List<String> unmarked(int layer, List<String> ids) {
+    return ask(workers -> workers.unmarked(layer, ids));
+  }
+
+  private <T> T ask(Function<Workers, T> question) {
+    while (true) {
+      Workers asked = new Workers(gateway, finished);
+      Promise<T> answer = lane.spawn(() -> question.apply(asked));
+      if (!(answer.settle() instanceof Failure failure)) {
+        return answer.await();
+      }
+      repairs.pass(
+          () -> {
+            if (beyondRepair == null && finished.getRevision() == asked.plan().getRevision()) {
+              beyondRepair = closed ? failure : lane.start(() -> repair(failure)).settle();
+            }
+            if (beyondRepair != null) {
+              throw beyondRepair;
+            }
+            return Done.DONE;
+          });
     }
-    return sightings.getEntitiesCount();
   }
 
-  /** Those of the ids whose entities, as that layer knows them, nothing reaches. */
-  public List<String> unmarked(int layer, Collection<String> ids) {
-    SortedMap<Integer, Sightings.Builder> questions = new TreeMap<>();
-    for (String id : ids) {
-      long entity = Fingerprints.of(id);
-      questions
-          .computeIfAbsent(
-              Fingerprints.worker(entity, plan.getWorkersCount()),
-              unused -> Sightings.newBuilder().setMark(plan.getId()))
-          .addLayers(layer)
-          .addEntities(entity);
+  private void repair(Failure cause) {
+    revise(cause);
+    finish(progress -> {});
+    if (state.getOverflowed()) {
+      throw cause;
     }
-    List<Promise<Sightings>> answers = new ArrayList<>();
-    questions.forEach(
-        (worker, asked) ->
-            answers.add(call(plan.getWorkers(worker), MarkCalls.UNMARKED, asked.build())));
-    LongSet unmarked = new LongOpenHashSet();
-    Promise.awaitAll(answers).forEach(answer -> unmarked.addAll(answer.getEntitiesList()));
-    return ids.stream().filter(id -> unmarked.contains(Fingerprints.of(id))).toList();
-  }
-
-  /** The ids behind fingerprints of entities that the layer has records for. */
-  public List<String> names(int layer, List<Long> entities) {
-    Deadline deadline = gateway.lane().deadline(TIMEOUT_MILLIS);
-    Router router = gateway.router();
-    return router.routed(
-        deadline,
-        map -> {
-          SortedMap<Integer, NamesRequest.Builder> byShard = new TreeMap<>();
-          for (long entity : entities) {
-            int shard = map.shardAt(Fingerprints.position(layer, entity)).getId();
-            byShard.computeIfAbsent(shard, unused -> NamesRequest.newBuilder()).addEntities(entity);
-          }
-          List<String> ids = new ArrayList<>();
-          byShard.forEach(
-              (shard, request) -> {
-                NamesRequest asked = request.setLayer(layer).build();
-                ids.addAll(
-                    router.slowLeaderCall(shard, MarkCalls.NAMES, asked, deadline).getIdsList());
-              });
-          return ids;
-        });
+    finished = plan;
   }
 
   @Override
   public void close() {
     closed = true;
-    callAll(MarkCalls.END, id());
+    workers().callAll(MarkCalls.END, share -> share);
   }
 
-  private MarkId id() {
-    return MarkId.newBuilder().setId(plan.getId()).build();
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> List<R> askAll(
-      Method<Q, R> method, Q request) {
-    return Promise.awaitAll(callAll(method, request));
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> List<Promise<R>> callAll(
-      Method<Q, R> method, Q request) {
-    return plan.getWorkersList().stream().map(worker -> call(worker, method, request)).toList();
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> Promise<R> call(
-      String worker, Method<Q, R> method, Q request) {
-    Deadline deadline = gateway.lane().deadline(TIMEOUT_MILLIS);
-    return gateway.rpc().call(worker, CONTROL_SLOT, method, request, deadline);
+  private Workers workers() {
+    return new Workers(gateway, plan);
   }
 }

@@ -7,6 +7,9 @@ import org.branchgraph.core.net.Method;
 final class MarkCalls {
   static final long TIMEOUT_MILLIS = 15_000;
 
+  /** Of calls to different nodes whose answers are large. */
+  static final int AT_ONCE = 64;
+
   static final Method<ScanRequest, ScanPage> SCAN =
       new Method<>("mark.scan", ScanRequest.parser(), ScanPage.parser());
   static final Method<NamesRequest, Names> NAMES =
@@ -14,16 +17,22 @@ final class MarkCalls {
 
   static final Method<MarkPlan, Empty> BEGIN =
       new Method<>("mark.begin", MarkPlan.parser(), Empty.parser());
-  static final Method<MarkId, WorkerState> POLL =
-      new Method<>("mark.poll", MarkId.parser(), WorkerState.parser());
+  static final Method<ShareId, WorkerState> POLL =
+      new Method<>("mark.poll", ShareId.parser(), WorkerState.parser());
+  static final Method<Sightings, Sightings> ANCESTORS =
+      new Method<>("mark.ancestors", Sightings.parser(), Sightings.parser());
+  static final Method<Sightings, Empty> SHORTCUTS =
+      new Method<>("mark.shortcuts", Sightings.parser(), Empty.parser());
+  static final Method<CatchUpRequest, SightingsPage> CATCH_UP =
+      new Method<>("mark.catch-up", CatchUpRequest.parser(), SightingsPage.parser());
   static final Method<Sightings, Empty> REACH =
       new Method<>("mark.reach", Sightings.parser(), Empty.parser());
   static final Method<SuspectsRequest, SuspectsPage> SUSPECTS =
       new Method<>("mark.suspects", SuspectsRequest.parser(), SuspectsPage.parser());
   static final Method<Sightings, Sightings> UNMARKED =
       new Method<>("mark.unmarked", Sightings.parser(), Sightings.parser());
-  static final Method<MarkId, Empty> END =
-      new Method<>("mark.end", MarkId.parser(), Empty.parser());
+  static final Method<ShareId, Empty> END =
+      new Method<>("mark.end", ShareId.parser(), Empty.parser());
 
   private MarkCalls() {}
 }

@@ -3,19 +3,22 @@ package org.branchgraph.core.collector.mark;
 import static org.branchgraph.core.collector.mark.MarkCalls.TIMEOUT_MILLIS;
 import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 
+import com.google.common.collect.Maps;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.Pace;
-import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -24,37 +27,46 @@ import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Gateway;
 
-/** One worker's part in one mark: it loads its share from the shards, then traces it. */
+/**
+ * One worker's part in one mark: it loads its share from the shards, finds its shortcuts, and then
+ * traces it. One that takes over from a lost worker also fetches what the others have reached of
+ * it.
+ */
 final class MarkShare {
-  private static final int SCANS_MIN = 36;
-  private static final int SCANS_AT_ONCE = 12;
-  private static final int VERTICES_PER_RESOLVE = 50_000;
   private static final int THREADS = 8;
   private static final long POLL_MILLIS = 200;
 
-  /** A deep, narrow graph crosses workers in tiny batches, which are not worth a thread's wake. */
-  private static final int STEPS_ON_LANE = 1000;
+  /** Work on so few fingerprints is not worth a thread's wake. */
+  private static final int STEPS_ON_LANE = 2000;
 
   private static final int STEPS_OFFLOADED = 250_000;
+
+  /** A path of a billion links takes about 50. */
+  private static final int CLIMBS_MAX = 64;
+
+  /** The coordinator replaces a dead worker far sooner, so this is for one that only it reaches. */
+  private static final long SILENCE_MILLIS_MAX = 45_000;
+
+  /** What only one thread at a time may use. */
+  private record Parts(MarkGraph graph, Shortcuts shortcuts, Trace trace) {}
 
   private final Gateway gateway;
   private final Lane lane;
   private final Pace pace;
-  private final MarkPlan plan;
   private final int index;
+  private final int firstRevision;
+  private final boolean shared;
   private final long bytesMax;
   private final Account memory;
-  private final CatalogView catalog;
   private final WorkerState.Builder state = WorkerState.newBuilder();
-  private final Deque<Promise<Done>> sends = new ArrayDeque<>();
   private final Promise<Done> loaded = new Promise<>();
-  private final Promise<MarkGraph> graph;
+  private final Promise<Parts> parts;
   private final Gate turns = Gate.oneAtATime();
-  private Promise<Done> tracing;
-  private TraceStage stage = TraceStage.TRUNKS;
+  private MarkPlan plan;
+  private Promise<Done> working;
+  private int stage;
   private boolean reachedMore;
   private boolean ended;
 
@@ -66,16 +78,41 @@ final class MarkShare {
     this.bytesMax = bytesMax;
     memory = gateway.heap().open();
     index = plan.getWorkersList().indexOf(gateway.rpc().self());
-    this.catalog = catalog;
-    graph =
+    firstRevision = plan.getRevision();
+    int workers = plan.getWorkersCount();
+    shared = workers > 1;
+    parts =
         lane.offload(
-            () ->
-                new MarkGraph(Lineage.of(catalog, plan.getAlone()), index, plan.getWorkersCount()));
-    tracing = lane.start(this::loadAndTrace);
+            () -> {
+              MarkGraph graph = new MarkGraph(Lineage.of(catalog, plan.getAlone()));
+              return new Parts(
+                  graph, new Shortcuts(graph, workers), new Trace(graph, index, workers));
+            });
+    working = lane.start(() -> work(catalog));
   }
 
-  long id() {
-    return plan.getId();
+  MarkPlan plan() {
+    return plan;
+  }
+
+  int firstRevision() {
+    return firstRevision;
+  }
+
+  /**
+   * Takes on a later list of workers, or returns false if the share has to be loaded again. In a
+   * revision that it has missed, another node may have got its sightings.
+   */
+  boolean follow(MarkPlan revised) {
+    if (revised.getRevision() <= plan.getRevision()) {
+      return true;
+    } else if (revised.getRevision() > plan.getRevision() + 1
+        || !revised.getWorkers(index).equals(gateway.rpc().self())
+        || working.failure() != null) {
+      return false;
+    }
+    plan = revised;
+    return true;
   }
 
   void end() {
@@ -83,41 +120,71 @@ final class MarkShare {
     memory.close();
   }
 
-  /** Waits a moment for the worker to fall idle. Throws whatever stopped it. */
+  /** Waits a moment for the worker to fall idle. */
   WorkerState poll() {
-    Promise<Done> waited = new Promise<>();
-    lane.schedule(POLL_MILLIS, () -> waited.complete(Done.DONE));
-    tracing.onDone(unused -> waited.complete(Done.DONE));
-    waited.await();
-    Failure failure = tracing.failure();
+    working.endsBy(lane.deadline(POLL_MILLIS));
+    Failure failure = working.failure();
     if (failure != null && !state.getOverflowed()) {
-      throw failure;
+      state.setProblem(failure.getMessage());
     }
-    return state.setIdle(tracing.isDone()).build();
+    return state.setIdle(working.isDone()).build();
   }
 
-  void reach(Sightings sightings) {
-    loaded.await(lane.deadline(TIMEOUT_MILLIS / 2), "another worker's scan");
-    withGraph(
-        sightings.getEntitiesCount() > STEPS_ON_LANE || sightings.getStage() != stage,
-        graph -> {
-          graph.reach(sightings);
-          return Done.DONE;
-        });
-    stage = sightings.getStage();
+  Empty reach(Sightings sightings) {
+    boolean slow = isMany(sightings) || sightings.getStageValue() > stage;
+    whenLoaded(slow, mine -> mine.trace.reach(sightings));
+    stage = Math.max(stage, sightings.getStageValue());
     state.setDeliveries(state.getDeliveries() + 1);
     reachedMore = true;
-    if (tracing.isDone() && tracing.failure() == null) {
-      tracing = lane.start(this::trace);
+    if (working.isDone() && working.failure() == null) {
+      working = lane.start(this::trace);
     }
+    return Empty.getDefaultInstance();
   }
 
-  /** Gives the work sole use of the graph, on another thread if it is slow. */
-  <T> T withGraph(boolean slow, Function<MarkGraph, T> work) {
+  Sightings ancestorsOf(Sightings asked) {
+    return whenLoaded(isMany(asked), mine -> mine.shortcuts.ancestorsOf(asked));
+  }
+
+  /** Those that come once the trace has begun, as from a replacement, are done without. */
+  Empty addShortcuts(Sightings links) {
+    return whenLoaded(
+        isMany(links),
+        mine -> {
+          if (mine.trace.stage() == TraceStage.SHORTCUTS) {
+            mine.shortcuts.addLinks(links);
+          }
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  SightingsPage sightingsIn(int owner, int from) {
+    return whenLoaded(true, mine -> mine.trace.sightingsIn(owner, from));
+  }
+
+  SuspectsPage suspects(int from) {
+    return inTurn(true, mine -> mine.trace.suspects(from));
+  }
+
+  Sightings unmarkedOf(Sightings asked) {
+    return inTurn(isMany(asked), mine -> mine.trace.unmarkedOf(asked));
+  }
+
+  private static boolean isMany(Sightings sightings) {
+    return sightings.getEntitiesCount() > STEPS_ON_LANE;
+  }
+
+  private <T> T whenLoaded(boolean slow, Function<Parts, T> work) {
+    loaded.await(lane.deadline(TIMEOUT_MILLIS / 2), "another worker's scan");
+    return inTurn(slow, work);
+  }
+
+  /** Gives the work sole use of the parts, on another thread if it is slow. */
+  private <T> T inTurn(boolean slow, Function<Parts, T> work) {
     return turns.pass(
         () -> {
           requireRunning();
-          MarkGraph mine = graph.await();
+          Parts mine = parts.await();
           return slow ? pace.run(lane, () -> work.apply(mine)) : work.apply(mine);
         });
   }
@@ -128,139 +195,148 @@ final class MarkShare {
     }
   }
 
-  private void loadAndTrace() {
-    for (List<ScanRequest> left = catalog.shards().stream().map(this::request).toList();
-        !left.isEmpty(); ) {
-      left = load(left);
-    }
-    List<IntList> doubles = withGraph(false, this::index);
-    withGraph(true, graph -> graph.join(doubles));
-    withGraph(false, this::resolve);
+  private void work(CatalogView catalog) {
+    ScanRequest.Builder slice =
+        ScanRequest.newBuilder().setPlan(plan).setSlice(index).setSlices(plan.getWorkersCount());
+    new SliceLoader(gateway, slice, this::add).load(catalog);
+    List<IntList> doubles = inTurn(false, mine -> index(mine.graph.homes));
+    inTurn(true, mine -> mine.graph.join(doubles));
     state.setLoaded(true);
     loaded.complete(Done.DONE);
+    if (shared) {
+      findShortcuts();
+    }
+    if (firstRevision > 0) {
+      List<Integer> others =
+          IntStream.range(0, plan.getWorkersCount()).filter(each -> each != index).boxed().toList();
+      Parallel.forEach(lane, others, MarkCalls.AT_ONCE, this::catchUpWith);
+    }
     trace();
   }
 
-  private List<IntList> index(MarkGraph graph) {
-    List<Integer> parts = IntStream.range(0, MarkGraph.INDEX_PARTS).boxed().toList();
-    return Parallel.map(lane, parts, THREADS, part -> pace.run(lane, () -> graph.index(part)));
-  }
-
-  private List<Done> resolve(MarkGraph graph) {
-    int count = graph.vertexCount();
-    return Parallel.map(
-        lane,
-        IntStream.iterate(0, at -> at < count, at -> at + VERTICES_PER_RESOLVE).boxed().toList(),
-        THREADS,
-        from ->
-            pace.run(
-                lane, () -> graph.resolve(from, Math.min(count, from + VERTICES_PER_RESOLVE))));
-  }
-
-  private ScanRequest request(Shard shard) {
-    ScanRequest.Builder request =
-        ScanRequest.newBuilder()
-            .setPlan(plan.toBuilder().clearWorkers())
-            .setTo(shard.getTo())
-            .setSlice(index)
-            .setSlices(plan.getWorkersCount());
-    return ScanRanges.from(request.build(), shard.getFrom());
-  }
-
-  /** Returns what it left of the large layers that it met among small ones, to be cut in turn. */
-  private List<ScanRequest> load(List<ScanRequest> ranges) {
-    List<ScanRequest> scans = new ArrayList<>();
-    int parts = Math.ceilDiv(SCANS_MIN, ranges.size());
-    ranges.forEach(range -> scans.addAll(ScanRanges.cut(range, parts)));
-    // So that the scans under way at one time fall on different nodes.
-    Collections.shuffle(scans, lane.random());
-    List<ScanRequest> large = new ArrayList<>();
-    Parallel.forEach(lane, scans, SCANS_AT_ONCE, scan -> load(scan, large));
-    return large;
-  }
-
-  /** Goes by position, so that it follows a shard that splits or moves meanwhile. */
-  private void load(ScanRequest first, List<ScanRequest> large) {
-    for (ScanRequest request = first; ScanRanges.start(request) < request.getTo(); ) {
-      int layer = ScanRanges.firstLayer(request);
-      ScanPage page = scan(request);
-      add(page);
-      request = request.toBuilder().setFrom(page.getResume()).build();
-      long nextLayer = Keys.firstPosition(layer + 1);
-      if (ScanRanges.firstLayer(request) == layer && !ScanRanges.isWithinLayer(first)) {
-        large.add(request.toBuilder().setTo(Math.min(nextLayer, first.getTo())).build());
-        request = ScanRanges.from(request, nextLayer);
-      }
-    }
-  }
-
-  private ScanPage scan(ScanRequest request) {
-    Deadline deadline = lane.deadline(TIMEOUT_MILLIS);
-    Router router = gateway.router();
-    return router.routed(
-        deadline,
-        map ->
-            router.slowLeaderCall(
-                map.shardAt(ScanRanges.start(request)).getId(), MarkCalls.SCAN, request, deadline));
-  }
-
   private void add(ScanPage page) {
+    requireRunning();
     for (LayerSummary scan : page.getLayersList()) {
-      state.setEntities(state.getEntities() + scan.getEntitiesCount());
+      state.setEntities(state.getEntities() + scan.getEntitiesCount() + scan.getWrittenCount());
       state.setLinks(state.getLinks() + scan.getTargetsCount());
     }
     long bytes =
-        withGraph(
-            page.getLayersCount() > 0,
-            graph -> {
-              page.getLayersList().forEach(graph::add);
-              return graph.bytes();
-            });
-    state.setBytes(bytes).setOverflowed(bytes > bytesMax);
+        inTurn(
+            page.getSerializedSize() > Long.BYTES * STEPS_ON_LANE,
+            mine -> page.getLayersList().stream().mapToLong(scan -> add(mine, scan)).sum());
+    state.setBytes(state.getBytes() + bytes).setOverflowed(state.getBytes() > bytesMax);
     requireRunning();
-    memory.claim(bytes, lane);
+    memory.claim(state.getBytes(), lane);
   }
 
-  /** Ends only when there is nothing to trace and everything sent has been taken in. */
+  /** Returns the memory that it takes. */
+  private long add(Parts mine, LayerSummary scan) {
+    int firstVertex = mine.graph.add(scan);
+    if (shared) {
+      mine.shortcuts.add(firstVertex, scan);
+    }
+    return MarkGraph.bytesFor(scan) + (shared ? Shortcuts.bytesFor(scan) : 0);
+  }
+
+  private List<IntList> index(Homes homes) {
+    List<Integer> all = IntStream.range(0, Homes.PARTS).boxed().toList();
+    return Parallel.map(lane, all, THREADS, part -> pace.run(lane, () -> homes.index(part)));
+  }
+
+  private void findShortcuts() {
+    Shortcuts shortcuts = parts.await().shortcuts;
+    for (int round = 0; round < CLIMBS_MAX; round++) {
+      for (PrimitiveIterator.OfInt left = shortcuts.climbing(); left.hasNext(); ) {
+        climb(left);
+      }
+    }
+    for (PrimitiveIterator.OfInt ends = shortcuts.worthALink(); ends.hasNext(); ) {
+      var links = inTurn(true, mine -> shortcuts.toAncestors(ends, STEPS_OFFLOADED, true));
+      sendAll(MarkCalls.SHORTCUTS, Maps.transformValues(links, Shortcuts.Batch::sightings));
+    }
+  }
+
+  private void climb(PrimitiveIterator.OfInt vertices) {
+    var asked = inTurn(true, mine -> mine.shortcuts.toAncestors(vertices, STEPS_OFFLOADED, false));
+    Iterator<Sightings> answers =
+        sendAll(MarkCalls.ANCESTORS, Maps.transformValues(asked, Shortcuts.Batch::sightings))
+            .iterator();
+    inTurn(
+        true,
+        mine -> {
+          asked.values().forEach(batch -> mine.shortcuts.climb(batch, answers.next()));
+          return Done.DONE;
+        });
+  }
+
+  private void catchUpWith(int other) {
+    SightingsPage page = SightingsPage.newBuilder().setResume(0).build();
+    while (page.hasResume()) {
+      CatchUpRequest request =
+          CatchUpRequest.newBuilder()
+              .setMark(new Workers(gateway, plan).share(other))
+              .setWorker(index)
+              .setFrom(page.getResume())
+              .build();
+      page = deliver(other, MarkCalls.CATCH_UP, request);
+      reach(page.getSightings());
+    }
+  }
+
+  /**
+   * Ends only when there is nothing to trace and everything sent has been taken in. What arrives
+   * while it waits is traced in one go, which keeps the batches large.
+   */
   private void trace() {
-    boolean slow = false;
     while (true) {
       reachedMore = false;
-      int steps = slow ? STEPS_OFFLOADED : STEPS_ON_LANE;
-      withGraph(slow, graph -> graph.trace(steps)).forEach(this::send);
-      slow = !withGraph(false, this::noteProgress);
-      while (!slow && !reachedMore && !sends.isEmpty()) {
-        sends.remove().await();
-      }
-      if (!slow && !reachedMore) {
+      long pending = inTurn(false, mine -> noteProgress(mine.trace));
+      if (pending == 0 && !reachedMore) {
         return;
       }
+      boolean slow = !shared || pending > STEPS_ON_LANE / 4;
+      int steps = slow ? STEPS_OFFLOADED : STEPS_ON_LANE;
+      sendAll(MarkCalls.REACH, inTurn(slow, mine -> mine.trace.follow(steps)));
     }
   }
 
-  /** Returns whether the graph is traced. */
-  private boolean noteProgress(MarkGraph graph) {
-    state.setKeptByForks(graph.isKeptByForks()).setKeptByYouth(graph.isKeptByYouth());
-    return graph.isTraced();
+  /** Returns what is {@linkplain Trace#pending pending}. */
+  private long noteProgress(Trace trace) {
+    state.setKeptByForks(trace.isKeptByForks()).setKeptByYouth(trace.isKeptByYouth());
+    return trace.pending();
   }
 
-  private void send(int worker, Sightings.Builder sightings) {
-    Sightings batch = sightings.setMark(id()).build();
-    // Two batches to a worker keep it busy; more would only take memory.
-    while (sends.size() >= 2 * plan.getWorkersCount()) {
-      sends.remove().await();
-    }
-    sends.add(lane.start(() -> deliver(plan.getWorkers(worker), batch)));
+  /** Returns the answers in the order of the batches. */
+  private <R extends MessageLite> List<R> sendAll(
+      Method<Sightings, R> method, Map<Integer, Sightings.Builder> batches) {
+    List<Promise<R>> answers = new ArrayList<>();
+    batches.forEach(
+        (worker, batch) -> {
+          batch.getMarkBuilder().setId(plan.getId()).setWorker(worker);
+          answers.add(lane.spawn(() -> deliver(worker, method, batch.build())));
+        });
+    return Promise.awaitAll(answers);
   }
 
-  /** A worker that is gone fails the coordinator's poll, which ends the mark and these tries. */
-  private void deliver(String worker, Sightings batch) {
+  /** Tries until the worker answers, or the node that has replaced it. */
+  private <Q extends MessageLite, R extends MessageLite> R deliver(
+      int worker, Method<Q, R> method, Q request) {
+    Deadline silence = lane.deadline(SILENCE_MILLIS_MAX);
     while (true) {
       requireRunning();
-      Deadline deadline = lane.deadline(TIMEOUT_MILLIS);
-      if (gateway.rpc().call(worker, CONTROL_SLOT, MarkCalls.REACH, batch, deadline).settle()
-          == null) {
-        return;
+      String node = plan.getWorkers(worker);
+      Promise<R> reply =
+          gateway.rpc().call(node, CONTROL_SLOT, method, request, lane.deadline(TIMEOUT_MILLIS));
+      while (!reply.isDone() && node.equals(plan.getWorkers(worker))) {
+        reply.endsBy(lane.deadline(POLL_MILLIS));
+      }
+      Failure failure = reply.failure();
+      if (reply.isDone() && failure == null) {
+        return reply.await();
+      } else if (failure == null || failure.kind() != NO_REPLY) {
+        silence = lane.deadline(SILENCE_MILLIS_MAX);
+      } else if (silence.passed()) {
+        throw failure;
       }
       lane.sleep(POLL_MILLIS);
     }

@@ -8,6 +8,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
 
@@ -32,44 +33,69 @@ public final class MarkWorker {
   public void start() {
     Rpc rpc = gateway.rpc();
     rpc.serve(MarkCalls.BEGIN, (slot, plan) -> begin(plan));
-    rpc.serve(MarkCalls.POLL, (slot, mark) -> share(mark.getId()).poll());
-    rpc.serve(MarkCalls.REACH, (slot, sightings) -> reach(sightings));
+    rpc.serve(MarkCalls.POLL, (slot, mark) -> poll(mark));
+    rpc.serve(MarkCalls.ANCESTORS, (slot, asked) -> held(asked.getMark()).ancestorsOf(asked));
+    rpc.serve(MarkCalls.SHORTCUTS, (slot, links) -> held(links.getMark()).addShortcuts(links));
+    rpc.serve(MarkCalls.REACH, (slot, sightings) -> held(sightings.getMark()).reach(sightings));
+    rpc.serve(MarkCalls.CATCH_UP, (slot, asked) -> catchUp(asked));
     rpc.serve(
-        MarkCalls.SUSPECTS,
-        (slot, asked) ->
-            share(asked.getMark()).withGraph(true, graph -> graph.suspects(asked.getFrom())));
+        MarkCalls.SUSPECTS, (slot, asked) -> finished(asked.getMark()).suspects(asked.getFrom()));
+    rpc.serve(MarkCalls.UNMARKED, (slot, asked) -> finished(asked.getMark()).unmarkedOf(asked));
     rpc.serve(
-        MarkCalls.UNMARKED,
-        (slot, asked) -> share(asked.getMark()).withGraph(true, graph -> graph.unmarkedOf(asked)));
-    rpc.serve(MarkCalls.END, (slot, mark) -> endIf(share != null && share.id() == mark.getId()));
+        MarkCalls.END,
+        (slot, mark) -> endIf(share != null && share.plan().getId() == mark.getId()));
     gateway.lane().every(ABANDONED_MILLIS / 2, () -> endIf(abandoned.passed()));
   }
 
   private Empty begin(MarkPlan plan) {
     CatalogView catalog = Mark.catalogFor(plan, gateway);
-    endIf(true);
     abandoned = gateway.lane().deadline(ABANDONED_MILLIS);
-    share = new MarkShare(gateway, pace, plan, catalog, bytesMax.getAsLong());
+    if (share == null || share.plan().getId() != plan.getId() || !share.follow(plan)) {
+      endIf(true);
+      share = new MarkShare(gateway, pace, plan, catalog, bytesMax.getAsLong());
+    }
     return Empty.getDefaultInstance();
   }
 
-  private Empty reach(Sightings sightings) {
-    held(sightings.getMark()).reach(sightings);
-    return Empty.getDefaultInstance();
+  private WorkerState poll(ShareId asked) {
+    MarkShare held = held(asked);
+    if (held.plan().getRevision() != asked.getRevision()) {
+      throw lost();
+    }
+    abandoned = gateway.lane().deadline(ABANDONED_MILLIS);
+    return held.poll();
   }
 
-  /** For the coordinator's calls, which show that it is still there. */
-  private MarkShare share(long mark) {
-    MarkShare held = held(mark);
-    abandoned = gateway.lane().deadline(ABANDONED_MILLIS);
+  /** From then on, it must send what it reaches to the node that asks. */
+  private SightingsPage catchUp(CatchUpRequest asked) {
+    MarkShare held = held(asked.getMark());
+    if (held.plan().getRevision() < asked.getMark().getRevision()) {
+      throw UNAVAILABLE.because("this worker has not heard of the replacement yet");
+    }
+    return held.sightingsIn(asked.getWorker(), asked.getFrom());
+  }
+
+  /** A share that was loaded after the asker saw the trace end may lack most of its marks. */
+  private MarkShare finished(ShareId asked) {
+    MarkShare held = held(asked);
+    if (held.firstRevision() > asked.getRevision()
+        || held.plan().getRevision() < asked.getRevision()) {
+      throw lost();
+    }
     return held;
   }
 
-  private MarkShare held(long mark) {
-    if (share == null || share.id() != mark) {
-      throw UNAVAILABLE.because("node " + gateway.rpc().self() + " has lost its share of the mark");
+  private MarkShare held(ShareId asked) {
+    if (share == null
+        || share.plan().getId() != asked.getId()
+        || !share.plan().getWorkers(asked.getWorker()).equals(gateway.rpc().self())) {
+      throw lost();
     }
     return share;
+  }
+
+  private Failure lost() {
+    return UNAVAILABLE.because("node " + gateway.rpc().self() + " has lost its share of the mark");
   }
 
   private Empty endIf(boolean over) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class ScanService {
   private static final long TIDY_MILLIS = 20_000;
 
+  /** All workers end up waiting for the largest fork, and a longer queue would time out. */
+  private static final int SCANS_MAX = 24;
+
   private final Gateway gateway;
   private final Replicas replicas;
   private final Store store;
@@ -29,6 +32,7 @@ public final class ScanService {
   private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
   private long lineageFor;
+  private int scans;
   private Deadline idle;
 
   public ScanService(Gateway gateway, Replicas replicas, Store store, Pace pace, Allowance memory) {
@@ -41,9 +45,23 @@ public final class ScanService {
   }
 
   public void start() {
-    gateway.rpc().serve(MarkCalls.SCAN, (shard, request) -> scan(replicas.get(shard), request));
+    gateway
+        .rpc()
+        .serve(MarkCalls.SCAN, (shard, request) -> scanUnlessBusy(replicas.get(shard), request));
     gateway.rpc().serve(MarkCalls.NAMES, (shard, request) -> names(replicas.get(shard), request));
     gateway.lane().every(TIDY_MILLIS, this::tidy);
+  }
+
+  private ScanPage scanUnlessBusy(Replica replica, ScanRequest request) {
+    if (scans >= SCANS_MAX) {
+      return ScanPage.newBuilder().setBusy(true).build();
+    }
+    scans++;
+    try {
+      return scan(replica, request);
+    } finally {
+      scans--;
+    }
   }
 
   private ScanPage scan(Replica replica, ScanRequest request) {
@@ -65,7 +83,9 @@ public final class ScanService {
                 return scan.page();
               }
             });
-    cache.keep(scan.reusable());
+    if (!request.getSample()) {
+      cache.keep(scan.reusable());
+    }
     return page;
   }
 

@@ -29,11 +29,12 @@ final class Segment {
   /** The stamp of an entity that no user has written. */
   static final long NEVER = Long.MIN_VALUE;
 
-  // An entity is its fingerprint, two stamps and its counts, then its targets and its past.
+  // An entity is its fingerprint, two stamps, its counts and oldest source, then targets and past.
   private static final int NEWEST = 1;
   private static final int BORN = 2;
   private static final int COUNTS = 3;
-  private static final int HEAD = 4;
+  private static final int OLDEST_SOURCE = 4;
+  private static final int HEAD = 5;
   private static final int PAST = 5;
   private static final int COUNT_BITS = 28;
   private static final int COUNT_MAX = (1 << COUNT_BITS) - 1;
@@ -103,7 +104,10 @@ final class Segment {
       boolean unsuspected = root || (traits & Traits.DELETED) != 0;
       traits &= Traits.CREATED | Traits.FLAGGED | (unsuspected ? 0 : Traits.WRITTEN);
       int past = firstPast(at);
-      if (traits != 0 || past > at + HEAD) {
+      if (traits == Traits.WRITTEN && past == at + HEAD) {
+        summary.addWritten(words[at]);
+      } else if (traits != 0 || past > at + HEAD) {
+        summary.addOldestSources(words[at + OLDEST_SOURCE]);
         summary.addEntities(words[at]).addTraits(traits).addDegrees(past - at - HEAD);
         summary.addBirths(words[at + BORN] > firstFork ? words[at + BORN] : 0);
       }
@@ -170,11 +174,12 @@ final class Segment {
       past.addElements(past.size(), new long[] {kind.ordinal(), link, target, stamp, until});
     }
 
-    void endEntity(long entity, long newest, long born, int traits) {
+    void endEntity(long entity, long newest, long born, int traits, long oldestSource) {
       words.add(entity);
       words.add(newest);
       words.add(born);
       words.add(((long) traits << COUNT_BITS | past.size() / PAST) << COUNT_BITS | targets.size());
+      words.add(oldestSource);
       words.addElements(words.size(), targets.elements(), 0, targets.size());
       words.addElements(words.size(), past.elements(), 0, past.size());
       targets.clear();

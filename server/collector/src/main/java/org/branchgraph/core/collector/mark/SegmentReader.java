@@ -11,13 +11,17 @@ import org.branchgraph.core.shard.StoredValues;
 
 /**
  * Reads one {@link Segment} from the store. It looks at a record's newest version only, unless that
- * is a tombstone, and passes over incoming links: each has its twin at the source.
+ * is a tombstone. Incoming links have their twins at the sources, so it notes only the oldest, for
+ * {@link Shortcuts}.
  */
 final class SegmentReader {
   static final int STEPS_MAX = 30_000;
 
   /** Of a link with a longer history, only what the present forks see is taken. */
   private static final int VERSIONS_MAX = 16;
+
+  /** Of a hub's incoming links, the others are passed over. */
+  private static final int SOURCES_MAX = 512;
 
   private final Walk walk;
   private final Lineage lineage;
@@ -34,6 +38,7 @@ final class SegmentReader {
   private long newest;
   private long born;
   private long sweptAt;
+  private long oldestSource;
 
   SegmentReader(Walk walk, Lineage lineage, int layer) {
     this.walk = walk;
@@ -103,13 +108,15 @@ final class SegmentReader {
     newest = 0;
     born = 0;
     sweptAt = 0;
+    oldestSource = 0;
     do {
       readRecord();
     } while (walk.isInEntityOf(first) && (!isSpent(2) || walk.part() != Part.OUT));
     endsInEntity = walk.isInEntityOf(first);
     if (traits != 0) {
       // The commit that swept the entity is the one commit that is no user's.
-      segment.endEntity(entity, newest == sweptAt ? Segment.NEVER : newest, born, traits);
+      segment.endEntity(
+          entity, newest == sweptAt ? Segment.NEVER : newest, born, traits, oldestSource);
     }
   }
 
@@ -121,7 +128,7 @@ final class SegmentReader {
     }
     traits |= Traits.WRITTEN;
     if (part == Part.IN) {
-      walk.skipPart();
+      readSources();
       return;
     }
     newest = Math.max(newest, walk.stamp());
@@ -131,6 +138,32 @@ final class SegmentReader {
       case OUT -> readLink();
       default -> walk.skipRecord();
     }
+  }
+
+  private void readSources() {
+    boolean wanted = layerIsLive && (traits & (Traits.CREATED | Traits.KEPT)) == Traits.CREATED;
+    byte[] first = walk.key();
+    long oldest = Long.MAX_VALUE;
+    for (int count = 0; wanted && count < SOURCES_MAX; count++) {
+      if (walk.stamp() < oldest && StoredValues.isLive(walk.value())) {
+        long source = farEnd();
+        oldestSource = source == entity ? oldestSource : source;
+        oldest = source == entity ? oldest : walk.stamp();
+      }
+      walk.skipRecord();
+      if (!walk.isInEntityOf(first) || walk.part() != Part.IN) {
+        return;
+      }
+    }
+    walk.skipPart();
+  }
+
+  /** Of the link under the cursor. */
+  private long farEnd() {
+    byte[] key = walk.key();
+    int type = Walk.partOffset(key) + 3;
+    int id = type + Walk.textLength(key, type) + 2;
+    return Fingerprints.of(key, id, Walk.textLength(key, id));
   }
 
   private void readFlag(Part part) {
@@ -179,10 +212,7 @@ final class SegmentReader {
   }
 
   private void readLink() {
-    byte[] key = walk.key();
-    int type = Walk.partOffset(key) + 3;
-    int targetId = type + Walk.textLength(key, type) + 2;
-    long target = Fingerprints.of(key, targetId, Walk.textLength(key, targetId));
+    long target = farEnd();
     if (layerIsLive && StoredValues.isLive(walk.value())) {
       segment.addTarget(target);
       walk.skipRecord();

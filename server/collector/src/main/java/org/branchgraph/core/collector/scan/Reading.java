@@ -1,10 +1,14 @@
 package org.branchgraph.core.collector.scan;
 
+import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -42,7 +46,9 @@ public final class Reading {
     live(view, spans, visitor, index -> true);
   }
 
-  /** As the other, but it asks before it goes on with a span that did not end in its last page. */
+  /**
+   * As the other, but after the first pages it asks before it begins a span, or goes on with one.
+   */
   public void live(
       View view, List<Span> spans, ObjIntConsumer<Version> visitor, IntPredicate goOn) {
     read(spans, visitor, goOn, (some, deadline) -> atLeaders(view, some, deadline));
@@ -93,10 +99,23 @@ public final class Reading {
       ObjIntConsumer<Version> visitor,
       IntPredicate goOn,
       BiFunction<List<Span>, Deadline, List<Page>> source) {
+    // In the order of their hashes, so that each lot goes to few shards.
+    List<Rest> all =
+        IntStream.range(0, spans.size())
+            .mapToObj(i -> new Rest(spans.get(i), i))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (all.size() > SPANS_AT_ONCE) {
+      all.sort(comparingLong(each -> each.span().hash()));
+    }
     List<Rest> open = new ArrayList<>();
-    for (int next = 0; next < spans.size() || !open.isEmpty(); ) {
-      for (; next < spans.size() && open.size() < SPANS_AT_ONCE; next++) {
-        open.add(new Rest(spans.get(next), next));
+    for (int next = 0; ; ) {
+      for (; next < all.size() && open.size() < SPANS_AT_ONCE; next++) {
+        if (next < SPANS_AT_ONCE || goOn.test(all.get(next).index())) {
+          open.add(all.get(next));
+        }
+      }
+      if (open.isEmpty()) {
+        return;
       }
       List<Rest> asked = open;
       open = new ArrayList<>();

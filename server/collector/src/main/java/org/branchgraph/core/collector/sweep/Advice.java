@@ -2,17 +2,21 @@ package org.branchgraph.core.collector.sweep;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import org.branchgraph.core.collector.mark.MarkPlan;
 
 /** What a mark says of one branch. It may be wrong in any way. */
 public interface Advice {
-  /** The unmarked entities that the branch has written to. */
+  /** The unmarked entities that the branch has written to; at best, linked ones are adjacent. */
   Iterator<String> seeds();
 
-  /** Says that the entity is of no more use as a seed, which may spare looking up its id. */
-  default void passOver(String id) {}
+  int seedCount();
 
   /** The entities on which an earlier sweep left a flag. */
   Iterator<String> flagged();
 
   List<String> unmarkedOf(List<String> ids);
+
+  /** With which other nodes can ask the same. Without it, this node makes all the surveys. */
+  Optional<MarkPlan> mark();
 }

@@ -1,11 +1,15 @@
 package org.branchgraph.core.collector.sweep;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Function;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -36,6 +40,28 @@ record BranchAccess(Gateway gateway, Branch branch) {
 
   View latest() {
     return gateway.views().latest(branch, deadline(0));
+  }
+
+  /** For a request to another node. */
+  SweptBranch at(long snapshot) {
+    BranchRef ref = BranchRef.of(branch);
+    return SweptBranch.newBuilder()
+        .setId(ref.id())
+        .setGeneration(ref.generation())
+        .setSnapshot(snapshot)
+        .build();
+  }
+
+  View view(SweptBranch at) {
+    return View.of(gateway.catalog().view(), branch, at.getSnapshot());
+  }
+
+  List<Shard> shards() {
+    return gateway.catalog().view().shardsOf(branch.getId());
+  }
+
+  int shardOf(ByteString key) {
+    return gateway.catalog().view().shardAt(Keys.position(branch.getId(), key)).getId();
   }
 
   /** What every cluster calls a sweep that has judged this snapshot, and so commits after it. */

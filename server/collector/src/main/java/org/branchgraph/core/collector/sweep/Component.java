@@ -28,22 +28,6 @@ record Component(List<Candidate> members) {
     return components;
   }
 
-  /** Groups components for commits of about that many records; a larger one goes alone. */
-  static List<List<Component>> batches(List<Component> components, int records) {
-    List<List<Component>> batches = new ArrayList<>();
-    long filled = records;
-    for (Component component : components) {
-      long size = component.records();
-      if (filled + size > records) {
-        batches.add(new ArrayList<>());
-        filled = 0;
-      }
-      batches.getLast().add(component);
-      filled += size;
-    }
-    return batches;
-  }
-
   static List<Candidate> membersOf(List<Component> components) {
     return components.stream().flatMap(component -> component.members.stream()).toList();
   }
@@ -60,8 +44,22 @@ record Component(List<Candidate> members) {
             each -> each.state == Candidate.State.UNREAD || each.state == Candidate.State.LARGE);
   }
 
-  long flaggedSince() {
-    return members.stream().mapToLong(Candidate::flaggedSince).max().orElseThrow();
+  Garbage toGarbage() {
+    Garbage.Builder garbage = Garbage.newBuilder().setRecords(records());
+    for (Candidate member : members) {
+      if (member.condemnedAt == 0) {
+        garbage.addUnflagged(member.id);
+      } else {
+        garbage
+            .addFlagged(member.id)
+            .setFlaggedAt(Math.max(garbage.getFlaggedAt(), member.condemnedAt));
+      }
+    }
+    members.stream()
+        .flatMap(member -> member.targets.stream())
+        .distinct()
+        .forEach(target -> garbage.addTargets(target.id));
+    return garbage.build();
   }
 
   private static Stream<Candidate> neighbours(Candidate member) {

@@ -18,7 +18,9 @@ import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.view.View;
 
 /**
@@ -36,19 +38,27 @@ final class Deletion {
   private final BranchAccess branch;
   private final long old;
   private final long fenced;
+  private final long recordsMax;
   private View view;
 
-  /** No writable transaction has a snapshot below {@code fenced}, or will have. */
-  Deletion(BranchAccess branch, View view, long old, long fenced) {
+  private Deletion(BranchAccess branch, DeletionRequest request) {
     this.branch = branch;
-    this.old = old;
-    this.fenced = fenced;
-    this.view = view;
+    old = request.getOld();
+    fenced = request.getFenced();
+    // Each entity counts as one more, and has got two flags since it was surveyed.
+    recordsMax = request.getRecords() + request.getIdsCount() * 3L + 2L * RECORDS_MAX;
+    view = branch.view(request.getBranch());
   }
 
   /** Returns the ids of the entities that it removed. */
-  List<String> delete(List<Component> components) {
-    return delete(components, 0);
+  static EntityIds run(BranchAccess branch, DeletionRequest request) {
+    try (Account memory = branch.gateway().heap().open()) {
+      memory.claim(request.getRecords() * Sweep.Terms.BYTES_PER_RECORD, branch.lane());
+      Component all = new Component(request.getIdsList().stream().map(Candidate::new).toList());
+      return EntityIds.newBuilder()
+          .addAllIds(new Deletion(branch, request).delete(List.of(all), 0))
+          .build();
+    }
   }
 
   private List<String> delete(List<Component> components, int conflicts) {
@@ -57,7 +67,7 @@ final class Deletion {
     List<Version> records = new ArrayList<>();
     List<Candidate> judged =
         Component.membersOf(components).stream().map(each -> findings.candidate(each.id)).toList();
-    findings.read(judged, 3L * RECORDS_MAX, records::add);
+    findings.read(judged, recordsMax, records::add);
     findings.readFlagsOf(Findings.outsideTargets(judged));
     Past past =
         new Past(
@@ -68,10 +78,12 @@ final class Deletion {
     List<Candidate> doomed = judge(judged);
     try {
       if (!doomed.isEmpty()) {
+        GlobalSnapshot sweep = branch.sweepAfter(snapshot);
+        Lane lane = branch.lane();
         branch.commit(
             snapshot,
             evidence(doomed),
-            removal(past, branch.sweepAfter(snapshot), doomed, records));
+            lane.offload(() -> removal(past, sweep, doomed, records)).await());
       }
       return doomed.stream().map(candidate -> candidate.id).toList();
     } catch (Failure failure) {
@@ -89,8 +101,8 @@ final class Deletion {
       return conflicts < CONFLICTS_MAX ? delete(left, conflicts + 1) : List.of();
     }
     int half = left.size() / 2;
-    List<String> removed = new ArrayList<>(delete(left.subList(0, half)));
-    removed.addAll(delete(left.subList(half, left.size())));
+    List<String> removed = new ArrayList<>(delete(left.subList(0, half), 0));
+    removed.addAll(delete(left.subList(half, left.size()), 0));
     return removed;
   }
 

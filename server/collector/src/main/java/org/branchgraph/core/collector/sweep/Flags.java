@@ -1,24 +1,32 @@
 package org.branchgraph.core.collector.sweep;
 
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.branchgraph.core.collector.mark.Fingerprints;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,29 +39,76 @@ final class Flags {
   private static final int PER_COMMIT = 1000;
   private static final int COMMITS_AT_ONCE = 4;
 
+  /** A leader checks and applies so many in a few milliseconds. */
+  private static final int PER_SHARD = 256;
+
+  private static final int SHARDS_AT_ONCE = 16;
+
   private final BranchAccess branch;
 
   /** The hashes of the flags of deferred garbage, which stay for a later pass. */
   private final LongSet standing = new LongOpenHashSet();
 
-  private final Set<ByteString> onTargets = new LinkedHashSet<>();
-  private final long waitingMax;
-
-  Flags(BranchAccess branch, long waitingMax) {
-    this.waitingMax = waitingMax;
+  Flags(BranchAccess branch) {
     this.branch = branch;
   }
 
   /**
-   * Flags the entities and their links' targets. A flag that is there already keeps its stamp, so
-   * transactions that overlap one another without end cannot defer the garbage without end.
+   * Flags the entities, and the targets' incoming links. A flag that is there already keeps its
+   * stamp, so transactions that overlap one another without end cannot defer the garbage without
+   * end.
    */
-  void condemn(List<Candidate> doomed) {
-    // Not in the survey's snapshot: the round before may have set or lifted these since.
-    new Findings(branch, branch.latest())
-        .readFlagsOf(targetsOf(doomed).filter(each -> !each.isDoomed()).distinct().toList());
-    flagEntities(doomed);
-    flagTargets(targetsOf(doomed));
+  FlagReport condemn(FlagRequest request) {
+    View snapshot = branch.view(request.getBranch());
+    Findings findings = new Findings(branch, snapshot);
+    List<Candidate> targets =
+        request.getTargetsList().stream().map(findings::candidate).distinct().toList();
+    findings.readFlagsOf(targets);
+    List<ByteString> missing =
+        Stream.concat(
+                request.getEntitiesList().stream().map(Keys::condemned),
+                targets.stream()
+                    .filter(each -> each.sourcesCondemnedAt == 0)
+                    .map(each -> Keys.sourcesCondemned(each.id)))
+            .toList();
+    FlagReport.Builder report = FlagReport.newBuilder();
+    LongConsumer noteStamp = stamp -> report.setNewest(Math.max(report.getNewest(), stamp));
+    shardByShard(missing, keys -> noteStamp.accept(set(snapshot, keys)));
+    long setAt = report.getNewest();
+    for (Candidate target : targets) {
+      noteStamp.accept(target.sourcesCondemnedAt);
+      report
+          .addTargets(Fingerprints.of(target.id))
+          .addStamps(target.sourcesCondemnedAt == 0 ? setAt : target.sourcesCondemnedAt);
+    }
+    return report.build();
+  }
+
+  /** Sets flags of both kinds, for entities that the snapshot has. Returns the newest stamp. */
+  private long set(View snapshot, List<ByteString> keys) {
+    List<ByteString> headers =
+        keys.stream()
+            .filter(key -> Keys.part(key) == Part.CONDEMNED)
+            .map(key -> Keys.header(Keys.entity(key)))
+            .toList();
+    if (headers.isEmpty()) {
+      return branch.write(Lists.transform(keys, Flags::flag));
+    }
+    try {
+      return branch.commit(
+          snapshot, Lists.transform(headers, Spans::of), keys.stream().map(Flags::flag).toList());
+    } catch (Failure failure) {
+      if (failure.kind() != CONFLICT) {
+        throw failure;
+      }
+    }
+    List<ByteString> onTargets =
+        keys.stream().filter(key -> Keys.part(key) != Part.CONDEMNED).toList();
+    return Math.max(flagExisting(headers), onTargets.isEmpty() ? 0 : set(snapshot, onTargets));
+  }
+
+  private long flagExisting(List<ByteString> headers) {
+    return rewrite(headers, header -> flag(Keys.condemned(Keys.entity(header.getKey()))));
   }
 
   void flagEntities(List<Candidate> doomed) {
@@ -61,9 +116,7 @@ final class Flags {
     inCommits(
         unflagged,
         some -> {
-          List<ByteString> headers = Lists.transform(some, each -> Keys.header(each.id));
-          long stamp =
-              rewrite(headers, header -> flag(Keys.condemned(Keys.entity(header.getKey()))));
+          long stamp = flagExisting(Lists.transform(some, each -> Keys.header(each.id)));
           some.forEach(each -> each.condemnedAt = stamp);
         });
   }
@@ -80,30 +133,25 @@ final class Flags {
         });
   }
 
-  void leaveStanding(List<Candidate> deferred) {
-    flagsFor(deferred).forEach(key -> standing.add(hash(key)));
+  void leaveStanding(Garbage deferred) {
+    Round.membersOf(deferred).forEach(id -> standing.add(hash(Keys.condemned(id))));
+    deferred.getTargetsList().forEach(id -> standing.add(hash(Keys.sourcesCondemned(id))));
   }
 
-  /**
-   * Lifts what is left of the flags that condemning these entities took. Those of their targets
-   * wait for {@link #finish} while there is room, since the next round may need them again.
-   */
-  void liftFor(List<Candidate> condemned) {
-    List<ByteString> onEntities = new ArrayList<>();
-    flagsFor(condemned)
-        .forEach(key -> (Keys.part(key) == Part.CONDEMNED ? onEntities : onTargets).add(key));
-    lift(onEntities);
-    if (onTargets.size() > waitingMax) {
-      finish();
-    }
+  boolean isStanding(ByteString flag) {
+    return standing.contains(hash(flag));
+  }
+
+  void liftFromEntities(List<String> ids) {
+    lift(Lists.transform(ids, Keys::condemned));
   }
 
   /** The targets' flags share their keys with nothing, so they need not be read. */
-  void finish() {
-    List<ByteString> keys =
-        onTargets.stream().filter(key -> !standing.contains(hash(key))).toList();
-    onTargets.clear();
-    inCommits(keys, some -> branch.write(Lists.transform(some, Records::tombstone)));
+  Empty liftFromTargets(FlagRequest request) {
+    shardByShard(
+        request.getTargetsList().stream().distinct().map(Keys::sourcesCondemned).toList(),
+        keys -> branch.write(Lists.transform(keys, Records::tombstone)));
+    return Empty.getDefaultInstance();
   }
 
   /** Lifts both kinds of flag from the entities. */
@@ -114,21 +162,44 @@ final class Flags {
             .toList());
   }
 
+  /** Most have gone with their entities, so one snapshot first shows which are left. */
   private void lift(List<ByteString> flags) {
-    List<ByteString> keys = flags.stream().filter(key -> !standing.contains(hash(key))).toList();
+    List<Span> spans = flags.stream().filter(key -> !isStanding(key)).map(Spans::of).toList();
+    List<ByteString> left = new ArrayList<>();
+    if (!spans.isEmpty()) {
+      branch
+          .reading()
+          .live(
+              branch.latest(),
+              spans,
+              (flag, index) -> {
+                if (isFlag(flag)) {
+                  left.add(spans.get(index).getFrom());
+                }
+              });
+    }
     inCommits(
-        keys,
-        some ->
-            rewrite(
-                some,
-                flag ->
-                    flag.getValue().equals(Condemned.FLAGGED)
-                        ? Records.tombstone(flag.getKey())
-                        : null));
+        left,
+        some -> rewrite(some, flag -> isFlag(flag) ? Records.tombstone(flag.getKey()) : null));
+  }
+
+  private static boolean isFlag(Version record) {
+    return record.getValue().equals(Condemned.FLAGGED);
   }
 
   private <T> void inCommits(List<T> all, Consumer<List<T>> commit) {
     Parallel.forEach(branch.lane(), Lists.partition(all, PER_COMMIT), COMMITS_AT_ONCE, commit);
+  }
+
+  /** A commit on one shard needs no prepare, and so holds no lock across a round trip. */
+  private void shardByShard(List<ByteString> keys, Consumer<List<ByteString>> commit) {
+    Collection<List<ByteString>> byShard =
+        Multimaps.asMap(Multimaps.index(keys, branch::shardOf)).values();
+    Parallel.forEach(
+        branch.lane(),
+        byShard.stream().flatMap(all -> Lists.partition(all, PER_SHARD).stream()).toList(),
+        Math.min(byShard.size(), SHARDS_AT_ONCE),
+        commit);
   }
 
   /** Writes what the function makes of each of the records that exists. */
@@ -145,22 +216,6 @@ final class Flags {
                       Optional.ofNullable(change.apply(record)).ifPresent(writes::add));
           return writes;
         });
-  }
-
-  /** An entity that was removed took its own flags along. */
-  private static Set<ByteString> flagsFor(List<Candidate> condemned) {
-    Set<ByteString> keys = new LinkedHashSet<>();
-    condemned.stream()
-        .filter(each -> !each.isAbsent())
-        .forEach(each -> keys.add(Keys.condemned(each.id)));
-    targetsOf(condemned)
-        .filter(each -> !each.isAbsent())
-        .forEach(each -> keys.add(Keys.sourcesCondemned(each.id)));
-    return keys;
-  }
-
-  private static Stream<Candidate> targetsOf(List<Candidate> sources) {
-    return sources.stream().flatMap(source -> source.targets.stream());
   }
 
   private static long hash(ByteString key) {

@@ -5,15 +5,17 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.branchgraph.core.collector.scan.Reading;
 import org.branchgraph.core.collector.sweep.Candidate.State;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Gate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +23,18 @@ import org.jspecify.annotations.Nullable;
  * components that they lie in. On a fork these take in inherited entities, which it never wrote to.
  */
 final class Survey {
-  /** A guess, by which a batch is kept within a small budget. */
-  private static final int RECORDS_PER_ENTITY = 8;
+  /** Of a survey's room, the part that it may use without waiting for its turn. */
+  private static final int SMALL_PART = 16;
+
+  /** Up to this part of its room, it takes seeds before it knows how far the others lead. */
+  private static final int BLIND_PART = 8;
+
+  private static final int RECORDS_PER_BATCH_ENTITY = 64;
 
   private final Findings findings;
   private final UnaryOperator<List<String>> unmarkedOf;
   private final LongConsumer growth;
+  private final ListIterator<String> seeds;
 
   /** Unmarked and unread. They are read first, and depth first, since they have to go first. */
   private final Deque<Candidate> upstream = new ArrayDeque<>();
@@ -37,41 +45,95 @@ final class Survey {
   /**
    * @param growth is told how many records it has, and may wait
    */
-  Survey(BranchAccess branch, UnaryOperator<List<String>> unmarkedOf, LongConsumer growth) {
+  private Survey(
+      BranchAccess branch,
+      SurveyRequest request,
+      UnaryOperator<List<String>> unmarkedOf,
+      LongConsumer growth) {
     this.growth = growth;
-    this.findings = new Findings(branch, branch.latest());
     this.unmarkedOf = unmarkedOf;
+    findings = new Findings(branch, branch.view(request.getBranch()));
+    seeds = request.getSeedsList().listIterator();
   }
 
-  Findings findings() {
-    return findings;
+  /** For a node's large surveys, each of which may take half of the sweeps' memory. */
+  static Gate newGate() {
+    return new Gate(2, Integer.MAX_VALUE);
   }
 
-  /**
-   * Returns the components, of which some may be incomplete if the survey reached its size. Seeds
-   * are taken only while it is small, so that the rest of the room goes to finishing what is begun;
-   * until then they fill every batch, and a long chain does not cost a round trip for each link.
-   */
-  List<Component> explore(Iterator<String> seeds, long seededRecords, long recordsMax) {
-    long size = Math.clamp(recordsMax / RECORDS_PER_ENTITY, 1, Reading.SPANS_AT_ONCE);
+  static SurveyReport run(
+      BranchAccess branch,
+      SurveyRequest request,
+      UnaryOperator<List<String>> unmarkedOf,
+      Gate large) {
+    try (Account memory = branch.gateway().heap().open()) {
+      Survey survey =
+          new Survey(
+              branch,
+              request,
+              unmarkedOf,
+              records -> memory.claim(records * Sweep.Terms.BYTES_PER_RECORD, branch.lane()));
+      if (request.getSeedsCount() <= Sweep.FEW_SEEDS
+          && survey.explore(request.getRecordsMax() / SMALL_PART)) {
+        return survey.report();
+      }
+      return large.pass(
+          () -> {
+            survey.explore(request.getRecordsMax());
+            return branch.lane().offload(survey::report).await();
+          });
+    }
+  }
+
+  /** Returns whether it took all seeds and finished their components within that size. */
+  private boolean explore(long recordsMax) {
+    long size = Math.clamp(recordsMax / RECORDS_PER_BATCH_ENTITY, 1, Reading.SPANS_AT_ONCE);
     while (findings.records() < recordsMax) {
       Set<Candidate> batch = new LinkedHashSet<>();
       fill(batch, size, upstream::poll);
       if (batch.isEmpty()) {
         fill(batch, size, downstream::poll);
       }
-      if (findings.records() < seededRecords) {
-        fill(batch, size, () -> seeds.hasNext() ? findings.candidate(seeds.next()) : null);
+      // While seeds fill every batch, a long chain does not cost a round trip for each link.
+      boolean blind = findings.records() <= recordsMax / BLIND_PART;
+      if (blind || batch.isEmpty()) {
+        fill(
+            batch,
+            blind ? size : roomForSeeds(recordsMax),
+            () -> seeds.hasNext() ? findings.candidate(seeds.next()) : null);
       }
       if (batch.isEmpty()) {
-        break;
+        return !seeds.hasNext();
       }
       findings.read(List.copyOf(batch), recordsMax, version -> {});
       batch.removeIf(candidate -> candidate.state == State.LARGE);
       widen(batch);
       growth.accept(findings.records());
     }
-    return Component.among(findings.candidates());
+    return false;
+  }
+
+  /** If they lead as far as the earlier ones did. The last quarter is in case they lead further. */
+  private long roomForSeeds(long recordsMax) {
+    return (recordsMax * 3 / 4 - findings.records()) * seeds.nextIndex() / findings.records();
+  }
+
+  private SurveyReport report() {
+    SurveyReport.Builder report = SurveyReport.newBuilder().setSeedsTaken(seeds.nextIndex());
+    findings.candidates().stream()
+        .filter(each -> each.state == State.LARGE)
+        .forEach(each -> report.addLarge(each.id));
+    List<Candidate> small = new ArrayList<>();
+    for (Component component : Component.among(findings.candidates())) {
+      if (component.isComplete() && component.records() <= Deletion.RECORDS_MAX) {
+        small.addAll(component.members());
+      } else {
+        component.members().forEach(each -> report.addLarge(each.id));
+      }
+    }
+    Findings.spareLinked(small);
+    Component.among(small).forEach(each -> report.addGarbage(each.toGarbage()));
+    return report.build();
   }
 
   private static void fill(Set<Candidate> batch, long size, Supplier<@Nullable Candidate> queue) {

@@ -1,48 +1,78 @@
 package org.branchgraph.core.collector.sweep;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.partitioningBy;
-
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.collector.mark.Fingerprints;
+import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.Gateway;
 
 /** One pass's sweep of one branch, in rounds of bounded size. */
 public final class Sweep {
-  private static final int RECORDS_PER_COMMIT = 1000;
-  private static final int ROUND_RECORDS_MAX = 200_000;
+  /** So few are not worth another node's help. */
+  static final int FEW_SEEDS = 200;
 
-  private static final int SMALL_SURVEYS_IN_MEMORY = 64;
+  private static final int IDS_AT_ONCE = 1000;
+  private static final int SURVEY_RECORDS_MAX = 200_000;
 
-  /**
-   * What all of a pass's sweeps have in common.
-   *
-   * @param old versions above this stamp are young
-   * @param bytes the memory that they may use
-   * @param largeRounds lets one sweep at a time come near that much
-   * @param pass takes the counts
-   */
-  public record Terms(long old, long bytes, Gate largeRounds, Pass.Builder pass, StepTimes times) {
+  /** A guess that errs high, so that a survey mostly has room for all of its seeds. */
+  private static final int RECORDS_PER_SEED = 24;
+
+  private static final int SURVEYS_PER_NODE = 2;
+
+  /** In the survey's report, in the requests made of it, and in the sets of hashes. */
+  private static final int BYTES_PER_ID = 100;
+
+  /** What all of a pass's sweeps have in common. */
+  public static final class Terms {
     /** A record is held as a link of the survey, as a write, and in the entries that carry it. */
-    private static final int BYTES_PER_RECORD = 600;
+    static final int BYTES_PER_RECORD = 600;
+
+    final StepTimes times;
+    private final long bytes;
+    private final Pass.Builder pass;
+    private final Supplier<List<String>> candidates;
+
+    /** Lets one sweep at a time come near the memory's limit. */
+    private final Gate largeSweeps = Gate.oneAtATime();
+
+    private final Gate largeSurveys = Survey.newGate();
+
+    /**
+     * @param bytes the memory that they may use on each node
+     * @param pass takes the counts
+     * @param candidates asks which nodes answer, and returns the best first
+     */
+    public Terms(
+        long bytes, Pass.Builder pass, StepTimes times, Supplier<List<String>> candidates) {
+      this.bytes = bytes;
+      this.pass = pass;
+      this.times = times;
+      this.candidates = candidates;
+    }
 
     long recordsMax() {
       return bytes / BYTES_PER_RECORD;
@@ -55,115 +85,205 @@ public final class Sweep {
   }
 
   private final BranchAccess branch;
+  private final long old;
   private final Advice advice;
   private final LongUnaryOperator fence;
   private final Consumer<List<String>> removals;
   private final Terms terms;
-
-  /** What was written above this stamp is young. */
-  private final long old;
-
   private final Pass.Builder pass;
   private final Flags flags;
 
-  /** As much as its largest survey has taken. */
+  /** As much as its largest round has taken. */
   private final Account memory;
 
   private boolean metEndlessCycle;
 
-  /** The hashes of garbage that a round has dealt with; no later one starts from it. */
+  /** The hashes of garbage that a round has left, or found large; no later one starts from it. */
   private final LongSet surveyed = new LongOpenHashSet();
 
-  /** The hashes of the garbage that was counted as deferred. */
-  private final LongSet counted = new LongOpenHashSet();
+  private final long surveyRecords;
+  private final int seedsPerSurvey;
+
+  /** Those that a round had no room for. */
+  private final Deque<String> seedsLeft = new ArrayDeque<>();
+
+  /** As many as a round has had room for. */
+  private int surveysMax = Integer.MAX_VALUE;
 
   /** Its flags are too many to tell from those that should be lifted. */
   private boolean deferredLarge;
 
   /**
+   * @param old versions above this stamp are young, and older ones too if the branch has a longer
+   *     retention
    * @param fence tries to fence the branch at a stamp, and returns the stamp that it reached
    * @param removals is told the ids of the entities as they go
    */
   public Sweep(
       Gateway gateway,
       Branch branch,
+      long old,
       Advice advice,
       LongUnaryOperator fence,
       Consumer<List<String>> removals,
       Terms terms) {
     this.branch = new BranchAccess(gateway, branch);
+    this.old =
+        Math.min(old, gateway.ages().ago(Retention.of(gateway.catalog().view(), branch.getId())));
     this.advice = advice;
     this.fence = fence;
     this.removals = removals;
     this.terms = terms;
-    old =
-        Math.min(
-            terms.old(),
-            gateway.ages().ago(Retention.of(gateway.catalog().view(), branch.getId())));
-    pass = terms.pass();
+    pass = terms.pass;
     memory = gateway.heap().open();
-    flags = new Flags(this.branch, terms.recordsMax() / 2);
+    flags = new Flags(this.branch);
+    surveyRecords = Math.clamp(terms.recordsMax() / 2, RECORDS_PER_SEED, SURVEY_RECORDS_MAX);
+    seedsPerSurvey = (int) (surveyRecords / RECORDS_PER_SEED);
   }
 
   public void run() {
     try (memory) {
-      sweepAll();
-    }
-  }
-
-  private void sweepAll() {
-    Iterator<String> seeds = Iterators.filter(advice.seeds(), id -> !surveyed.contains(hash(id)));
-    while (seeds.hasNext()) {
-      Survey survey = newSurvey();
-      long small = terms.recordsMax() / SMALL_SURVEYS_IN_MEMORY;
-      List<Component> components = explore(survey, seeds, small, small);
-      if (!seeds.hasNext() && tooLarge(survey, components).isEmpty()) {
-        sweep(survey.findings(), components);
+      if (advice.seedCount() > seedsPerSurvey) {
+        inTurn(() -> rounds(Runnable::run));
       } else {
-        terms.largeRounds().pass(() -> largeRounds(survey, seeds));
+        rounds(this::inTurn);
       }
     }
-    terms.times().run(Step.LIFT, flags::finish);
     if (!deferredLarge) {
-      Iterators.partition(advice.flagged(), 100 * RECORDS_PER_COMMIT)
-          .forEachRemaining(flags::liftFrom);
+      Iterators.partition(advice.flagged(), 20 * IDS_AT_ONCE)
+          .forEachRemaining(ids -> terms.times.run(Step.LIFT, () -> flags.liftFrom(ids)));
     }
   }
 
-  /**
-   * Takes all the seeds that are left. A round sweeps the components that fit in a commit, while
-   * the next is surveyed, and then the others.
-   */
-  private Done largeRounds(Survey first, Iterator<String> seeds) {
-    long recordsMax = Math.min(terms.recordsMax() / 2, ROUND_RECORDS_MAX);
-    Promise<Done> sweeping = Promise.of(Done.DONE);
-    try {
-      for (Survey survey = first; survey != null; survey = seeds.hasNext() ? newSurvey() : null) {
-        List<Component> components = explore(survey, seeds, recordsMax / 4, recordsMax);
-        List<String> large = tooLarge(survey, components);
-        List<Component> small = components.stream().filter(Sweep::fitsCommit).toList();
-        Component.membersOf(small).forEach(member -> passOver(member.id));
-        Findings findings = survey.findings();
-        sweeping.await();
-        sweeping = branch.lane().start(() -> sweep(findings, small));
+  private void inTurn(Runnable work) {
+    terms.largeSweeps.pass(
+        () -> {
+          work.run();
+          return Done.DONE;
+        });
+  }
+
+  /** Each sweeps the components that fit in a commit, and then the others. */
+  private void rounds(Executor forLarge) {
+    Iterator<String> seeds = Iterators.filter(advice.seeds(), this::isNew);
+    while (!seedsLeft.isEmpty() || seeds.hasNext()) {
+      Crew crew =
+          advice.seedCount() > Math.min(FEW_SEEDS, seedsPerSurvey)
+              ? Crew.among(branch, terms.candidates.get())
+              : Crew.alone(branch);
+      List<List<String>> lots = takeSeeds(seeds, crew);
+      SweptBranch snapshot = branch.at(branch.latest().stamp());
+      List<SurveyReport> reports = terms.times.get(Step.SURVEY, () -> survey(crew, snapshot, lots));
+      List<Garbage> garbage = branch.lane().offload(() -> distinct(reports)).await();
+      if (!garbage.isEmpty()) {
+        sweep(new Round(branch, old, crew, terms, flags), snapshot, garbage);
+      }
+      for (SurveyReport report : reports) {
+        List<String> large = report.getLargeList().stream().filter(this::isNew).toList();
         if (!large.isEmpty()) {
-          sweeping.await();
-          slice(large);
+          forLarge.execute(() -> slice(large));
         }
       }
-      return sweeping.await();
-    } finally {
-      sweeping.settle();
     }
   }
 
-  private List<Component> explore(Survey survey, Iterator<String> seeds, long seeded, long most) {
-    return terms.times().get(Step.SURVEY, () -> survey.explore(seeds, seeded, most));
+  private List<List<String>> takeSeeds(Iterator<String> seeds, Crew crew) {
+    int most = seedsPerSurvey * Math.min(surveysMax, SURVEYS_PER_NODE * crew.size());
+    Iterator<String> left =
+        Iterators.filter(Iterables.consumingIterable(seedsLeft).iterator(), this::isNew);
+    return Lists.partition(
+        Lists.newArrayList(Iterators.limit(Iterators.concat(left, seeds), most)), seedsPerSurvey);
   }
 
-  private Survey newSurvey() {
-    return new Survey(
-        branch, advice::unmarkedOf, records -> claim(records * Terms.BYTES_PER_RECORD));
+  private List<SurveyReport> survey(Crew crew, SweptBranch snapshot, List<List<String>> lots) {
+    SurveyRequest.Builder common =
+        SurveyRequest.newBuilder().setBranch(snapshot).setRecordsMax(surveyRecords);
+    Optional<MarkPlan> mark = crew.isAlone() ? Optional.empty() : advice.mark();
+    mark.ifPresent(common::setMark);
+    List<SurveyReport> reports = new ArrayList<>();
+    AtomicLong bytes = new AtomicLong();
+    (mark.isPresent() ? crew : Crew.alone(branch))
+        .share(
+            SweepService.SURVEY,
+            Lists.transform(lots, seeds -> common.clone().addAllSeeds(seeds).build()),
+            SURVEYS_PER_NODE,
+            // The others cannot replace a lost worker. Once this node has, they get another round.
+            request ->
+                mark.isEmpty() || mark.equals(advice.mark())
+                    ? Survey.run(branch, request, advice::unmarkedOf, terms.largeSurveys)
+                    : SurveyReport.getDefaultInstance(),
+            (request, report) -> {
+              if (bytes.get() > terms.bytes / 2) {
+                surveysMax = reports.size();
+                seedsLeft.addAll(request.getSeedsList());
+              } else {
+                reports.add(report);
+                seedsLeft.addAll(
+                    request
+                        .getSeedsList()
+                        .subList(report.getSeedsTaken(), request.getSeedsCount()));
+                claim(bytes.addAndGet(bytesOf(report)));
+              }
+            });
+    return reports;
+  }
+
+  private static long bytesOf(SurveyReport report) {
+    long ids =
+        report.getGarbageList().stream()
+            .mapToLong(
+                each ->
+                    (long) each.getUnflaggedCount()
+                        + each.getFlaggedCount()
+                        + each.getTargetsCount())
+            .sum();
+    return BYTES_PER_ID * (ids + report.getLargeCount()) + report.getSerializedSize();
+  }
+
+  /** Two surveys find the same component if each had a seed in it. */
+  private List<Garbage> distinct(List<SurveyReport> reports) {
+    List<Garbage> garbage = new ArrayList<>();
+    LongSet taken = new LongOpenHashSet();
+    for (SurveyReport report : reports) {
+      for (Garbage each : report.getGarbageList()) {
+        List<String> members = Round.membersOf(each);
+        if (members.stream().allMatch(id -> isNew(id) && !taken.contains(Fingerprints.of(id)))) {
+          members.forEach(id -> taken.add(Fingerprints.of(id)));
+          garbage.add(each);
+        }
+      }
+    }
+    return garbage;
+  }
+
+  private void sweep(Round round, SweptBranch snapshot, List<Garbage> garbage) {
+    long flagged = terms.times.get(Step.CONDEMN, () -> round.condemn(snapshot, garbage));
+    long fenced = fence.applyAsLong(flagged);
+    List<Garbage> ready = garbage;
+    if (fenced < flagged) {
+      Map<Boolean, List<Garbage>> byReadiness = round.byReadiness(garbage, fenced);
+      ready = byReadiness.getOrDefault(true, List.of());
+      long deferred =
+          branch.lane().offload(() -> defer(byReadiness.getOrDefault(false, List.of()))).await();
+      pass.setDeferred(pass.getDeferred() + deferred);
+    }
+    if (!ready.isEmpty()) {
+      List<String> spared =
+          round.remove(
+              ready,
+              fenced,
+              removals.andThen(ids -> pass.setCollected(pass.getCollected() + ids.size())));
+      spared.forEach(this::passOver);
+      pass.setRescued(pass.getRescued() + spared.size());
+    }
+  }
+
+  /** Returns how many entities they have. */
+  private long defer(List<Garbage> deferred) {
+    deferred.forEach(flags::leaveStanding);
+    int before = surveyed.size();
+    deferred.forEach(each -> Round.membersOf(each).forEach(this::passOver));
+    return surveyed.size() - before;
   }
 
   private void claim(long bytes) {
@@ -171,24 +291,11 @@ public final class Sweep {
   }
 
   private void passOver(String id) {
-    surveyed.add(hash(id));
-    advice.passOver(id);
+    surveyed.add(Fingerprints.of(id));
   }
 
-  private static boolean fitsCommit(Component component) {
-    return component.isComplete() && component.records() <= Deletion.RECORDS_MAX;
-  }
-
-  /** Where a large survey has to start. The more ids it has of a chain, the fewer round trips. */
-  private static List<String> tooLarge(Survey survey, List<Component> components) {
-    return Stream.concat(
-            survey.findings().candidates().stream()
-                .filter(each -> each.state == Candidate.State.LARGE),
-            components.stream()
-                .filter(each -> !fitsCommit(each))
-                .flatMap(each -> each.members().stream()))
-        .map(each -> each.id)
-        .toList();
+  private boolean isNew(String id) {
+    return !surveyed.contains(Fingerprints.of(id));
   }
 
   /**
@@ -201,7 +308,9 @@ public final class Sweep {
     int steps = 0;
     for (List<String> starts = members; !starts.isEmpty() && !metEndlessCycle; ) {
       LargeSurvey survey = new LargeSurvey(branch, advice, terms.largeBytes(), this::claim);
-      survey.explore(starts, steps == 0);
+      List<String> from = starts;
+      boolean downstreamToo = steps == 0;
+      terms.times.run(Step.SURVEY, () -> survey.explore(from, downstreamToo));
       String next = survey.sourceLeftOut();
       if (next == null) {
         next = survey.targetLeftOut();
@@ -228,7 +337,7 @@ public final class Sweep {
     BitSet doomed = survey.doomed();
 
     LargeSweep sweep = new LargeSweep(branch, flags, survey, old);
-    long flagged = terms.times().get(Step.CONDEMN, sweep::condemn);
+    long flagged = terms.times.get(Step.CONDEMN, sweep::condemn);
     long fenced = fence.applyAsLong(flagged);
     if (fenced < flagged) {
       int condemned = doomed.cardinality();
@@ -237,20 +346,14 @@ public final class Sweep {
       deferredLarge = true;
     }
     BitSet rescued = (BitSet) doomed.clone();
-    terms.times().run(Step.DELETE, () -> sweep.delete(fenced));
+    terms.times.run(Step.DELETE, () -> sweep.delete(fenced));
     rescued.andNot(doomed);
     pass.setCollected(pass.getCollected() + doomed.cardinality());
     pass.setRescued(pass.getRescued() + rescued.cardinality());
-    Iterators.partition(survey.ids(rescued).iterator(), RECORDS_PER_COMMIT)
+    Iterators.partition(survey.ids(rescued).iterator(), IDS_AT_ONCE)
         .forEachRemaining(flags::liftFrom);
-    Iterators.partition(survey.ids(doomed).iterator(), RECORDS_PER_COMMIT)
-        .forEachRemaining(removals);
+    Iterators.partition(survey.ids(doomed).iterator(), IDS_AT_ONCE).forEachRemaining(removals);
     return !doomed.isEmpty();
-  }
-
-  private static long hash(String id) {
-    byte[] bytes = id.getBytes(UTF_8);
-    return Keys.wideHash(bytes, 0, bytes.length);
   }
 
   private void reportEndlessCycle(String member) {
@@ -259,49 +362,5 @@ public final class Sweep {
         "the garbage around '%s' on branch '%s' has a cycle whose ids take over %s MiB; %s"
             .formatted(
                 member, branch.name(), terms.largeBytes() >> 20, "give the nodes larger heaps"));
-  }
-
-  private void sweep(Findings findings, List<Component> found) {
-    List<Candidate> members = Component.membersOf(found);
-    Findings.spareLinked(members);
-    List<Component> components = Component.among(members);
-    List<Candidate> doomed = Component.membersOf(components);
-    if (doomed.isEmpty()) {
-      return;
-    }
-    terms.times().run(Step.CONDEMN, () -> flags.condemn(doomed));
-    long fenced =
-        fence.applyAsLong(
-            components.stream().mapToLong(Component::flaggedSince).max().orElseThrow());
-    Map<Boolean, List<Component>> byReadiness =
-        components.stream().collect(partitioningBy(each -> each.flaggedSince() <= fenced));
-    defer(Component.membersOf(byReadiness.getOrDefault(false, List.of())));
-    terms
-        .times()
-        .run(
-            Step.DELETE, () -> delete(findings, byReadiness.getOrDefault(true, List.of()), fenced));
-  }
-
-  private void defer(List<Candidate> deferred) {
-    flags.leaveStanding(deferred);
-    long newly = deferred.stream().filter(each -> counted.add(hash(each.id))).count();
-    pass.setDeferred(pass.getDeferred() + newly);
-  }
-
-  private void delete(Findings findings, List<Component> components, long fenced) {
-    if (components.isEmpty()) {
-      return;
-    }
-    new Deletions(branch, old, fenced)
-        .run(
-            Component.batches(components, RECORDS_PER_COMMIT),
-            (batch, removed) -> {
-              removed.forEach(id -> findings.candidate(id).state = Candidate.State.ABSENT);
-              removals.accept(removed);
-              pass.setCollected(pass.getCollected() + removed.size());
-              pass.setRescued(
-                  pass.getRescued() + Component.membersOf(batch).size() - removed.size());
-            });
-    flags.liftFor(Component.membersOf(components));
   }
 }

@@ -1,0 +1,103 @@
+package org.branchgraph.core.collector.sweep;
+
+import static org.branchgraph.core.net.Exchange.CONTROL_SLOT;
+
+import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
+
+/** The nodes that share one branch's sweep, by their {@link SweepService}: some of its holders. */
+final class Crew {
+  private static final int NODES_MAX = 64;
+
+  private final BranchAccess branch;
+  private final List<String> nodes;
+
+  private Crew(BranchAccess branch, List<String> nodes) {
+    this.branch = branch;
+    this.nodes = nodes;
+  }
+
+  /** This node does all the work. */
+  static Crew alone(BranchAccess branch) {
+    return new Crew(branch, List.of());
+  }
+
+  /**
+   * @param candidates the nodes that answer, the best first
+   */
+  static Crew among(BranchAccess branch, List<String> candidates) {
+    Set<String> holders =
+        branch.shards().stream()
+            .flatMap(shard -> shard.getMembersList().stream().map(Member::getNode))
+            .collect(Collectors.toSet());
+    return new Crew(
+        branch, candidates.stream().filter(holders::contains).limit(NODES_MAX).toList());
+  }
+
+  boolean isAlone() {
+    return nodes.isEmpty();
+  }
+
+  int size() {
+    return Math.max(1, nodes.size());
+  }
+
+  /**
+   * Has each request answered, by the node that has the fewest under way. One that fails gets no
+   * more of them, and its request goes to another; this node is the last resort.
+   */
+  <Q extends MessageLite, R extends MessageLite> void share(
+      Method<Q, R> method,
+      List<Q> requests,
+      int perNode,
+      Function<Q, R> here,
+      BiConsumer<Q, R> answers) {
+    List<String> shuffled = new ArrayList<>(nodes);
+    Collections.shuffle(shuffled, branch.lane().random());
+    Map<String, Integer> underWay = new LinkedHashMap<>();
+    shuffled.forEach(node -> underWay.put(node, 0));
+    Gate turnsHere = new Gate(perNode, Integer.MAX_VALUE);
+    Parallel.forEach(
+        branch.lane(),
+        requests,
+        perNode * size(),
+        request ->
+            answers.accept(
+                request,
+                send(method, request, underWay)
+                    .or(() -> send(method, request, underWay))
+                    .orElseGet(() -> turnsHere.pass(() -> here.apply(request)))));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> Optional<R> send(
+      Method<Q, R> method, Q request, Map<String, Integer> underWay) {
+    if (underWay.isEmpty()) {
+      return Optional.empty();
+    }
+    String node = Collections.min(underWay.entrySet(), Map.Entry.comparingByValue()).getKey();
+    underWay.merge(node, 1, Integer::sum);
+    Deadline deadline = branch.lane().deadline(SweepService.CALL_MILLIS);
+    Promise<R> reply = branch.gateway().rpc().call(node, CONTROL_SLOT, method, request, deadline);
+    if (reply.settle() != null) {
+      underWay.remove(node);
+      return Optional.empty();
+    }
+    underWay.computeIfPresent(node, (unused, count) -> count - 1);
+    return Optional.of(reply.await());
+  }
+}

@@ -1,0 +1,55 @@
+package org.branchgraph.core.collector.sweep;
+
+import com.google.protobuf.Empty;
+import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.collector.mark.Workers;
+import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.transaction.Gateway;
+
+/**
+ * What a node does for another's sweep, on its control lane. It keeps nothing from one call to the
+ * next, and each may be repeated anywhere.
+ */
+public final class SweepService {
+  static final long CALL_MILLIS = 30_000;
+
+  static final Method<SurveyRequest, SurveyReport> SURVEY =
+      new Method<>("sweep.survey", SurveyRequest.parser(), SurveyReport.parser());
+  static final Method<FlagRequest, FlagReport> CONDEMN =
+      new Method<>("sweep.condemn", FlagRequest.parser(), FlagReport.parser());
+  static final Method<DeletionRequest, EntityIds> DELETE =
+      new Method<>("sweep.delete", DeletionRequest.parser(), EntityIds.parser());
+  static final Method<FlagRequest, Empty> LIFT =
+      new Method<>("sweep.lift", FlagRequest.parser(), Empty.parser());
+
+  private final Gateway gateway;
+  private final Gate largeSurveys = Survey.newGate();
+
+  public SweepService(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  public void start() {
+    Rpc rpc = gateway.rpc();
+    rpc.serve(SURVEY, (slot, request) -> survey(request));
+    rpc.serve(CONDEMN, (slot, request) -> new Flags(open(request.getBranch())).condemn(request));
+    rpc.serve(DELETE, (slot, request) -> Deletion.run(open(request.getBranch()), request));
+    rpc.serve(
+        LIFT, (slot, request) -> new Flags(open(request.getBranch())).liftFromTargets(request));
+  }
+
+  private SurveyReport survey(SurveyRequest request) {
+    Workers workers = new Workers(gateway, request.getMark());
+    int layer = request.getBranch().getId();
+    return Survey.run(
+        open(request.getBranch()), request, ids -> workers.unmarked(layer, ids), largeSurveys);
+  }
+
+  private BranchAccess open(SweptBranch branch) {
+    BranchRef ref = new BranchRef(branch.getId(), branch.getGeneration());
+    return new BranchAccess(
+        gateway, gateway.views().branch(ref, gateway.lane().deadline(CALL_MILLIS)));
+  }
+}

@@ -1,0 +1,249 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.draw;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.graph.EndpointPair;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Pass;
+import org.branchgraph.api.PassStep;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.SimNetwork;
+import org.junit.jupiter.api.Test;
+
+/** What a pass costs where the graph needs many workers and shards, counted in calls. */
+class ManyNodesTest {
+  private static final int DEPTH = 4000;
+  private static final int CHAINS = 400;
+  private static final int CHAIN_LENGTH = 8;
+  private static final int PER_COMMIT = 250;
+
+  /** Loading must not outlast it, or a pass that starts by itself would take the garbage. */
+  private static final long RETENTION_MILLIS = 12_000;
+
+  private static final SimSpec WIDE =
+      SimSpec.of(12).withRetention(RETENTION_MILLIS).withShards(48, 3);
+  private static final SimSpec SMALL_HEAPS =
+      WIDE.withRules(rules -> rules.setCollectorBytes(100_000));
+
+  @Test
+  void deepRiverCostsNoMessageForEachHop() {
+    Scene.play(
+        2,
+        SMALL_HEAPS,
+        scene -> {
+          drawRiver(scene);
+          draw(scene.main, "a>b>a");
+          ripen(scene);
+          scene.world.network().tap((from, to, frame) -> from.equals(to) ? 0 : 5);
+          Pass pass = scene.collect();
+          assertThat(pass.getCollected()).isEqualTo(2);
+          assertThat(pass.getWorkers()).isGreaterThan(2);
+          assertThat(seconds(pass, "trace")).isLessThan(DEPTH * 0.005 / 8);
+        });
+  }
+
+  @Test
+  void sweepCallsEachShardForManyEntitiesAtOnce() {
+    Scene.play(
+        2,
+        WIDE,
+        scene -> {
+          drawRiver(scene);
+          drawChains(scene);
+          ripen(scene);
+          scene.world.network().tap((from, to, frame) -> from.equals(to) ? 0 : 5);
+          AtomicLong calls = countCalls(scene);
+          Pass pass = scene.collect();
+          assertThat(pass.getCollected()).isEqualTo(CHAINS * CHAIN_LENGTH);
+          assertThat(calls.get()).isLessThan(pass.getCollected() / 2);
+        });
+  }
+
+  @Test
+  void workerThatDiesCostsOnlyItsOwnShare() {
+    Scene.play(
+        4,
+        SMALL_HEAPS,
+        scene -> {
+          drawRiver(scene);
+          draw(scene.main, "a>b>a");
+          ripen(scene);
+          SimNode coordinator = scene.cluster.leaderOf(1);
+          String fatalCall = scene.world.seed() % 2 == 0 ? "mark.reach" : "mark.suspects";
+          Promise<String> victim = new Promise<>();
+          Set<String> scanningAgain = new HashSet<>();
+          scene
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    if (victim.isDone() && Frames.calls(frame, "mark.scan")) {
+                      scanningAgain.add(from);
+                    } else if (!victim.isDone()
+                        && !to.equals(coordinator.address())
+                        && Frames.calls(frame, fatalCall)) {
+                      scene.world.lane().execute(() -> victim.complete(to));
+                      return SimNetwork.Tap.DROP;
+                    }
+                    return 0;
+                  });
+          scene.world.start(() -> scene.nodeAt(victim.await()).crash());
+          Pass pass = scene.cluster.client(coordinator).collect(false);
+          assertThat(pass.getProblem()).isEmpty();
+          assertThat(pass.getDeferred()).as("what waits for the dead node's clients").isEqualTo(2);
+          assertThat(scanningAgain).hasSize(1);
+        });
+  }
+
+  /**
+   * Any links, made in any order, so that an entity's oldest link says little of its way to root.
+   */
+  @Test
+  void manyWorkersFindJustWhatNoBranchReaches() {
+    Scene.play(
+        3,
+        SimSpec.of(7)
+            .withRetention(Scene.RETENTION_MILLIS)
+            .withShards(9, 2)
+            .withRules(rules -> rules.setCollectorBytes(50_000)),
+        scene -> {
+          RandomGenerator random = scene.world.random();
+          MutableGraph<String> model = GraphBuilder.directed().allowsSelfLoops(true).build();
+          model.addNode(Keys.ROOT);
+          for (int round = 0; round < 4; round++) {
+            List<EndpointPair<String>> cuts =
+                model.edges().stream()
+                    .sorted(Comparator.comparing(EndpointPair::toString))
+                    .filter(each -> random.nextInt(12) == 0)
+                    .toList();
+            scene.main.write(
+                tx -> cuts.forEach(link -> tx.unlink(link.source(), "to", link.target())));
+            cuts.forEach(model::removeEdge);
+            List<String> paths = new ArrayList<>();
+            for (int i = 0; i < 40; i++) {
+              String name = "n" + round + "-";
+              String last = scene.world.pick(List.copyOf(model.nodes()));
+              last = i < 4 ? Keys.ROOT : last.startsWith(name) ? last : name + i;
+              StringBuilder path = new StringBuilder(last);
+              for (int hops = random.nextInt(1, 40); hops > 0; hops--) {
+                String next = name + random.nextInt(4000);
+                model.putEdge(last, next);
+                path.append(">").append(next);
+                last = next;
+              }
+              paths.add(path.toString());
+            }
+            draw(scene.main, paths.toArray(String[]::new));
+            scene.age();
+            scene.world.sleep(2000);
+            assertThat(scene.collect().getRescued()).isZero();
+            Set<String> reached = Graphs.reachableNodes(model, Keys.ROOT);
+            List.copyOf(model.nodes()).stream()
+                .filter(id -> !reached.contains(id))
+                .forEach(model::removeNode);
+            assertThat(Scene.entities(scene.main))
+                .isEqualTo(reached.stream().filter(id -> !id.equals(Keys.ROOT)).sorted().toList());
+          }
+          assertThat(scene.pass(true).getWorkers()).isGreaterThan(1);
+        });
+  }
+
+  @Test
+  void nodeThatMissesOnePollDefersNothing() {
+    Scene.play(
+        4,
+        SimSpec.of(5).withRetention(Scene.RETENTION_MILLIS),
+        scene -> {
+          draw(scene.main, "a>b");
+          scene.age();
+          Multiset<String> polls = HashMultiset.create();
+          String coordinator = scene.cluster.leaderOf(1).address();
+          String late =
+              scene.cluster.nodes().stream()
+                  .map(SimNode::address)
+                  .filter(each -> !each.equals(coordinator))
+                  .findFirst()
+                  .orElseThrow();
+          scene
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      to.equals(late)
+                              && Frames.calls(frame, "collector.fence")
+                              && polls.add(to, 1) == 1
+                          ? 1200
+                          : 0);
+          assertThat(scene.collect().getCollected()).isEqualTo(2);
+        });
+  }
+
+  /** Each reach also links back upstream, as a later edit, so that the river is full of cycles. */
+  private static void drawRiver(Scene scene) {
+    for (int from = 0; from < DEPTH; from += PER_COMMIT) {
+      draw(
+          scene.main,
+          IntStream.range(from - 1, from + PER_COMMIT)
+              .mapToObj(i -> i < 0 ? Keys.ROOT : "r" + i)
+              .collect(Collectors.joining(">")));
+    }
+    scene.main.write(
+        tx -> IntStream.range(1, DEPTH).forEach(i -> tx.link("r" + i, "back", "r" + i / 2)));
+  }
+
+  private static void drawChains(Scene scene) {
+    List<String> paths = new ArrayList<>();
+    for (int i = 0; i < CHAINS * CHAIN_LENGTH; i++) {
+      paths.add((i % CHAIN_LENGTH == 0 ? "" : "g" + (i - 1) + ">") + "g" + i + ">r" + i);
+    }
+    Lists.partition(paths, 4 * PER_COMMIT)
+        .forEach(some -> draw(scene.main, some.toArray(String[]::new)));
+  }
+
+  /** The pass puts off the next one that would start by itself. */
+  private static void ripen(Scene scene) {
+    long loaded = scene.world.millis();
+    assertThat(scene.collect().getCollected()).isZero();
+    scene.world.sleep(Math.max(1, loaded + RETENTION_MILLIS + 2000 - scene.world.millis()));
+  }
+
+  private static AtomicLong countCalls(Scene scene) {
+    AtomicLong calls = new AtomicLong();
+    scene
+        .world
+        .network()
+        .tap(
+            (from, to, frame) -> {
+              calls.addAndGet(Frames.isRequest(frame) ? 1 : 0);
+              return 0;
+            });
+    return calls;
+  }
+
+  private static double seconds(Pass pass, String step) {
+    return pass.getStepsList().stream()
+        .filter(each -> each.getName().equals(step))
+        .mapToDouble(PassStep::getSeconds)
+        .findFirst()
+        .orElseThrow();
+  }
+}

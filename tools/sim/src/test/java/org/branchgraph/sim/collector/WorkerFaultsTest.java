@@ -1,0 +1,145 @@
+package org.branchgraph.sim.collector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.collector.Scene.draw;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.sim.Nemesis;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.world.Frames;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Passes on many workers and sweeping nodes, under faults. No sweep checks what another branch
+ * reaches, so here only the mark keeps main's entities: any that it misses is removed.
+ */
+class WorkerFaultsTest {
+  private static final int SHARED = 1200;
+  private static final int RINGS_AT_ONCE = 30;
+  private static final int RING = 3;
+  private static final long MILLIS = 25_000;
+
+  private static final List<String> WORK =
+      List.of(
+          "mark.begin",
+          "mark.ancestors",
+          "mark.reach",
+          "mark.catch-up",
+          "mark.suspects",
+          "mark.unmarked",
+          "sweep.survey",
+          "sweep.condemn",
+          "sweep.delete",
+          "sweep.lift");
+
+  private static final SimSpec SPEC =
+      SimSpec.of(8)
+          .withRetention(Scene.RETENTION_MILLIS)
+          .withShards(6, 2)
+          .withRules(rules -> rules.setCollectorBytes(100_000));
+
+  @Test
+  void anyFaultsLoseNothingThatAForkReaches() {
+    Scene.play(
+        3,
+        SPEC,
+        scene ->
+            play(
+                scene,
+                () -> Nemesis.start(scene.cluster, Nemesis.someFaults(scene.world), 4000)::stop));
+  }
+
+  @Test
+  void nodesThatRestartOrFreezeAtTheirWorkLoseNothing() {
+    Scene.play(3, SPEC, scene -> play(scene, () -> strikeAtWork(scene)));
+  }
+
+  /**
+   * @param faults starts them, and returns what ends them
+   */
+  private static void play(Scene scene, Supplier<Runnable> faults) {
+    List<String> shared = IntStream.range(0, SHARED).mapToObj(i -> "s" + i).toList();
+    draw(scene.main, shared.toArray(String[]::new));
+    draw(
+        scene.main.fork("fork"),
+        "root>"
+            + shared.stream().map(id -> "own-" + id + ">" + id).collect(Collectors.joining(">")));
+    Runnable endFaults = faults.get();
+    long end = scene.world.millis() + MILLIS;
+    for (int lot = 0; scene.world.millis() < end; lot++) {
+      String name = "ring" + lot + "/";
+      String[] rings =
+          IntStream.range(0, RINGS_AT_ONCE)
+              .mapToObj(i -> "#a>#b>#c>#a>".replace("#", name + i) + scene.world.pick(shared))
+              .toArray(String[]::new);
+      ClientError.codeOf(() -> draw(scene.main, rings));
+      scene.world.sleep(scene.world.random().nextLong(500, 1500));
+      ClientError.codeOf(() -> scene.pass(false));
+    }
+    endFaults.run();
+    Multiset<String> rings = HashMultiset.create();
+    Scene.entities(scene.main).stream()
+        .filter(id -> id.startsWith("ring"))
+        .forEach(id -> rings.add(id.substring(0, id.length() - 1)));
+    assertThat(rings.entrySet()).allMatch(ring -> ring.getCount() == RING);
+    // Until the transactions that lost their clients have ended.
+    scene.world.sleep(70_000);
+    scene.collect();
+    assertThat(Scene.entities(scene.main)).isEqualTo(shared.stream().sorted().toList());
+  }
+
+  /** One node at a time, as a call for the collector is on its way to it. */
+  private static Runnable strikeAtWork(Scene scene) {
+    World world = scene.world;
+    AtomicReference<String> nextAt = new AtomicReference<>(world.pick(WORK));
+    AtomicReference<Promise<Done>> struck = new AtomicReference<>(Promise.of(Done.DONE));
+    Runnable untap =
+        world
+            .network()
+            .tap(
+                (from, to, frame) -> {
+                  if (world.chance(0.001)) {
+                    nextAt.set(world.pick(WORK));
+                  }
+                  if (struck.get().isDone() && Frames.calls(frame, nextAt.get())) {
+                    Promise<Done> over = new Promise<>();
+                    struck.set(over);
+                    nextAt.set(world.pick(WORK));
+                    world
+                        .lane()
+                        .execute(
+                            () -> over.follow(world.start(() -> strike(scene, scene.nodeAt(to)))));
+                  }
+                  return 0;
+                });
+    return () -> {
+      untap.run();
+      struck.get().await();
+      scene.cluster.awaitHealthy();
+    };
+  }
+
+  private static void strike(Scene scene, SimNode node) {
+    if (scene.world.chance(0.3)) {
+      node.pause();
+      scene.world.sleep(scene.world.random().nextLong(4000, 9000));
+      node.resume();
+    } else {
+      node.crash();
+      scene.world.sleep(scene.world.random().nextLong(1, 300));
+      node.start();
+    }
+    scene.world.sleep(scene.world.random().nextLong(1, 2000));
+  }
+}
