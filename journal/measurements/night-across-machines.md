@@ -81,3 +81,8 @@ The night on 18 nodes of a quiet machine, in turn, with fresh seeds, for 30 s af
 
 The medians differ by 1%, which is within the scatter. So the gain on 600 nodes is probably the growth with size that has gone, and the basic cost is what it was.
 So short a run includes much compiling, which may hide a gain.
+
+## Faults of whole machines
+
+What do a machine's power cut, a slow disk and a partition do to the night, and to the benchmark's own checks? One machine can neither drop a host's unsynced writes nor slow one host's disk.
+A tenth of the whole test answers that: 96 nodes on 12 machines.
