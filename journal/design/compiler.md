@@ -54,6 +54,23 @@ It helps a cold start. But it fits one JDK and one set of jars, so each build an
 cluster under load for a minute. Nor does it do the job of the [scratch cluster](cold-nodes.md): three quarters of the compiling
 still happens under the real load.
 
+## Thin nodes
+
+On 96 nodes with 205 commits a second each, the compilers took 254 of 1,319 µs a commit in the second minute. I tried the remedies again on six nodes at that load, with less inlining, no ramp,
+and three clusters side by side on a busy machine. Each row is one run. Times are core-seconds for each node.
+
+| | Until the night begins | Its first 90 s | Of those, compilers | Edit p99 of the first 5 s, ms |
+| --- | --- | --- | --- | --- |
+| As it is | 16.6 | 24.4 | 5.3 | 1,384 |
+| No C2 | 11.5 | 23.8 | 1.1 | 836 |
+| The scratch cluster at every start | 104 | 19.2 | 2.1 | 32 |
+| As it is, again | 17.5 | 26.2 | 5.6 | 1,237 |
+| A cache that was trained on the scratch cluster | 13.6 | 24.5 | 4.7 | 872 |
+| Thresholds at a fifth, and no traps for unseen paths | 20.5 | 27.2 | 8.1 | 532 |
+
+Only the scratch cluster removes the first seconds' spike, so it stays for nodes that join a busy cluster. At every start it would cost 87 core-seconds to save 5, and by the third half minute
+it saves a twentieth. The cache's 7% do not pay for a minute of training in each build. None of these was taken.
+
 ## The JVM's other threads
 
 On an idle node, G1's threads, monitor deflation, the JVM's service threads and the web server's timers together woke 12

@@ -106,18 +106,20 @@ final class StoredEdits {
     return mine;
   }
 
-  /** What the collector removes is left out: it never was live. */
+  /** Leaves out what the collector removes, and what other programs add beside the basin. */
   private void count(DiffPage page) {
     for (LinkChange link : page.getLinksList()) {
       if (!link.hasBefore()) {
-        stored.add(Kind.ADDED_LINKS, 1);
+        boolean fromBasin = Basin.number(link.getAfter().getSource()) != Basin.ROOT;
+        stored.add(Kind.ADDED_LINKS, fromBasin ? 1 : 0);
       } else if (!link.hasAfter() && basin.isLive(link.getBefore().getSource())) {
         stored.add(Kind.REMOVED_LINKS, 1);
       }
     }
     for (EntityChange entity : page.getEntitiesList()) {
       if (!entity.hasBefore()) {
-        stored.add(Kind.CREATED_ENTITIES, 1);
+        boolean isReach = entity.getAfter().getType().equals(Basin.ENTITY_TYPE);
+        stored.add(Kind.CREATED_ENTITIES, isReach ? 1 : 0);
       } else if (basin.isLive(entity.getId())) {
         entity.getAfter().getPropsList().forEach(prop -> count(entity.getId(), prop));
       }

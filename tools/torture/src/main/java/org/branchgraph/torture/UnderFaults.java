@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.bench.Mirrors;
 import org.branchgraph.bench.Passes;
@@ -32,6 +33,7 @@ import org.branchgraph.torture.work.Transactions;
 /** The scenarios in which clients keep working for a set time while faults come and go. */
 final class UnderFaults {
   private static final int STUDIES_AT_ONCE = 6;
+  private static final long RESTORED_BYTES_MAX = 1L << 30;
   private static final List<FaultKind> PARTNER_FAULTS = List.of(FaultKind.KILL, FaultKind.RESTART);
 
   private final Stage stage;
@@ -41,6 +43,7 @@ final class UnderFaults {
   private final Duration retention;
   private final Map<Evidence, Long> least = new EnumMap<>(Evidence.class);
   private final boolean allNodesHoldEverything;
+  private final boolean fitsOneNode;
   private int faultsMin;
 
   UnderFaults(Stage stage, Recorder recorder) {
@@ -52,6 +55,9 @@ final class UnderFaults {
         database.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
     this.retention = Duration.ofMillis(status.getRetentionMillis());
     this.allNodesHoldEverything = status.getNodesCount() == status.getReplicas();
+    this.fitsOneNode =
+        status.getShardsList().stream().mapToLong(ShardStatus::getBytes).sum()
+            <= RESTORED_BYTES_MAX;
   }
 
   /** As {@link #mixed}, but it goes on until every fault has come, and must test every promise. */
@@ -69,6 +75,9 @@ final class UnderFaults {
     if (stage.partner() == null) {
       tested.remove(Promise.MIRRORS);
     }
+    if (!fitsOneNode) {
+      tested.remove(Promise.RESTORES);
+    }
     return new Demands(Recorder.CALL_MAX, mixed(), tested);
   }
 
@@ -83,9 +92,13 @@ final class UnderFaults {
       demandPerMinute(6, Evidence.PAST_READS, Evidence.FORKS);
       var studies = new Studies(recorder, database, retention, seeds.split());
       loops.addAll(studies.loops(STUDIES_AT_ONCE));
-      loops.add(
-          studies.restoringLoop(
-              stage.commands(), stage.source().config(), transactions::readRestored));
+      if (fitsOneNode) {
+        loops.add(
+            studies.restoringLoop(
+                stage.commands(), stage.source().config(), transactions::readRestored));
+      } else {
+        stage.progress().accept("Skipping restores, which need a cluster of at most 1 GiB");
+      }
       loops.add(transactions.pipeliningLoop());
       loops.add(new StaleHandles(recorder, database).loop());
       Runnable syncAgain = () -> {};

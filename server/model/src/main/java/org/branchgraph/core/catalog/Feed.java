@@ -25,6 +25,9 @@ final class Feed {
   private static final long KEEP_PARENT_MILLIS = 30_000;
   private static final long PAUSE_MILLIS = 200;
 
+  /** A stream of forks would otherwise wake every node of a large cluster for each of them. */
+  private static final long RELAYED_POLL_MILLIS_MIN = 300;
+
   private final Rpc rpc;
   private final Lane lane;
   private final Ledger copy;
@@ -80,6 +83,7 @@ final class Feed {
   private void follow(@Nullable String parent) {
     for (Deadline keep = lane.deadline(KEEP_PARENT_MILLIS); !keep.passed(); ) {
       Deadline deadline = lane.deadline(Bulletin.POLL_MILLIS);
+      Deadline nextPoll = lane.deadline(RELAYED_POLL_MILLIS_MIN);
       long asked = lane.nanos();
       if (parent == null) {
         service.askLeader(POLL_LEADER, null, deadline);
@@ -88,6 +92,9 @@ final class Feed {
       }
       askedNanos = asked;
       freshUntil = lane.deadline(Bulletin.POLL_MILLIS);
+      if (parent != null && !nextPoll.passed()) {
+        lane.sleep(nextPoll.millisLeft());
+      }
     }
   }
 

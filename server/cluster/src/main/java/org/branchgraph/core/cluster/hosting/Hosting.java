@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.Empty;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -223,7 +225,7 @@ public final class Hosting {
       }
     }
     dismiss(view, unwanted);
-    for (Shard group : Groups.all(view)) {
+    for (Shard group : candidates(view)) {
       Member wanted = wanted(view, group);
       if (registered && wanted != null && tenancies.of(group.getId()) == null) {
         if (group.getId() == CatalogMachine.GROUP && isRevivedHere(group)) {
@@ -394,7 +396,7 @@ public final class Hosting {
   }
 
   private boolean isInTheWay(CatalogView view, Tenancy tenancy) {
-    return Groups.all(view).stream()
+    return candidates(view).stream()
         .filter(group -> group.getId() == tenancy.getGroup() || Tenancies.overlap(tenancy, group))
         .anyMatch(group -> wanted(view, group) != null);
   }
@@ -476,11 +478,22 @@ public final class Hosting {
     return id <= Figure.LAST_SHARD_ID.in(view) && !Changes.makes(view, id);
   }
 
+  /** The groups that may want a replica here. Every node asks at every change of any shard. */
+  private List<Shard> candidates(CatalogView view) {
+    BitSet changing = new BitSet();
+    view.rows(Changes.TABLE, "").values().forEach(change -> changing.set(change.getGroup()));
+    List<Shard> groups = Groups.all(view);
+    groups.removeIf(
+        group ->
+            !changing.get(group.getId())
+                && !Iterables.any(group.getMembersList(), each -> each.getNode().equals(self)));
+    return groups;
+  }
+
   private @Nullable Member wanted(CatalogView view, Shard group) {
-    // This runs for every shard at every change of one, so the cheap test comes first.
     return mine(
         Changes.running(group, Changes.of(view, group.getId())).stream()
-            .filter(member -> member.getNode().equals(self) && !Roster.isLost(view, member)));
+            .filter(member -> !Roster.isLost(view, member)));
   }
 
   private @Nullable Member mine(Stream<Member> members) {
