@@ -1,5 +1,9 @@
 package org.branchgraph.api;
 
+import java.util.UUID;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -32,6 +36,27 @@ public final class ChunkHead {
   /** Whether the bytes begin with the head that the rest calls for. */
   public static boolean matches(ByteString bytes) {
     return begins(bytes) && bytes.startsWith(of((byte) format(bytes), bytes.substring(BYTES)));
+  }
+
+  /** By its content, so that a late copy of a call, which may cut otherwise, replaces nothing. */
+  public static String fileName(ByteString chunk) {
+    // The first bytes have the checksum, and the run and range come before the records.
+    try {
+      CodedInputStream fields = chunk.substring(BYTES).newCodedInput();
+      fields.skipField(fields.readTag());
+      fields.skipField(fields.readTag());
+      ByteString head = chunk.substring(0, BYTES + fields.getTotalBytesRead());
+      return UUID.nameUUIDFromBytes(head.toByteArray()) + "-" + chunk.size() + ".chunk";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** What is reported of a chunk once it has arrived. */
+  public static CarriedChunk carried(CutChunk cut, String key) {
+    CarriedChunk.Builder carried =
+        CarriedChunk.newBuilder().setRecords(cut.getRecords()).setBytes(cut.getChunk().size());
+    return (cut.hasRest() ? carried.setRest(cut.getRest()) : carried).setKey(key).build();
   }
 
   private static int checksum(byte format, ByteString body) {

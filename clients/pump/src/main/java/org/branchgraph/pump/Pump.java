@@ -1,5 +1,10 @@
 package org.branchgraph.pump;
 
+import com.google.common.collect.Lists;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.branchgraph.api.CarriedChunk;
+import org.branchgraph.api.ChunkHead;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,8 +32,6 @@ public final class Pump {
   /** A plan fails only if the mirrors were moved or deleted while it ran. */
   private static final int PLANS_MAX = 8;
 
-  private static final int BATCHES_MIN = 32;
-  private static final int PIECES_PER_BATCH_MAX = 128;
 
   /** What travelled, and where that leaves each mirror. */
   public record Result(Moved moved, List<NamedSnapshot> branches) {
@@ -105,20 +108,44 @@ public final class Pump {
   }
 
   public Backup backup(List<String> branches, long since, Consumer<Moved> progress, Sink sink) {
+    SyncPlan plan = planBackup(branches, since);
+    return new Backup(export(plan, 0, progress, sink), plan.getManifest());
+  }
+
+  /** Draws a backup's stamp. The source keeps its snapshots for a day. */
+  public SyncPlan planBackup(List<String> branches, long since) {
     SyncPlan plan =
         plan(PlanRequest.newBuilder().addAllBranches(branches).setSince(since).setBackup(true));
     if (!plan.getManifest().getComplete()) {
       throw new IllegalStateException(
           "the nodes run an earlier release; back them up with that release's program");
     }
-    return new Backup(export(plan, 0, progress, sink), plan.getManifest());
+    return plan;
+  }
+
+  /** Delivers the ranges that the plan lists as missing, which finishes it. */
+  public Result export(SyncPlan plan, Consumer<Moved> progress, Carriage carriage) {
+    return finish(plan, 0, progress, wave -> carriage);
   }
 
   private Result export(SyncPlan plan, int chunkSize, Consumer<Moved> progress, Sink sink) {
+    return finish(
+        plan,
+        chunkSize,
+        progress,
+        wave ->
+            storing(
+                chunk -> {
+                  sink.accept(wave, chunk);
+                  return "";
+                }));
+  }
+
+  private Result finish(
+      SyncPlan plan, int chunkSize, Consumer<Moved> progress, IntFunction<Carriage> byWave) {
     Meter meter = new Meter(progress);
-    for (int i = 0; i < plan.getWavesCount(); i++) {
-      int wave = i;
-      draw(plan.getWaves(i), chunkSize, meter, cut -> cut.forEach(c -> sink.accept(wave, c)));
+    for (int wave = 0; wave < plan.getWavesCount(); wave++) {
+      new Dealer(workers, byWave.apply(wave), chunkSize, meter).deal(plan.getWaves(wave));
     }
     source.call(
         SyncSourceGrpc.getReleaseMethod(),
@@ -146,7 +173,7 @@ public final class Pump {
   /** Stops at the first wave with a run that was not published, and returns the reasons. */
   private List<String> deliver(SyncPlan plan, Partner partner, int chunkSize, Meter meter) {
     for (SyncPlan.Wave wave : plan.getWavesList()) {
-      draw(wave, chunkSize, meter, cut -> partner.apply(cut.stream().map(Chunk::bytes).toList()));
+      new Dealer(workers, to(partner), chunkSize, meter).deal(wave);
       List<Run> runs = wave.getRunsList().stream().map(UnfinishedRun::getRun).toList();
       List<String> reasons = partner.settle(runs).stream().map(s -> s.getReason()).toList();
       if (!reasons.isEmpty()) {
@@ -156,59 +183,27 @@ public final class Pump {
     return List.of();
   }
 
-  /** Most runs fit one chunk, so first chunks go in batches; the rest goes in slices. */
-  private void draw(SyncPlan.Wave wave, int chunkSize, Meter meter, Consumer<List<Chunk>> sink) {
-    List<Piece> pieces = new ArrayList<>();
-    for (UnfinishedRun run : wave.getRunsList()) {
-      run.getMissingList().forEach(range -> pieces.add(piece(run.getRun(), range)));
-    }
-    List<Piece> slices = Collections.synchronizedList(new ArrayList<>());
-    workers.forEach(
-        batches(pieces),
-        batch -> {
-          for (int done = 0; done < batch.size(); ) {
-            for (CutChunk cut : cut(batch.subList(done, batch.size()), chunkSize, meter, sink)) {
-              Piece piece = batch.get(done++);
-              if (cut.hasRest()) {
-                Slices.ofRest(piece.getRange(), cut.getRest())
-                    .forEach(slice -> slices.add(piece(piece.getRun(), slice)));
-              }
-            }
-          }
-        });
-    workers.forEach(
-        slices,
-        slice -> {
-          CutChunk cut = cut(List.of(slice), chunkSize, meter, sink).get(0);
-          while (cut.hasRest()) {
-            cut = cut(List.of(piece(slice.getRun(), cut.getRest())), chunkSize, meter, sink).get(0);
-          }
-        });
+  /** Brings each chunk to this process, for the function to store and name. */
+  public Carriage storing(Function<Chunk, String> store) {
+    return request -> {
+      List<CarriedChunk> carried = new ArrayList<>();
+      for (CutChunk chunk : cut(request)) {
+        Run run = request.getPieces(carried.size()).getRun();
+        carried.add(ChunkHead.carried(chunk, store.apply(new Chunk(run, chunk.getChunk()))));
+      }
+      return carried;
+    };
   }
 
-  private List<CutChunk> cut(
-      List<Piece> pieces, int chunkSize, Meter meter, Consumer<List<Chunk>> sink) {
-    var request = CutRequest.newBuilder().addAllPieces(pieces).setChunkSize(chunkSize).build();
-    List<CutChunk> cut = source.call(SyncSourceGrpc.getCutChunksMethod(), request).getChunksList();
-    List<Chunk> chunks = new ArrayList<>();
-    for (int i = 0; i < cut.size(); i++) {
-      chunks.add(new Chunk(pieces.get(i).getRun(), cut.get(i).getChunk()));
-    }
-    sink.accept(chunks);
-    cut.forEach(chunk -> meter.count(chunk.getRecords(), chunk.getChunk().size()));
-    return cut;
+  private Carriage to(Partner partner) {
+    return request -> {
+      List<CutChunk> cut = cut(request);
+      partner.apply(Lists.transform(cut, CutChunk::getChunk));
+      return cut.stream().map(chunk -> ChunkHead.carried(chunk, "")).toList();
+    };
   }
 
-  private static List<List<Piece>> batches(List<Piece> pieces) {
-    int size = Math.min(PIECES_PER_BATCH_MAX, 1 + pieces.size() / BATCHES_MIN);
-    List<List<Piece>> batches = new ArrayList<>();
-    for (int from = 0; from < pieces.size(); from += size) {
-      batches.add(pieces.subList(from, Math.min(pieces.size(), from + size)));
-    }
-    return batches;
-  }
-
-  private static Piece piece(Run run, Range range) {
-    return Piece.newBuilder().setRun(run).setRange(range).build();
+  private List<CutChunk> cut(CutRequest request) {
+    return source.call(SyncSourceGrpc.getCutChunksMethod(), request).getChunksList();
   }
 }

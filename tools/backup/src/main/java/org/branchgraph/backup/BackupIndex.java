@@ -20,8 +20,6 @@ import org.branchgraph.pump.StoredChunk;
 /** One backup's manifest and chunks, with enough of each to plan a restore without reading it. */
 record BackupIndex(Manifest manifest, List<StoredChunk> chunks) {
   private static final int FORMAT = 1;
-  private static final ObjectMapper JSON =
-      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   @SuppressWarnings("ArrayRecordComponent") // Only Jackson handles these three.
   private record Document(int format, byte[] manifest, List<RunEntry> runs) {}
@@ -39,9 +37,8 @@ record BackupIndex(Manifest manifest, List<StoredChunk> chunks) {
 
   static BackupIndex read(ObjectStore store, Backup backup) {
     byte[] stored = store.get(backup.indexKey());
-    try (var in = new GZIPInputStream(new ByteArrayInputStream(stored))) {
-      // Only a reader that comes to the end has the checksum compared.
-      Document document = JSON.readValue(in.readAllBytes(), Document.class);
+    try {
+      Document document = GzippedJson.decode(stored, Document.class);
       if (document.format() != FORMAT) {
         throw new IllegalStateException(store + " was written by a later release; use that one");
       }
@@ -67,13 +64,6 @@ record BackupIndex(Manifest manifest, List<StoredChunk> chunks) {
           .chunks()
           .add(new ChunkEntry(chunk.label(), chunk.size(), head.start().toByteArray()));
     }
-    var bytes = new ByteArrayOutputStream();
-    try (var out = new GZIPOutputStream(bytes)) {
-      JSON.writeValue(
-          out, new Document(FORMAT, manifest.toByteArray(), List.copyOf(runs.values())));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
+    return GzippedJson.encode(new Document(FORMAT, manifest.toByteArray(), List.copyOf(runs.values())));
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.backup;
 
+import java.util.HashSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
 
   List<Backup> removeBefore(Instant limit) {
     Chains chains = new Chains(store);
+    removeSecondIndexes(chains);
     List<Backup> removed = new ArrayList<>();
     for (List<Backup> family : chains.families()) {
       boolean old = family.stream().allMatch(each -> each.time().isBefore(limit));
@@ -32,6 +34,16 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
     }
     removeAbandoned();
     return removed;
+  }
+
+  /** Two commands may have finished one backup at the same moment. */
+  private void removeSecondIndexes(Chains chains) {
+    Set<String> seen = new HashSet<>();
+    for (Backup backup : chains.all()) {
+      if (!seen.add(backup.id())) {
+        store.delete(backup.indexKey());
+      }
+    }
   }
 
   /**
@@ -63,6 +75,7 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
         new Chains(store)
             .all().stream().map(each -> Backup.chunksOf(each.id())).collect(Collectors.toSet());
     Instant limit = now.minus(ABANDONED_AFTER);
+    delete(store.list(Upload.NOTES).stream().filter(each -> each.written().isBefore(limit)).toList());
     byFolder.forEach(
         (folder, objects) -> {
           if (Backup.isChunkFolder(folder)

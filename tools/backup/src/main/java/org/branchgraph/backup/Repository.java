@@ -1,5 +1,9 @@
 package org.branchgraph.backup;
 
+import java.time.Duration;
+import java.util.Comparator;
+import org.branchgraph.api.Run;
+import org.jspecify.annotations.Nullable;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -21,13 +25,16 @@ import org.branchgraph.pump.Workers;
 
 /** The backups of one cluster, and of those that were restored from it. */
 public record Repository(ObjectStore store, Workers workers, InstantSource clock) {
+  /** How long a cluster keeps the snapshots of a backup that has not finished. */
+  private static final Duration PINS_LAST = Duration.ofDays(1);
+
   /** Oldest first. */
   public List<Backup> list() {
     return new Chains(store).restorable();
   }
 
   /**
-   * Backs up all branches, going on from the last backup if its chain is whole.
+   * Backs up all branches, going on from the last backup if its chain is whole. One that was interrupted is finished first.
    *
    * @param chainStart a chain that began before this is not continued
    */
@@ -40,21 +47,85 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     boolean goesOn =
         !chain.isEmpty() && problems.isEmpty() && chain.getFirst().time().isAfter(chainStart);
 
-    Upload upload = new Upload(store, clock, earlier);
-    Pump.Backup made =
-        pump.backup(List.of(Glob.ALL), goesOn ? chain.getLast().stamp() : 0, progress, upload);
-    Backup backup = upload.describe(made);
-    BackupIndex index = new BackupIndex(made.manifest(), upload.chunks());
+    long since = goesOn ? chain.getLast().stamp() : 0;
+
+    Upload begun = toResume(chain, since);
+    if (begun != null) {
+      // The cluster goes on from a backup only if it still has all the commits of that.
+      Upload next = begin(pump, begun.manifest().getStamp(), earlier);
+      Moved moved = next.manifest().getSince() == 0 ? null : resume(begun, pump, progress);
+      if (moved != null) {
+        List<BackupIndex> longer = enter(begun, earlier);
+        Pump.Result written = next.run(pump, more -> progress.accept(moved.plus(more)));
+        enter(next, longer);
+        return new Pump.Backup(
+            new Pump.Result(moved.plus(written.moved()), written.branches()), next.manifest());
+      }
+    }
+    Upload upload = begin(pump, since, earlier);
+    Pump.Result written = upload.run(pump, progress);
+    enter(upload, earlier);
+    return new Pump.Backup(written, upload.manifest());
+  }
+
+  /** The newest unfinished backup that could follow the chain, or replace it. */
+  private @Nullable Upload toResume(List<Backup> chain, long since) {
+    long last = chain.isEmpty() ? 0 : chain.getLast().stamp();
+    return Upload.unfinished(store, clock).stream()
+        .filter(each -> each.manifest().getStamp() > last)
+        .filter(each -> each.manifest().getSince() == since || each.manifest().getSince() == 0)
+        .filter(each -> each.time().isAfter(clock.instant().minus(PINS_LAST)))
+        .max(Comparator.comparing(Upload::time))
+        .orElse(null);
+  }
+
+  /** Null if not one more chunk could be had, as when its snapshots have been let go. */
+  private static @Nullable Moved resume(Upload begun, Pump pump, Consumer<Moved> progress) {
+    begun.readNotes();
+    int before = begun.chunkCount();
+    try {
+      return begun.run(pump, progress).moved();
+    } catch (RuntimeException failure) {
+      if (begun.chunkCount() > before) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  private Upload begin(Pump pump, long since, List<BackupIndex> lastChain) {
+    Upload upload = new Upload(store, clock, pump.planBackup(List.of(Glob.ALL), since));
+    lastChain.stream()
+        .map(each -> each.manifest().getHistories(0).getCluster())
+        .distinct()
+        .forEach(cluster -> upload.runs().forEach(run -> requireHeirOf(cluster, run)));
+    return upload;
+  }
+
+  /** The timer of a cluster that was founded anew must not bury the backups of the lost one. */
+  private void requireHeirOf(long cluster, Run run) {
+    if (run.getBranch().getCluster() != cluster && !run.getPredecessorsList().contains(cluster)) {
+      throw new IllegalStateException(
+          store + " holds another cluster's backups; restore from it first, or use another path");
+    }
+  }
+
+  /** Lists a backup whose chunks are stored, and returns its chain. */
+  private List<BackupIndex> enter(Upload upload, List<BackupIndex> earlier) {
+    Backup backup = upload.describe();
     List<BackupIndex> needed = new ArrayList<>(backup.isFull() ? List.of() : earlier);
-    needed.add(index);
+    needed.add(upload.index());
     // Planning fails if any snapshot is missing, and the backup is then never listed.
     plan(needed);
-    store.put(backup.indexKey(), index.encode());
+    if (!upload.isOver()) {
+      store.put(backup.indexKey(), needed.getLast().encode());
+    }
+    upload.removeNotes();
     if (list().stream().noneMatch(each -> each.stamp() == backup.stamp())) {
       throw new IllegalStateException(
           "another command has removed the backups that this one goes on from; run it again");
     }
-    return made;
+    return needed;
   }
 
   public Restore restore(Backup backup) {

@@ -1,64 +1,260 @@
 package org.branchgraph.backup;
 
-import com.google.common.base.Suppliers;
+import java.util.Objects;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.branchgraph.api.CarriedChunk;
+import org.branchgraph.api.ChunkHead;
+import org.branchgraph.api.CutRequest;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.api.UnfinishedRun;
+import org.branchgraph.backup.ObjectStore.Listed;
+import org.branchgraph.pump.Carriage;
+import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.StoredChunk;
 
-/** Stores one backup's chunks as the workers bring them. */
-final class Upload implements Pump.Sink {
+/**
+ * One backup on its way into the repository. Every few seconds it notes there which ranges are
+ * stored, so that another command can finish it.
+ */
+final class Upload {
+  static final String NOTES = "unfinished/";
+
+  private static final String PLAN = "/plan";
+  private static final Duration NOTE_PERIOD = Duration.ofSeconds(2);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Start(byte[] plan, long unixMillis) {}
+
+  /** The run is counted through the plan. An empty end is that of all keys. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Stored(int run, byte[] start, byte[] end, String key, long bytes) {}
+
+  private record Note(List<Stored> chunks) {}
+
   private final ObjectStore store;
-  private final List<Long> earlierClusters;
-  private final Supplier<Instant> time;
-  private final String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-  private final AtomicLong numbers = new AtomicLong();
-  private final Queue<StoredChunk> chunks = new ConcurrentLinkedQueue<>();
+  private final InstantSource clock;
+  private final String id;
+  private final SyncPlan plan;
+  private final Instant time;
+  private final List<Run> runs = new ArrayList<>();
+  private final Map<Run, Integer> numbers = new HashMap<>();
 
-  Upload(ObjectStore store, InstantSource clock, List<BackupIndex> lastChain) {
+  // Guarded by this.
+  private final List<Stored> stored = new ArrayList<>();
+  private int noted;
+  private boolean hasNotes;
+  private Instant notedAt;
+
+  /** For a plan that has just been made. */
+  Upload(ObjectStore store, InstantSource clock, SyncPlan plan) {
+    this(store, clock, newName(), plan, clock.instant());
+  }
+
+  private Upload(ObjectStore store, InstantSource clock, String id, SyncPlan plan, Instant time) {
     this.store = store;
-    time = Suppliers.memoize(clock::instant);
-    earlierClusters =
-        lastChain.stream()
-            .map(each -> each.manifest().getHistories(0).getCluster())
-            .distinct()
-            .toList();
-  }
-
-  @Override
-  public void accept(int wave, Pump.Chunk chunk) {
-    // The first chunk shows that the stamp has been drawn.
-    Instant _ = time.get();
-    earlierClusters.forEach(cluster -> requireHeirOf(cluster, chunk.run()));
-    String key = Backup.chunksOf(id) + numbers.incrementAndGet() + ".chunk";
-    store.put(key, chunk.bytes().toByteArray());
-    chunks.add(
-        BackupIndex.chunk(store, key, chunk.bytes().size(), StoredChunk.of(chunk.bytes()).head()));
-  }
-
-  /** The timer of a cluster that was founded anew must not bury the backups of the lost one. */
-  private void requireHeirOf(long cluster, Run run) {
-    if (run.getBranch().getCluster() != cluster && !run.getPredecessorsList().contains(cluster)) {
-      throw new IllegalStateException(
-          store + " holds another cluster's backups; restore from it first, or use another path");
+    this.clock = clock;
+    this.id = id;
+    this.plan = plan;
+    this.time = time;
+    notedAt = clock.instant();
+    plan.getWavesList().forEach(wave -> wave.getRunsList().forEach(run -> runs.add(run.getRun())));
+    for (int i = 0; i < runs.size(); i++) {
+      numbers.put(runs.get(i), i);
     }
   }
 
-  List<StoredChunk> chunks() {
-    return List.copyOf(chunks);
+  /** Those that other commands have begun. */
+  static List<Upload> unfinished(ObjectStore store, InstantSource clock) {
+    List<Upload> found = new ArrayList<>();
+    for (Listed each : store.list(NOTES)) {
+      String key = each.key();
+      try {
+        if (key.endsWith(PLAN)) {
+          Start start = GzippedJson.decode(store.get(key), Start.class);
+          String id = key.substring(NOTES.length(), key.length() - PLAN.length());
+          Instant time = Instant.ofEpochMilli(start.unixMillis());
+          found.add(new Upload(store, clock, id, SyncPlan.parseFrom(start.plan()), time));
+        }
+      } catch (IOException | UncheckedIOException e) {
+        // It has just finished, or is damaged. Notes only save time.
+      }
+    }
+    return found;
   }
 
-  Backup describe(Pump.Backup made) {
-    long bytes = made.written().moved().bytes();
-    return new Backup(
-        made.manifest().getStamp(), made.manifest().getSince(), time.get(), bytes, id);
+  Manifest manifest() {
+    return plan.getManifest();
+  }
+
+  Instant time() {
+    return time;
+  }
+
+  List<Run> runs() {
+    return runs;
+  }
+
+  /** Takes over the chunks that the notes list, as far as they are still there. */
+  synchronized void readNotes() {
+    for (Listed each : store.list(NOTES + id + "/")) {
+      try {
+        if (each.key().matches(".*/\\p{XDigit}+")) {
+          stored.addAll(GzippedJson.decode(store.get(each.key()), Note.class).chunks());
+        }
+      } catch (IOException | UncheckedIOException e) {
+        // Its ranges are stored again.
+      }
+    }
+    Map<String, Long> sizes =
+        store.list(Backup.chunksOf(id)).stream()
+            .collect(Collectors.toMap(Listed::key, Listed::bytes));
+    stored.removeIf(each -> sizes.getOrDefault(each.key(), 0L) != each.bytes());
+    noted = stored.size();
+    hasNotes = true;
+  }
+
+  /** Stores the chunks that are missing. */
+  Pump.Result run(Pump pump, Consumer<Moved> progress) {
+    Carriage carriage =
+        pump.storing(
+            chunk -> {
+              String key = Backup.chunksOf(id) + ChunkHead.fileName(chunk.bytes());
+              store.put(key, chunk.bytes().toByteArray());
+              return key;
+            });
+    return pump.export(
+        rest(),
+        progress,
+        request -> {
+          List<CarriedChunk> carried = carriage.carry(request);
+          List<Stored> due = add(request, carried);
+          if (!due.isEmpty()) {
+            store.put(NOTES + id + "/" + newName(), GzippedJson.encode(new Note(due)));
+          }
+          return carried;
+        });
+  }
+
+  /** Returns what is to be noted now. */
+  private synchronized List<Stored> add(CutRequest request, List<CarriedChunk> carried) {
+    for (int i = 0; i < carried.size(); i++) {
+      CarriedChunk chunk = carried.get(i);
+      Range asked = request.getPieces(i).getRange();
+      ByteString end = chunk.hasRest() ? chunk.getRest().getFrom() : asked.getTo();
+      stored.add(
+          new Stored(
+              numberOf(request.getPieces(i).getRun()),
+              asked.getFrom().toByteArray(),
+              end.toByteArray(),
+              chunk.getKey(),
+              chunk.getBytes()));
+    }
+    if (clock.instant().isBefore(notedAt.plus(NOTE_PERIOD))) {
+      return List.of();
+    } else if (!hasNotes) {
+      Start start = new Start(plan.toByteArray(), time.toEpochMilli());
+      store.put(NOTES + id + PLAN, GzippedJson.encode(start));
+      hasNotes = true;
+    }
+    List<Stored> due = List.copyOf(stored.subList(noted, stored.size()));
+    noted = stored.size();
+    notedAt = clock.instant();
+    return due;
+  }
+
+  private int numberOf(Run run) {
+    return Objects.requireNonNull(numbers.get(run));
+  }
+
+  private synchronized SyncPlan rest() {
+    ListMultimap<Integer, Stored> byRun = Multimaps.index(stored, Stored::run);
+    SyncPlan.Builder rest = plan.toBuilder();
+    for (SyncPlan.Wave.Builder wave : rest.getWavesBuilderList()) {
+      for (UnfinishedRun.Builder run : wave.getRunsBuilderList()) {
+        run.clearMissing().addAllMissing(gaps(byRun.get(numberOf(run.getRun()))));
+      }
+    }
+    return rest.build();
+  }
+
+  private static List<Range> gaps(List<Stored> chunks) {
+    List<Range> gaps = new ArrayList<>();
+    Comparator<Stored> byStart = Comparator.comparing(Stored::start, Arrays::compareUnsigned);
+    byte[] reached = {};
+    for (Stored chunk : chunks.stream().sorted(byStart).toList()) {
+      if (Arrays.compareUnsigned(reached, chunk.start()) < 0) {
+        gaps.add(range(reached, chunk.start()));
+      }
+      if (chunk.end().length == 0) {
+        return gaps;
+      }
+      reached = Arrays.compareUnsigned(reached, chunk.end()) < 0 ? chunk.end() : reached;
+    }
+    gaps.add(range(reached, new byte[0]));
+    return gaps;
+  }
+
+  private static Range range(byte[] from, byte[] to) {
+    return Range.newBuilder()
+        .setFrom(ByteString.copyFrom(from))
+        .setTo(ByteString.copyFrom(to))
+        .build();
+  }
+
+  synchronized int chunkCount() {
+    return stored.size();
+  }
+
+  synchronized BackupIndex index() {
+    List<StoredChunk> chunks = new ArrayList<>();
+    for (Stored each : stored) {
+      var head = new StoredChunk.Head(runs.get(each.run()), ByteString.copyFrom(each.start()));
+      chunks.add(BackupIndex.chunk(store, each.key(), each.bytes(), head));
+    }
+    return new BackupIndex(manifest(), chunks);
+  }
+
+  synchronized Backup describe() {
+    long bytes = stored.stream().mapToLong(Stored::bytes).sum();
+    return new Backup(manifest().getStamp(), manifest().getSince(), time, bytes, id);
+  }
+
+  /** Whether another command has finished it, or given it up. */
+  synchronized boolean isOver() {
+    return hasNotes
+        && store.list(NOTES + id + "/").stream().noneMatch(each -> each.key().endsWith(PLAN));
+  }
+
+  synchronized void removeNotes() {
+    if (hasNotes) {
+      store.delete(NOTES + id + PLAN);
+      store.list(NOTES + id + "/").forEach(each -> store.delete(each.key()));
+    }
+  }
+
+  private static String newName() {
+    return HexFormat.of().toHexDigits(RANDOM.nextLong());
   }
 }

@@ -1,5 +1,11 @@
 package org.branchgraph.cli;
 
+import static com.google.common.base.Preconditions.checkState;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.branchgraph.pump.Moved;
+import org.branchgraph.pump.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -139,6 +145,54 @@ class RepositoryTest {
       now[0] = now[0].plus(Duration.ofDays(1));
     }
     assertThat(store.list("chunks/")).doesNotContainAnyElementsOf(abandoned);
+  }
+
+  @Test
+  void anInterruptedBackupIsFinishedAndThenBroughtUpToDate() {
+    try (LocalCluster own = SyncCommandsTest.oneNode();
+        LocalCluster heir = SyncCommandsTest.oneNode();
+        Database large = own.connect()) {
+      fill(large.branch("main"), 60);
+      AtomicLong seconds = new AtomicLong(Instant.now().getEpochSecond());
+      ObjectStore store = ObjectStore.at(dir.toString(), null);
+      Repository repository =
+          new Repository(store, Workers.threads(1), () -> Instant.ofEpochSecond(seconds.addAndGet(5)));
+      Pump pump = new Pump(large::call, Workers.threads(1));
+      Consumer<Moved> fuse = moved -> checkState(moved.bytes() < 40 << 20, "the command died");
+      assertThatThrownBy(() -> repository.backUp(pump, Instant.MIN, fuse))
+          .hasMessage("the command died");
+      assertThat(repository.list()).isEmpty();
+      store.delete(store.list("chunks/").getFirst().key());
+      put(large.branch("main"), "later", 1);
+
+      Moved moved = repository.backUp(pump, Instant.MIN, sofar -> {}).written().moved();
+
+      assertThat(moved.bytes()).isLessThan(30 << 20);
+      assertThat(repository.list()).map(Backup::isFull).containsExactly(true, false);
+      assertThat(repository.verify()).isEmpty();
+      assertThat(store.list("unfinished/")).isEmpty();
+      on(heir, "restore", "--repo", dir);
+      assertThat(digest(heir, "main")).isEqualTo(digest(own, "main"));
+    }
+  }
+
+  /** With so many MiB that do not compress. */
+  static void fill(Branch branch, int mebibytes) {
+    Random random = new Random(1);
+    byte[] content = new byte[128 << 10];
+    for (int commit = 0; commit < mebibytes; commit++) {
+      String prefix = "scan/" + commit + "/";
+      branch.run(
+          Isolation.WEAK,
+          tx -> {
+            for (int i = 0; i < 8; i++) {
+              random.nextBytes(content);
+              tx.put(prefix + i, "Scan", Map.of(), ByteString.copyFrom(content));
+              tx.keep(prefix + i);
+            }
+            return null;
+          });
+    }
   }
 
   @Test
