@@ -23,6 +23,14 @@
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-storage</artifactId>
     </dependency>
     <dependency>

@@ -510,6 +510,16 @@ class Run(_message.Message):
     timeline_of: _containers.ScalarMap[int, int]
     def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., base: _Optional[_Union[SourceBranch, _Mapping]] = ..., base_stamp: _Optional[int] = ..., stops: _Optional[_Iterable[int]] = ..., descent: _Optional[_Union[Descent, _Mapping]] = ..., predecessors: _Optional[_Iterable[int]] = ..., of_backup: bool = ..., imports_kept_from: _Optional[int] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., direct: bool = ..., mirrored_at: _Optional[int] = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., given_up: _Optional[_Mapping[int, int]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., damaged_until: _Optional[_Mapping[int, int]] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., spares_lost_mirror: bool = ...) -> None: ...
 
+class RunSize(_message.Message):
+    __slots__ = ["bytes", "records", "run"]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    bytes: int
+    records: int
+    run: Run
+    def __init__(self, run: _Optional[_Union[Run, _Mapping]] = ..., records: _Optional[int] = ..., bytes: _Optional[int] = ...) -> None: ...
+
 class RunStatus(_message.Message):
     __slots__ = ["reason", "state"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -551,6 +561,18 @@ class SourceBranch(_message.Message):
     forked_at: int
     id: int
     def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
+
+class SpreadRequest(_message.Message):
+    __slots__ = ["origin", "runs"]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    RUNS_FIELD_NUMBER: _ClassVar[int]
+    origin: Origin
+    runs: _containers.RepeatedCompositeFieldContainer[RunSize]
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[RunSize, _Mapping]]] = ...) -> None: ...
+
+class SpreadResult(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
 
 class SyncPlan(_message.Message):
     __slots__ = ["begun_at", "forgotten", "goals", "manifest", "waves"]

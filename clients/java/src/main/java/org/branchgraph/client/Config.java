@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.PartnerAccess;
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
@@ -87,6 +88,11 @@ public record Config(
   /** A node serves each stream on one core, so a load generator wants several. */
   public Config withStreams(int streams) {
     return new Config(nodes, token, ca, pinned, timeout, streams);
+  }
+
+  /** What another cluster's nodes need to send chunks to this one. */
+  public PartnerAccess asPartner() {
+    return PartnerAccess.newBuilder().addAllNodes(nodes).setToken(token).setCa(ca).build();
   }
 
   /** Leaves out the token. */

@@ -271,6 +271,11 @@ public final class Database implements AutoCloseable {
         this::call,
         new Workers() {
           @Override
+          public int count() {
+            return INSPECTOR_THREADS;
+          }
+
+          @Override
           public <T> void forEach(List<T> items, Consumer<T> task) {
             // The calls run on other threads, but this one waits for them.
             Futures.requireMayBlock();

@@ -6,7 +6,7 @@ import org.branchgraph.api.CutRequest;
 
 /** A way from the source to where its chunks go. Any worker may use it. */
 @FunctionalInterface
-public interface Carriage {
+interface Carriage {
   /** Delivers the first chunk of each of the first pieces, and of at least one. */
   List<CarriedChunk> carry(CutRequest request);
 }

@@ -4,11 +4,14 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
 import org.branchgraph.api.CarriedChunk;
 import org.branchgraph.api.CutRequest;
 import org.branchgraph.api.CutRequest.Piece;
 import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.RunSize;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 
@@ -17,34 +20,78 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
   private static final int BATCHES_MIN = 32;
   private static final int PIECES_PER_BATCH_MAX = 128;
 
-  /** Most runs fit one chunk, so first chunks go in batches; the rest goes in slices. */
-  void deal(SyncPlan.Wave wave) {
+  /** Ids are hashed, so a piece's first chunk tells how dense all of it is. */
+  private record Begun(Piece whole, CarriedChunk first) {
+    long pages() {
+      return Slices.pages(whole.getRange(), first.getRest());
+    }
+
+    RunSize left() {
+      double times = Slices.hashes(first.getRest()) / covered();
+      return RunSize.newBuilder()
+          .setRun(whole.getRun())
+          .setRecords((long) (times * first.getRecords()))
+          .setBytes((long) (times * first.getBytes()))
+          .build();
+    }
+
+    List<Slice> slices(long pagesEach) {
+      return Lists.transform(
+          Slices.ofRest(whole.getRange(), first.getRest(), pagesEach),
+          range -> new Slice(piece(whole.getRun(), range), first.getBytes() / covered()));
+    }
+
+    private double covered() {
+      return Math.max(1, Slices.hashes(whole.getRange()) - Slices.hashes(first.getRest()));
+    }
+  }
+
+  private record Slice(Piece piece, double bytesPerHash) {
+    long bytesIn(Range range) {
+      return (long) (bytesPerHash * Slices.hashes(range));
+    }
+  }
+
+  /**
+   * Most runs fit one chunk, so first chunks go in batches; the rest goes in slices.
+   *
+   * @param between is told, before the slices go, about how much is left of each run
+   */
+  void deal(SyncPlan.Wave wave, Consumer<List<RunSize>> between) {
     List<Piece> pieces = new ArrayList<>();
     for (UnfinishedRun run : wave.getRunsList()) {
       run.getMissingList().forEach(range -> pieces.add(piece(run.getRun(), range)));
     }
-    List<Piece> slices = Collections.synchronizedList(new ArrayList<>());
+    List<Begun> begun = Collections.synchronizedList(new ArrayList<>());
+    int batches = Math.max(BATCHES_MIN, 2 * workers.count());
     workers.forEach(
-        Lists.partition(pieces, Math.min(PIECES_PER_BATCH_MAX, 1 + pieces.size() / BATCHES_MIN)),
+        Lists.partition(pieces, Math.min(PIECES_PER_BATCH_MAX, 1 + pieces.size() / batches)),
         batch -> {
           for (int done = 0; done < batch.size(); ) {
             for (CarriedChunk chunk : carry(batch.subList(done, batch.size()))) {
               Piece piece = batch.get(done++);
               if (chunk.hasRest()) {
-                Slices.ofRest(piece.getRange(), chunk.getRest())
-                    .forEach(slice -> slices.add(piece(piece.getRun(), slice)));
+                begun.add(new Begun(piece, chunk));
               }
             }
           }
         });
-    workers.forEach(
-        slices,
-        slice -> {
-          CarriedChunk chunk = carry(List.of(slice)).get(0);
-          while (chunk.hasRest()) {
-            chunk = carry(List.of(piece(slice.getRun(), chunk.getRest()))).get(0);
-          }
-        });
+    between.accept(Lists.transform(begun, Begun::left));
+    long pages = begun.stream().mapToLong(Begun::pages).sum();
+    List<Slice> slices = new ArrayList<>();
+    begun.forEach(each -> slices.addAll(each.slices(1 + pages / Slices.countFor(workers))));
+    slices.forEach(slice -> meter.expect(slice.bytesIn(slice.piece().getRange())));
+    // Neighbours share a shard. The fixed seed lets a simulation repeat.
+    Collections.shuffle(slices, new Random(0));
+    workers.forEach(slices, this::carryAll);
+  }
+
+  private void carryAll(Slice slice) {
+    for (Range left = slice.piece().getRange(); left != null; ) {
+      CarriedChunk chunk = carry(List.of(piece(slice.piece().getRun(), left))).get(0);
+      meter.expect((chunk.hasRest() ? slice.bytesIn(chunk.getRest()) : 0) - slice.bytesIn(left));
+      left = chunk.hasRest() ? chunk.getRest() : null;
+    }
   }
 
   private List<CarriedChunk> carry(List<Piece> pieces) {

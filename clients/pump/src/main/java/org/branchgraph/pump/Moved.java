@@ -1,8 +1,15 @@
 package org.branchgraph.pump;
 
-/** How much has travelled. The bytes are those of the compressed chunks. */
-public record Moved(long records, long chunks, long bytes) {
+/**
+ * How much has travelled. The bytes are those of the compressed chunks.
+ *
+ * @param bytesLeft an estimate, for the runs that have begun
+ */
+public record Moved(long records, long chunks, long bytes, long bytesLeft) {
+  public static final Moved NOTHING = new Moved(0, 0, 0, 0);
+
   public Moved plus(Moved more) {
-    return new Moved(records + more.records, chunks + more.chunks, bytes + more.bytes);
+    return new Moved(
+        records + more.records, chunks + more.chunks, bytes + more.bytes, bytesLeft + more.bytesLeft);
   }
 }

@@ -1,5 +1,10 @@
 package org.branchgraph.pump;
 
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.api.PartnerAccess;
+import org.branchgraph.api.RunSize;
+import org.branchgraph.api.SpreadRequest;
+import org.branchgraph.api.SendChunksRequest;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
@@ -36,15 +41,23 @@ public final class Partner {
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(10);
 
   private static final int PRUNED_AT_ONCE = 500;
+  private static final long SPREAD_BYTES_MIN = 1 << 20;
 
   /** What some files held, and those of their runs that are not published. */
   public record Applied(Moved moved, List<Run> runs, List<RunStatus> unpublished) {}
 
   private final Remote cluster;
   private final Origin origin;
+  private final @Nullable PartnerAccess access;
 
   /** An empty origin stands for a partner token's own name, or else for "origin". */
   public Partner(Remote cluster, String origin) {
+    this(cluster, origin, null);
+  }
+
+  /** With the access, the source's nodes may send to it themselves. */
+  public Partner(Remote cluster, String origin, @Nullable PartnerAccess access) {
+    this.access = access;
     this.cluster = cluster;
     this.origin = Origin.newBuilder().setName(origin).build();
   }
@@ -61,34 +74,30 @@ public final class Partner {
   public Applied applyFiles(List<Path> paths, Workers workers, Consumer<Moved> progress) {
     Meter meter = new Meter(progress);
     Set<Run> runs = new LinkedHashSet<>();
-    for (List<StoredChunk> wave : ChunkFiles.inWaves(paths, List::of)) {
-      runs.addAll(load(wave, Map.of(), workers, meter));
+    List<List<StoredChunk>> waves = ChunkFiles.inWaves(paths, List::of);
+    Loader loader = new Loader(cluster, workers, null, waves.stream().flatMap(List::stream).toList(), meter);
+    for (List<StoredChunk> wave : waves) {
+      runs.addAll(loader.load(wave, Map.of(), this));
       settle(List.of());
     }
     return new Applied(meter.total(), List.copyOf(runs), settle(List.copyOf(runs)));
   }
 
-  /**
-   * Returns the chunks' runs.
-   *
-   * @param names for all chunks or for none, what to call their runs
-   */
-  List<Run> load(
-      List<StoredChunk> chunks, Map<StoredChunk, String> names, Workers workers, Meter meter) {
-    Set<Run> runs = Collections.synchronizedSet(new LinkedHashSet<>());
-    workers.forEach(
-        StoredChunk.batches(StoredChunk.inOrder(chunks)),
-        batch -> {
-          ApplyRequest.Builder request = ApplyRequest.newBuilder();
-          batch.forEach(chunk -> request.addChunks(chunk.read()).addLabels(chunk.label()));
-          batch.stream().map(names::get).filter(Objects::nonNull).forEach(request::addNames);
-          List<AppliedChunk> applied = send(request);
-          for (int i = 0; i < applied.size(); i++) {
-            runs.add(applied.get(i).getRun());
-            meter.count(applied.get(i).getRecords(), request.getChunks(i).size());
-          }
-        });
-    return List.copyOf(runs);
+  Origin origin() {
+    return origin;
+  }
+
+  @Nullable SendChunksRequest directions() {
+    return access == null ? null : SendChunksRequest.newBuilder().setPartner(access).setOrigin(origin).build();
+  }
+
+  /** Has the cluster make room for runs of which it has the first chunks. */
+  void spread(List<RunSize> runs) {
+    List<RunSize> large = runs.stream().filter(run -> run.getBytes() >= SPREAD_BYTES_MIN).toList();
+    if (!large.isEmpty()) {
+      var request = SpreadRequest.newBuilder().setOrigin(origin).addAllRuns(large).build();
+      cluster.call(SyncTargetGrpc.getSpreadMethod(), request, SETTLE_PATIENCE);
+    }
   }
 
   /** Has the cluster publish all that it can. Returns how the given runs fell short, if any did. */
@@ -150,7 +159,7 @@ public final class Partner {
     return cluster.call(SyncTargetGrpc.getRestoreMethod(), request.build());
   }
 
-  private List<AppliedChunk> send(ApplyRequest.Builder request) {
+  List<AppliedChunk> send(ApplyRequest.Builder request) {
     return cluster
         .call(SyncTargetGrpc.getApplyChunksMethod(), request.setOrigin(origin).build())
         .getChunksList();

@@ -1,5 +1,11 @@
 package org.branchgraph.pump;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.branchgraph.api.Carried;
+import org.branchgraph.api.CarrierGrpc;
+import org.branchgraph.api.SendChunksRequest;
 import com.google.common.collect.Lists;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -35,7 +41,7 @@ public final class Pump {
 
   /** What travelled, and where that leaves each mirror. */
   public record Result(Moved moved, List<NamedSnapshot> branches) {
-    public static final Result NOTHING = new Result(new Moved(0, 0, 0), List.of());
+    public static final Result NOTHING = new Result(Moved.NOTHING, List.of());
   }
 
   /** A restore needs the manifest as well as the chunks. */
@@ -48,15 +54,28 @@ public final class Pump {
   private final Workers workers;
   private final boolean takeOver;
 
+  /** Null unless the nodes are asked to carry the chunks. */
+  private final @Nullable Consumer<String> obstacles;
+
   public Pump(Remote source, Workers workers) {
     this(source, workers, false);
   }
 
   /** With {@code takeOver}, it also replaces mirrors that have commits which the source lost. */
   public Pump(Remote source, Workers workers, boolean takeOver) {
+    this(source, workers, takeOver, null);
+  }
+
+  private Pump(Remote source, Workers workers, boolean takeOver, @Nullable Consumer<String> obstacles) {
+    this.obstacles = obstacles;
     this.source = source;
     this.workers = workers;
     this.takeOver = takeOver;
+  }
+
+  /** One that has the nodes carry the chunks where they can, and otherwise says why not. */
+  public Pump onNodes(Consumer<String> listener) {
+    return new Pump(source, workers, takeOver, listener);
   }
 
   /**
@@ -71,15 +90,23 @@ public final class Pump {
       List<String> branches,
       int chunkSize,
       Consumer<Moved> progress) {
-    Partner partner = new Partner(target, origin);
+    return sync(new Partner(target, origin), branches, chunkSize, progress);
+  }
+
+  public Result sync(Partner partner, List<String> branches, int chunkSize, Consumer<Moved> progress) {
     Meter meter = new Meter(progress);
+    SendChunksRequest directions = partner.directions();
+    Dealer dealer =
+        directions == null
+            ? new Dealer(workers, to(partner), chunkSize, meter)
+            : dealer(() -> directions, to(partner), (request, carried) -> {}, chunkSize, meter);
     List<String> unpublished = List.of();
     for (int plans = 0; plans < PLANS_MAX; plans++) {
       // What an interrupted sync left ready to publish need not travel again.
       partner.settle(List.of());
       SyncPlan plan =
           plan(PlanRequest.newBuilder().addAllBranches(branches).setHoldings(partner.holdings()));
-      unpublished = deliver(plan, partner, chunkSize, meter);
+      unpublished = deliver(plan, partner, dealer);
       if (unpublished.isEmpty()) {
         source.call(SyncSourceGrpc.getReleaseMethod(), partner.holdings());
         return new Result(meter.total(), plan.getGoalsList());
@@ -124,29 +151,30 @@ public final class Pump {
   }
 
   /** Delivers the ranges that the plan lists as missing, which finishes it. */
-  public Result export(SyncPlan plan, Consumer<Moved> progress, Carriage carriage) {
-    return finish(plan, 0, progress, wave -> carriage);
+  public Result export(SyncPlan plan, Consumer<Moved> progress, Shelf shelf) {
+    Meter meter = new Meter(progress);
+    Carriage here = storing(chunk -> shelf.store(chunk.bytes()));
+    Dealer dealer = dealer(shelf::directions, here, shelf::note, 0, meter);
+    plan.getWavesList().forEach(wave -> dealer.deal(wave, sizes -> {}));
+    return finish(plan, meter);
   }
 
   private Result export(SyncPlan plan, int chunkSize, Consumer<Moved> progress, Sink sink) {
-    return finish(
-        plan,
-        chunkSize,
-        progress,
-        wave ->
-            storing(
-                chunk -> {
-                  sink.accept(wave, chunk);
-                  return "";
-                }));
+    Meter meter = new Meter(progress);
+    for (int i = 0; i < plan.getWavesCount(); i++) {
+      int wave = i;
+      Carriage here =
+          storing(
+              chunk -> {
+                sink.accept(wave, chunk);
+                return "";
+              });
+      new Dealer(workers, here, chunkSize, meter).deal(plan.getWaves(wave), sizes -> {});
+    }
+    return finish(plan, meter);
   }
 
-  private Result finish(
-      SyncPlan plan, int chunkSize, Consumer<Moved> progress, IntFunction<Carriage> byWave) {
-    Meter meter = new Meter(progress);
-    for (int wave = 0; wave < plan.getWavesCount(); wave++) {
-      new Dealer(workers, byWave.apply(wave), chunkSize, meter).deal(plan.getWaves(wave));
-    }
+  private Result finish(SyncPlan plan, Meter meter) {
     source.call(
         SyncSourceGrpc.getReleaseMethod(),
         Holdings.newBuilder().setFinishedPlan(plan.getBegunAt()).build());
@@ -171,9 +199,9 @@ public final class Pump {
   }
 
   /** Stops at the first wave with a run that was not published, and returns the reasons. */
-  private List<String> deliver(SyncPlan plan, Partner partner, int chunkSize, Meter meter) {
+  private List<String> deliver(SyncPlan plan, Partner partner, Dealer dealer) {
     for (SyncPlan.Wave wave : plan.getWavesList()) {
-      new Dealer(workers, to(partner), chunkSize, meter).deal(wave);
+      dealer.deal(wave, partner::spread);
       List<Run> runs = wave.getRunsList().stream().map(UnfinishedRun::getRun).toList();
       List<String> reasons = partner.settle(runs).stream().map(s -> s.getReason()).toList();
       if (!reasons.isEmpty()) {
@@ -183,8 +211,33 @@ public final class Pump {
     return List.of();
   }
 
+  /** One whose chunks go by the directions where a node can follow them, and else by this process. */
+  private Dealer dealer(
+      Supplier<SendChunksRequest> directions,
+      Carriage here,
+      BiConsumer<CutRequest, List<CarriedChunk>> arrived,
+      int chunkSize,
+      Meter meter) {
+    var send = CarrierGrpc.getSendChunksMethod();
+    Carriers carriers =
+        obstacles == null
+            ? Carriers.only(workers)
+            : new Carriers(workers, source.call(send, directions.get()), obstacles);
+    Carriage carriage =
+        request -> {
+          List<CarriedChunk> carried =
+              carriers.carry(
+                  () -> source.call(send, directions.get().toBuilder().setCut(request).build()),
+                  Carried::getSentList,
+                  () -> here.carry(request));
+          arrived.accept(request, carried);
+          return carried;
+        };
+    return new Dealer(carriers.workers(), carriage, chunkSize, meter);
+  }
+
   /** Brings each chunk to this process, for the function to store and name. */
-  public Carriage storing(Function<Chunk, String> store) {
+  private Carriage storing(Function<Chunk, String> store) {
     return request -> {
       List<CarriedChunk> carried = new ArrayList<>();
       for (CutChunk chunk : cut(request)) {

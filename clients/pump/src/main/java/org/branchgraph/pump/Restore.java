@@ -1,5 +1,7 @@
 package org.branchgraph.pump;
 
+import java.util.function.Supplier;
+import org.branchgraph.api.RepositoryAccess;
 import com.google.errorprone.annotations.FormatMethod;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ public final class Restore {
   private final Manifest manifest;
   private final List<Long> skipped;
   private final List<List<Pick>> waves;
+  private Loader.@Nullable Fetching fetching;
 
   /** Both may be in any order. Refuses if a backup of the chain is missing. */
   public Restore(List<StoredChunk> stored, List<Manifest> manifests) {
@@ -85,6 +88,12 @@ public final class Restore {
   /** The stamps of the chain's backups that were not given, and whose branches it may lack. */
   public List<Long> skipped() {
     return skipped;
+  }
+
+  /** Has the nodes read the chunks where they can, and otherwise says why not. Labels are keys. */
+  public Restore onNodes(Supplier<RepositoryAccess> access, Consumer<String> obstacles) {
+    fetching = new Loader.Fetching(access, obstacles);
+    return this;
   }
 
   public Result into(Remote cluster, Workers workers, Consumer<Moved> progress) {
@@ -147,9 +156,16 @@ public final class Restore {
     Partner partner = new Partner(cluster, origin);
     Partner parts = new Partner(cluster, Origins.partsOf(origin));
     Meter meter = new Meter(progress);
+    List<StoredChunk> all =
+        picked.stream()
+            .flatMap(List::stream)
+            .filter(pick -> pick.use() != Use.JOIN)
+            .flatMap(pick -> chunks.getOrDefault(pick.run(), List.of()).stream())
+            .toList();
+    Loader loader = new Loader(cluster, workers, fetching, all, meter);
     for (List<Pick> wave : picked) {
-      load(only(Use.PART, wave), parts, workers, meter);
-      load(only(Use.LOAD, wave), partner, workers, meter);
+      load(only(Use.PART, wave), parts, loader);
+      load(only(Use.LOAD, wave), partner, loader);
       List<Run> joins = only(Use.JOIN, wave).stream().map(Restore::named).toList();
       if (!joins.isEmpty()) {
         requirePublished(partner.settle(joins, joins));
@@ -170,13 +186,13 @@ public final class Restore {
     return picks.stream().filter(pick -> pick.use() == use).toList();
   }
 
-  private void load(List<Pick> picks, Partner into, Workers workers, Meter meter) {
+  private void load(List<Pick> picks, Partner into, Loader loader) {
     Map<StoredChunk, String> names = new LinkedHashMap<>();
     for (Pick pick : picks) {
       chunks.getOrDefault(pick.run(), List.of()).forEach(each -> names.put(each, mirrorName(pick)));
     }
     if (!names.isEmpty()) {
-      requirePublished(into.settle(into.load(List.copyOf(names.keySet()), names, workers, meter)));
+      requirePublished(into.settle(loader.load(List.copyOf(names.keySet()), names, into)));
     }
   }
 

@@ -9,7 +9,8 @@ import org.branchgraph.api.Range;
 /** Cuts ranges at hashes, which no entity's records straddle. */
 final class Slices {
   private static final long HASHES = 1L << Integer.SIZE;
-  private static final int SLICES_MAX = 256;
+  private static final int SLICES_MIN = 256;
+  private static final int SLICES_PER_WORKER = 4;
 
   /** Slices end short of a whole number of pages, so that few leave a rest for another call. */
   private static final double PAGE_SHARE = 0.9;
@@ -18,11 +19,13 @@ final class Slices {
 
   /** Cuts up what a first page left of a range, the finer the less of it that page covered. */
   static List<Range> ofRest(Range asked, Range rest) {
+    return ofRest(asked, rest, 1 + pages(asked, rest) / SLICES_MIN);
+  }
+
+  static List<Range> ofRest(Range asked, Range rest, long pagesPerSlice) {
     long from = hash(rest.getFrom());
-    long width = (rest.getTo().isEmpty() ? HASHES : hash(rest.getTo())) - from;
-    long perPage = Math.max(1, from - hash(asked.getFrom()));
-    long pages = (long) Math.min(width, Math.ceil(width / PAGE_SHARE / perPage));
-    long pagesPerSlice = 1 + pages / SLICES_MAX;
+    long width = hashes(rest);
+    long pages = pages(asked, rest);
     long count = (pages + pagesPerSlice - 1) / pagesPerSlice;
     List<Range> slices = new ArrayList<>();
     Range.Builder slice = rest.toBuilder();
@@ -33,6 +36,21 @@ final class Slices {
     }
     slices.add(slice.setTo(rest.getTo()).build());
     return slices;
+  }
+
+  /** About how many the rest will take. */
+  static long pages(Range asked, Range rest) {
+    long perPage = Math.max(1, hashes(asked) - hashes(rest));
+    return (long) Math.min(hashes(rest), Math.ceil(hashes(rest) / PAGE_SHARE / perPage));
+  }
+
+  /** Enough that the workers end together. The partner keeps a receipt for each that has begun. */
+  static int countFor(Workers workers) {
+    return Math.max(SLICES_MIN, SLICES_PER_WORKER * workers.count());
+  }
+
+  static long hashes(Range range) {
+    return (range.getTo().isEmpty() ? HASHES : hash(range.getTo())) - hash(range.getFrom());
   }
 
   private static long hash(ByteString key) {

@@ -1,5 +1,6 @@
 package org.branchgraph.pump;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -8,7 +9,18 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Workers that are threads, which live for one list of items. */
-record Threads(int count) implements Workers {
+record Threads(int count, Window window) implements Workers {
+  @Override
+  public Workers growingTo(int most) {
+    int threads = Math.max(count, most);
+    return new Threads(threads, new Window(count, threads, System::nanoTime));
+  }
+
+  @Override
+  public <T> T inTurn(Supplier<T> call) {
+    return window.pass(call);
+  }
+
   @Override
   public <T> void forEach(List<T> items, Consumer<T> task) {
     AtomicInteger next = new AtomicInteger();

@@ -1,5 +1,6 @@
 package org.branchgraph.pump;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -8,7 +9,20 @@ public interface Workers {
   /** Runs the task for every item, some at a time. If one throws, so does this, once none runs. */
   <T> void forEach(List<T> items, Consumer<T> task);
 
+  /** How many tasks may run at a time. */
+  int count();
+
+  /** Workers for tasks that only wait for the nodes. They must make their calls {@link #inTurn}. */
+  default Workers growingTo(int most) {
+    return this;
+  }
+
+  /** Makes the call once there is room for another. */
+  default <T> T inTurn(Supplier<T> call) {
+    return call.get();
+  }
+
   static Workers threads(int count) {
-    return new Threads(count);
+    return new Threads(count, new Window(count, count, System::nanoTime));
   }
 }

@@ -138,6 +138,7 @@ public final class NodeProcess {
     node = machinery.newNode(nodeSettings);
     node.warmUpWith(new Rehearsal(folder, settings.clientTls()));
 
+    node.carryThrough(new Outbound(settings.clientTls()));
     diskCare = new DiskCare(folder, machinery, node::holdsOnlyCopy, emergencies);
     node.reportFolder(diskCare::use);
     Metrics metrics = metrics(folder);

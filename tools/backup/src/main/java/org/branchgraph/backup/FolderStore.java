@@ -1,5 +1,8 @@
 package org.branchgraph.backup;
 
+import org.branchgraph.api.RepositoryAccess;
+import java.io.InputStream;
+import java.util.Arrays;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -41,6 +44,33 @@ record FolderStore(Path root) implements ObjectStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public byte[] start(String key, int bytes) {
+    try (InputStream in = Files.newInputStream(root.resolve(key))) {
+      byte[] start = new byte[bytes];
+      int found = in.readNBytes(start, 0, bytes);
+      return found == bytes ? start : Arrays.copyOf(start, found);
+    } catch (IOException e) {
+      throw new UncheckedIOException("a node cannot read " + root, e);
+    }
+  }
+
+  @Override
+  public void requireOwn(String key) {
+    try {
+      if (!Files.getOwner(root.resolve(key)).equals(Files.getOwner(Path.of("/proc/self")))) {
+        throw new IllegalStateException("the nodes run as another user");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("a node does not see " + root, e);
+    }
+  }
+
+  @Override
+  public RepositoryAccess access() {
+    return RepositoryAccess.newBuilder().setLocation(root.toString()).build();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.branchgraph.backup;
 
+import org.branchgraph.api.RepositoryAccess;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,6 +17,15 @@ public interface ObjectStore extends AutoCloseable {
 
   byte[] get(String key);
 
+  /** No more than the object's first so many bytes. */
+  byte[] start(String key, int bytes);
+
+  /** Throws unless the object is there, and whoever stored it could read what this process stores. */
+  void requireOwn(String key);
+
+  /** What lets another process use it as this one does. */
+  RepositoryAccess access();
+
   /** All that lies under a prefix, which ends in a slash. */
   List<Listed> list(String prefix);
 
@@ -25,13 +35,20 @@ public interface ObjectStore extends AutoCloseable {
   @Override
   void close();
 
+  /** Uses nothing of this process's environment. */
+  static ObjectStore with(RepositoryAccess access) {
+    return access.getLocation().startsWith(S3Store.SCHEME)
+        ? S3Store.with(access)
+        : new FolderStore(Path.of(access.getLocation()));
+  }
+
   /**
    * @param location a folder, or {@code s3://bucket/path}
    * @param endpoint that of an S3 server which is not Amazon's
    */
   static ObjectStore at(String location, @Nullable URI endpoint) {
     if (location.startsWith(S3Store.SCHEME)) {
-      return new S3Store(location, endpoint);
+      return S3Store.at(location, endpoint);
     } else if (endpoint != null) {
       throw new IllegalArgumentException("--endpoint goes with a repository at s3://bucket/path");
     } else if (location.startsWith("file://")) {

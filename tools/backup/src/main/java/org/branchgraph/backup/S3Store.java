@@ -1,5 +1,17 @@
 package org.branchgraph.backup;
 
+import com.google.common.io.ByteStreams;
+import org.branchgraph.api.RepositoryAccess;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -29,8 +41,29 @@ final class S3Store implements ObjectStore {
   private final S3Client client;
   private final String bucket;
   private final String path;
+  private final Region region;
+  private final AwsCredentialsProvider credentials;
 
-  S3Store(String location, @Nullable URI endpoint) {
+  static S3Store at(String location, @Nullable URI endpoint) {
+    Region region = endpoint == null ? new DefaultAwsRegionProviderChain().getRegion() : regionOutsideAmazon();
+    return new S3Store(location, endpoint, region, DefaultCredentialsProvider.builder().build());
+  }
+
+  static S3Store with(RepositoryAccess access) {
+    AwsCredentials given =
+        access.getSessionToken().isEmpty()
+            ? AwsBasicCredentials.create(access.getAccessKey(), access.getSecretKey())
+            : AwsSessionCredentials.create(access.getAccessKey(), access.getSecretKey(), access.getSessionToken());
+    return new S3Store(
+        access.getLocation(),
+        access.getEndpoint().isEmpty() ? null : URI.create(access.getEndpoint()),
+        Region.of(access.getRegion()),
+        StaticCredentialsProvider.create(given));
+  }
+
+  private S3Store(String location, @Nullable URI endpoint, Region region, AwsCredentialsProvider credentials) {
+    this.region = region;
+    this.credentials = credentials;
     String[] parts = location.substring(SCHEME.length()).replaceFirst("/*$", "/").split("/", 2);
     bucket = parts[0];
     path = parts[1];
@@ -38,7 +71,7 @@ final class S3Store implements ObjectStore {
       throw new IllegalArgumentException("'" + location + "' names no bucket");
     }
     S3ClientBuilder builder =
-        S3Client.builder()
+        S3Client.builder().region(region).credentialsProvider(credentials)
             .httpClientBuilder(UrlConnectionHttpClient.builder())
             // Not every server reads a checksum that trails the body. It goes in a header instead.
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
@@ -48,7 +81,7 @@ final class S3Store implements ObjectStore {
                         .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS))
                         .apiCallAttemptTimeout(ATTEMPT_TIME));
     if (endpoint != null) {
-      builder.endpointOverride(endpoint).forcePathStyle(true).region(regionOutsideAmazon());
+      builder.endpointOverride(endpoint).forcePathStyle(true);
     }
     client = builder.build();
   }
@@ -75,6 +108,40 @@ final class S3Store implements ObjectStore {
   public byte[] get(String key) {
     return call(key, () -> client.getObjectAsBytes(from -> from.bucket(bucket).key(path + key)))
         .asByteArrayUnsafe();
+  }
+
+  @Override
+  public byte[] start(String key, int bytes) {
+    // Within a transformer, the library also retries a reply that is cut short.
+    ResponseTransformer<GetObjectResponse, byte[]> first =
+        (response, body) -> {
+          byte[] start = new byte[(int) Math.min(bytes, response.contentLength())];
+          try {
+            ByteStreams.readFully(body, start);
+          } catch (IOException e) {
+            throw RetryableException.create("the reply was cut short", e);
+          }
+          return start;
+        };
+    return call(key, () -> client.getObject(from -> from.bucket(bucket).key(path + key), first));
+  }
+
+  @Override
+  public void requireOwn(String key) {
+    call(key, () -> client.headObject(of -> of.bucket(bucket).key(path + key)));
+  }
+
+  @Override
+  public RepositoryAccess access() {
+    AwsCredentials present = call("", credentials::resolveCredentials);
+    return RepositoryAccess.newBuilder()
+        .setLocation(toString())
+        .setEndpoint(client.serviceClientConfiguration().endpointOverride().map(URI::toString).orElse(""))
+        .setRegion(region.id())
+        .setAccessKey(present.accessKeyId())
+        .setSecretKey(present.secretAccessKey())
+        .setSessionToken(present instanceof AwsSessionCredentials session ? session.sessionToken() : "")
+        .build();
   }
 
   @Override

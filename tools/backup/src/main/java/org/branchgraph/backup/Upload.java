@@ -28,7 +28,8 @@ import org.branchgraph.api.Run;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.backup.ObjectStore.Listed;
-import org.branchgraph.pump.Carriage;
+import org.branchgraph.pump.Shelf;
+import org.branchgraph.api.SendChunksRequest;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.StoredChunk;
@@ -37,7 +38,7 @@ import org.branchgraph.pump.StoredChunk;
  * One backup on its way into the repository. Every few seconds it notes there which ranges are
  * stored, so that another command can finish it.
  */
-final class Upload {
+final class Upload implements Shelf {
   static final String NOTES = "unfinished/";
 
   private static final String PLAN = "/plan";
@@ -56,6 +57,10 @@ final class Upload {
   private final ObjectStore store;
   private final InstantSource clock;
   private final String id;
+
+  /** A node that finds this object sees the same repository, and no other of that name. */
+  private final String passKey;
+
   private final SyncPlan plan;
   private final Instant time;
   private final List<Run> runs = new ArrayList<>();
@@ -76,6 +81,7 @@ final class Upload {
     this.store = store;
     this.clock = clock;
     this.id = id;
+    passKey = Backup.chunksOf(id) + "pass-" + newName();
     this.plan = plan;
     this.time = time;
     notedAt = clock.instant();
@@ -137,24 +143,32 @@ final class Upload {
 
   /** Stores the chunks that are missing. */
   Pump.Result run(Pump pump, Consumer<Moved> progress) {
-    Carriage carriage =
-        pump.storing(
-            chunk -> {
-              String key = Backup.chunksOf(id) + ChunkHead.fileName(chunk.bytes());
-              store.put(key, chunk.bytes().toByteArray());
-              return key;
-            });
-    return pump.export(
-        rest(),
-        progress,
-        request -> {
-          List<CarriedChunk> carried = carriage.carry(request);
-          List<Stored> due = add(request, carried);
-          if (!due.isEmpty()) {
-            store.put(NOTES + id + "/" + newName(), GzippedJson.encode(new Note(due)));
-          }
-          return carried;
-        });
+    store.put(passKey, new byte[1]);
+    try {
+      return pump.export(rest(), progress, this);
+    } finally {
+      store.delete(passKey);
+    }
+  }
+
+  @Override
+  public SendChunksRequest directions() {
+    return SendChunksRequest.newBuilder().setRepository(store.access()).setPassKey(passKey).build();
+  }
+
+  @Override
+  public String store(ByteString chunk) {
+    String key = Backup.chunksOf(id) + ChunkHead.fileName(chunk);
+    store.put(key, chunk.toByteArray());
+    return key;
+  }
+
+  @Override
+  public void note(CutRequest request, List<CarriedChunk> carried) {
+    List<Stored> due = add(request, carried);
+    if (!due.isEmpty()) {
+      store.put(NOTES + id + "/" + newName(), GzippedJson.encode(new Note(due)));
+    }
   }
 
   /** Returns what is to be noted now. */
@@ -230,7 +244,9 @@ final class Upload {
   synchronized BackupIndex index() {
     List<StoredChunk> chunks = new ArrayList<>();
     for (Stored each : stored) {
-      var head = new StoredChunk.Head(runs.get(each.run()), ByteString.copyFrom(each.start()));
+      // A chunk spells out the lowest hash, which a range leaves empty.
+      byte[] start = each.start().length == 0 ? new byte[Integer.BYTES] : each.start();
+      var head = new StoredChunk.Head(runs.get(each.run()), ByteString.copyFrom(start));
       chunks.add(BackupIndex.chunk(store, each.key(), each.bytes(), head));
     }
     return new BackupIndex(manifest(), chunks);

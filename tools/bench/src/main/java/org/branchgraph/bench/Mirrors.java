@@ -1,5 +1,6 @@
 package org.branchgraph.bench;
 
+import org.branchgraph.pump.Partner;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,8 @@ public final class Mirrors {
    */
   public Pump.Result sync(List<String> branches, int chunkSize, Consumer<Moved> progress) {
     return new Pump(source::call, Workers.threads(CALLS_AT_ONCE))
-        .sync(partner::call, origin, branches, chunkSize, progress);
+        .onNodes(obstacle -> System.err.println("Chunks pass through this process: " + obstacle))
+        .sync(new Partner(partner::call, origin, partner.config().asPartner()), branches, chunkSize, progress);
   }
 
   /** Reports each branch whose mirror has another digest, and returns the source's digests. */

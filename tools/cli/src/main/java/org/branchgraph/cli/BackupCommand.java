@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
     description = "Save branches, all at one stamp, for `restore`.",
     subcommands = {BackupCommand.ListAll.class, BackupCommand.Verify.class})
 final class BackupCommand extends BulkCommand {
+  @Mixin private CarryOption carrying;
   @Mixin private RepositoryOptions repository;
 
   @Option(
@@ -67,7 +68,7 @@ final class BackupCommand extends BulkCommand {
   @Override
   void run(Database db) throws IOException {
     Transfer transfer = new Transfer(output);
-    Pump pump = new Pump(db::call, Transfer.workers());
+    Pump pump = carrying.of(new Pump(db::call, Transfer.workers()), transfer);
     Pump.Backup made =
         folder == null
             ? repository.use(opened -> toRepository(opened, pump, transfer))

@@ -32,6 +32,7 @@ final class RestoreCommand extends BulkCommand {
 
   @Mixin private RepositoryOptions repository;
   @Mixin private BackupChoice choice;
+  @Mixin private CarryOption carrying;
 
   @Option(
       names = "--branch",
@@ -71,7 +72,8 @@ final class RestoreCommand extends BulkCommand {
     if (repository.isGiven()) {
       repository.use(
           opened -> {
-            load(opened.restore(choice.among(RepositoryOptions.requireBackups(opened))), db);
+            Restore restore = opened.restore(choice.among(RepositoryOptions.requireBackups(opened)));
+            load(carrying.of(restore, opened.store(), new Transfer(output)), db);
             return opened;
           });
     } else {

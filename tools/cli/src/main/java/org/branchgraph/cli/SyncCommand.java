@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import picocli.CommandLine.Mixin;
 import java.nio.file.Path;
 import java.util.List;
 import org.branchgraph.api.Run;
@@ -80,14 +81,16 @@ final class SyncCommand extends BulkCommand {
   @Option(names = "--allow-empty", description = "Let a glob match nothing.")
   private boolean allowEmpty;
 
+  @Mixin private CarryOption carrying;
+
   @Override
   void run(Database db) {
     Transfer transfer = new Transfer(output);
-    Pump pump = new Pump(db::call, Transfer.workers(), takeOver);
+    Pump pump = carrying.of(new Pump(db::call, Transfer.workers(), takeOver), transfer);
     Mirroring mirroring = new Mirroring(db::call, Transfer.workers());
     if (way.partner != null) {
       try (Database partner = ClientOptions.connectForBulk(way.partner)) {
-        sync(pump, mirroring, partner::call, transfer);
+        sync(pump, mirroring, new Partner(partner::call, origin, partner.config().asPartner()), transfer);
       }
     } else if (way.folder != null) {
       List<String> matching = mirroring.select(branches, null, allowEmpty).branches();
@@ -102,13 +105,12 @@ final class SyncCommand extends BulkCommand {
   }
 
   /** Prunes last, so that a sync which fails deletes nothing. */
-  private void sync(Pump pump, Mirroring mirroring, Remote target, Transfer transfer) {
-    Partner partner = new Partner(target, origin);
+  private void sync(Pump pump, Mirroring mirroring, Partner partner, Transfer transfer) {
     Mirroring.Selection selected = mirroring.select(branches, prune ? partner : null, allowEmpty);
     Pump.Result sent =
         selected.branches().isEmpty()
             ? Pump.Result.NOTHING
-            : pump.sync(target, origin, selected.branches(), chunkSize, transfer::progress);
+            : pump.sync(partner, selected.branches(), chunkSize, transfer::progress);
     if (verify) {
       output.progress("Comparing digests...");
       List<String> differing = mirroring.differing(sent.branches(), partner);

@@ -32,6 +32,8 @@ final class Transfer {
   private final long beganNanos = System.nanoTime();
   private final List<String> notes = new ArrayList<>();
   private long reportedNanos = beganNanos;
+  private long firstNanos;
+  private long firstBytes;
   private @Nullable List<String> pruned;
 
   Transfer(Output output) {
@@ -45,8 +47,32 @@ final class Transfer {
   void progress(Moved moved) {
     if (System.nanoTime() - reportedNanos >= PROGRESS_PERIOD_NANOS) {
       reportedNanos = System.nanoTime();
-      output.progress(size(moved) + " so far");
+      output.progress(size(moved) + " so far" + estimate(moved));
     }
+  }
+
+  /** By the rate since the first report, which leaves out the time of planning. */
+  private String estimate(Moved moved) {
+    if (firstBytes == 0) {
+      firstBytes = moved.bytes();
+      firstNanos = reportedNanos;
+    }
+    if (moved.bytesLeft() <= 0 || moved.bytes() == firstBytes) {
+      return "";
+    }
+    double secondsPerByte = (reportedNanos - firstNanos) / 1e9 / (moved.bytes() - firstBytes);
+    long seconds = (long) Math.ceil(secondsPerByte * moved.bytesLeft());
+    return String.format(
+        Locale.ROOT,
+        "; about %d%%, and %d:%02d:%02d to go",
+        (int) (100.0 * moved.bytes() / (moved.bytes() + moved.bytesLeft())),
+        seconds / 3600,
+        seconds / 60 % 60,
+        seconds % 60);
+  }
+
+  void reportObstacle(String reason) {
+    output.progress("Chunks pass through this command: " + reason + ".");
   }
 
   /** Adds a line to the report. */

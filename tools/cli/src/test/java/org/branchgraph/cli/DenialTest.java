@@ -78,12 +78,12 @@ class DenialTest {
               + " BeginChange ListUsage Match Log GetCommit ListActivity Cancel GetUsage",
           WRITER,
           "Fork DeleteBranches DeleteBranch UndeleteBranch AlterBranch CreateTag DeleteTag Merge RunPass Plan"
-              + " Release ResolveChange",
+              + " Release ResolveChange SendChunks",
           ADMIN,
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
-              + " PurgeBranch DeclareLost ReviveShards AcceptBranches SetQuota ListQuotas SetRetention",
+              + " PurgeBranch DeclareLost ReviveShards AcceptBranches FetchChunks SetQuota ListQuotas SetRetention",
           PARTNER,
-          "GetHoldings ApplyChunks Settle Prune MirrorSnapshots MirrorDigest");
+          "GetHoldings ApplyChunks Spread Settle Prune MirrorSnapshots MirrorDigest");
 
   private record User(String name, Map<String, String> headers, Set<TokenRole> rights) {
     static User with(String name, String secret, TokenRole... rights) {

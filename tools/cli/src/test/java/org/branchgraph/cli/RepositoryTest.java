@@ -36,6 +36,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Backups in a repository, in a folder and on a real S3 server. */
 class RepositoryTest {
+  static final String THROUGH_COMMAND = "Chunks pass through this command";
+
   private static LocalCluster source;
   private static Database db;
   @TempDir private Path dir;
@@ -61,7 +63,7 @@ class RepositoryTest {
       List<Object> repo =
           List.of("--repo", "s3://lab/our graph", "--endpoint", s3.faultyEndpoint());
       Branch wet = db.branch("main").fork("on-s3");
-      on(source, "backup", repo);
+      assertThat(progress(source, "backup", repo)).doesNotContain(THROUGH_COMMAND);
       put(wet, "dam", 2);
       String stamp = on(source, "backup", repo).get("stamp_text").asText();
       String saved = digest(source, "on-s3");
@@ -71,7 +73,7 @@ class RepositoryTest {
       assertThat(Cli.json(flat("backup", "verify", repo)).get("ok").asBoolean()).isTrue();
 
       assertThat(failure(heir, "backup", repo)).contains("another cluster's backups");
-      on(heir, "restore", repo, "--at", stamp);
+      assertThat(progress(heir, "restore", repo, "--at", stamp)).doesNotContain(THROUGH_COMMAND);
       assertThat(digest(heir, "on-s3")).isEqualTo(saved);
       on(heir, "backup", repo, "--keep", "1ms");
       assertThat(kinds(repo)).containsExactly("true");
@@ -171,9 +173,34 @@ class RepositoryTest {
       assertThat(repository.list()).map(Backup::isFull).containsExactly(true, false);
       assertThat(repository.verify()).isEmpty();
       assertThat(store.list("unfinished/")).isEmpty();
-      on(heir, "restore", "--repo", dir);
+      assertThat(progress(heir, "restore", "--repo", dir)).doesNotContain(THROUGH_COMMAND);
       assertThat(digest(heir, "main")).isEqualTo(digest(own, "main"));
     }
+  }
+
+  @Test
+  void aFolderThatOnlyTheCommandSeesIsServedByIt() throws IOException {
+    // This path leads to the folder in this process alone.
+    try (var _ = Files.newDirectoryStream(dir);
+        Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
+      Files.createFile(dir.resolve("here"));
+      Path own = open.filter(each -> Files.exists(each.resolve("here"))).findFirst().orElseThrow();
+      List<Object> repo = List.of("--repo", own.resolve("backups"));
+
+      assertThat(progress(source, "backup", repo)).contains(THROUGH_COMMAND, "does not see");
+      assertThat(progress(source, "restore", repo, "--branch", "main", "--as", "unseen"))
+          .contains(THROUGH_COMMAND);
+    }
+    assertThat(digest(source, "unseen")).isEqualTo(digest(source, "main"));
+  }
+
+  @Test
+  void nodesWriteNoFileForAWriter() {
+    Path config = dir.resolve("olga.json");
+    on(source, "token", "create", "olga", "--role", "writer", "--out", config);
+    Cli run = Cli.run("backup", "--repo", dir.resolve("backups"), "--config", config);
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.err()).contains(THROUGH_COMMAND, "only for an admin");
   }
 
   /** With so many MiB that do not compress. */
@@ -243,6 +270,12 @@ class RepositoryTest {
 
   private static JsonNode on(LocalCluster cluster, Object... arguments) {
     return Cli.json(flat(List.of(flat(arguments)), "--config", cluster.clientConfig()));
+  }
+
+  private static String progress(LocalCluster cluster, Object... arguments) {
+    Cli run = Cli.run(flat(List.of(flat(arguments)), "--config", cluster.clientConfig()));
+    assertThat(run.exitCode()).as(run.err()).isZero();
+    return run.err();
   }
 
   private static String failure(LocalCluster cluster, Object... arguments) {

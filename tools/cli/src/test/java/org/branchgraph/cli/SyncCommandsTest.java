@@ -63,6 +63,13 @@ class SyncCommandsTest {
   }
 
   @Test
+  void theNodesCarryASyncToAPartnerThatTheyReach() {
+    Cli run = Cli.run("sync", "--config", source.clientConfig(), "--to", partner.clientConfig(), "--as", "direct", "--branch", "main", "--verify");
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.err()).doesNotContain(RepositoryTest.THROUGH_COMMAND);
+  }
+
+  @Test
   void aNightlySyncVerifiesItsScenariosAndPrunesThemOnceTheyAreDeleted() {
     set(db.branch("main").fork("night-1"), 5);
     Object[] sync = {

@@ -1,5 +1,6 @@
 package org.branchgraph.sim;
 
+import org.branchgraph.core.sync.carry.Outside;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ public final class SimNode implements Server {
   private long heapBytes = Runtime.getRuntime().maxMemory();
   private @Nullable Node node;
   private @Nullable WarmUp warmUp;
+  private @Nullable Outside outside;
 
   SimNode(Host host, NodeSettings settings, SimReplication replication, int laneCount) {
     this.host = host;
@@ -92,6 +94,14 @@ public final class SimNode implements Server {
     heapBytes = bytes;
   }
 
+  /** From now on, and after restarts. */
+  public void carryThrough(Outside way) {
+    outside = way;
+    if (node != null) {
+      node.carryThrough(way);
+    }
+  }
+
   /** Starts it if it is down, without waiting. */
   public void start() {
     if (isUp()) {
@@ -119,6 +129,9 @@ public final class SimNode implements Server {
     host.setAside().startAfreshBy(() -> process.newLane().execute(this::startAfresh));
     if (warmUp != null) {
       node.warmUpWith(warmUp);
+    }
+    if (outside != null) {
+      node.carryThrough(outside);
     }
     node.start()
         .whenComplete(

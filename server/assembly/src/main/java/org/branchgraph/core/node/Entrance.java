@@ -1,5 +1,7 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.sync.carry.Outside;
+import org.branchgraph.core.sync.carry.Carrier;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -88,6 +90,10 @@ final class Entrance implements Frontend {
     this.api = api;
     this.membership = membership;
     this.authenticator = authenticator;
+  }
+
+  void carryThrough(Outside outside) {
+    new Carrier(api, gateway, outside).register();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.sync.carry.Outside;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -184,6 +185,11 @@ public final class Node {
   /** As {@link #reportTimings}, for what the store cannot say of the disk. */
   public void reportFolder(Supplier<DiskUse> source) {
     membership.reportFolder(source);
+  }
+
+  /** Lets it carry chunks. Call it before its {@link #frontends} are asked for their methods. */
+  public void carryThrough(Outside outside) {
+    entrances.forEach(each -> each.carryThrough(outside));
   }
 
   /** For a start into a busy cluster. Call it before {@link #start}. */

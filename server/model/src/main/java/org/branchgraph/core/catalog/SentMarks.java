@@ -1,5 +1,11 @@
 package org.branchgraph.core.catalog;
 
+import org.branchgraph.core.catalog.SentRanges.Marked;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -11,16 +17,19 @@ import java.util.Collection;
  * outlast splits.
  */
 public final class SentMarks {
-  private static final Table<SentRanges> TABLE = new Table<>("sent-marks", SentRanges.parser());
+  /** Keyed by all three numbers, so that marks which are raised side by side never conflict. */
+  private static final Table<Marked> TABLE = new Table<>("sent-mark", Marked.parser());
 
   private final RangeMap<Long, Long> marks = TreeRangeMap.create();
 
   public SentMarks(CatalogView catalog) {
-    if (catalog.get(TABLE, "") instanceof SentRanges row) {
-      for (SentRanges.Marked each : row.getRangesList()) {
-        marks.put(Range.closedOpen(each.getFrom(), each.getTo()), each.getStamp());
-      }
-    }
+    this(catalog.rows(TABLE, "").values().stream());
+  }
+
+  /** Where rows overlap, the highest counts. */
+  private SentMarks(Stream<Marked> rows) {
+    rows.sorted(Comparator.comparingLong(Marked::getStamp))
+        .forEach(row -> marks.put(positions(row), row.getStamp()));
   }
 
   public long expectedOf(Shard shard) {
@@ -34,30 +43,45 @@ public final class SentMarks {
 
   /** The shards must have logged the stamp. */
   public static void raise(Catalog.Update update, Collection<Shard> shards, long stamp) {
-    SentMarks next = new SentMarks(update);
-    for (Shard shard : shards) {
-      next.marks.putCoalescing(positions(shard), Math.max(stamp, next.expectedOf(shard)));
-    }
-    next.store(update);
+    List<Marked> raised = rows(positions(shards), stamp);
+    raised.forEach(row -> update.put(TABLE, key(row), row));
+    Collection<Marked> known = update.unguarded().rows(TABLE, "").values();
+    SentMarks next = new SentMarks(Stream.concat(known.stream(), raised.stream()));
+    known.stream().filter(next::hides).forEach(row -> update.remove(TABLE, key(row)));
+  }
+
+  private boolean hides(Marked row) {
+    return !marks.subRangeMap(positions(row)).asMapOfRanges().containsValue(row.getStamp());
   }
 
   static void forget(Catalog.Update update, Collection<Shard> shards) {
-    SentMarks next = new SentMarks(update);
-    shards.forEach(shard -> next.marks.remove(positions(shard)));
-    next.store(update);
+    RangeSet<Long> lost = positions(shards);
+    for (Marked row : update.rows(TABLE, "").values()) {
+      if (lost.intersects(positions(row))) {
+        update.remove(TABLE, key(row));
+        rows(lost.complement().subRangeSet(positions(row)), row.getStamp())
+            .forEach(rest -> update.put(TABLE, key(rest), rest));
+      }
+    }
   }
 
-  private void store(Catalog.Update update) {
-    SentRanges.Builder row = SentRanges.newBuilder();
-    marks
-        .asMapOfRanges()
-        .forEach(
-            (range, stamp) ->
-                row.addRangesBuilder()
-                    .setFrom(range.lowerEndpoint())
-                    .setTo(range.upperEndpoint())
-                    .setStamp(stamp));
-    update.put(TABLE, "", row.build());
+  private static List<Marked> rows(RangeSet<Long> positions, long stamp) {
+    Marked.Builder row = Marked.newBuilder().setStamp(stamp);
+    return positions.asRanges().stream()
+        .map(range -> row.setFrom(range.lowerEndpoint()).setTo(range.upperEndpoint()).build())
+        .toList();
+  }
+
+  private static String key(Marked row) {
+    return row.getFrom() + "-" + row.getTo() + "-" + row.getStamp();
+  }
+
+  private static RangeSet<Long> positions(Collection<Shard> shards) {
+    return TreeRangeSet.create(shards.stream().map(SentMarks::positions).toList());
+  }
+
+  private static Range<Long> positions(Marked row) {
+    return Range.closedOpen(row.getFrom(), row.getTo());
   }
 
   private static Range<Long> positions(Shard shard) {

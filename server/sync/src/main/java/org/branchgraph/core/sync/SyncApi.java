@@ -1,5 +1,7 @@
 package org.branchgraph.core.sync;
 
+import org.branchgraph.core.sync.receive.Spreader;
+import org.branchgraph.api.SpreadResult;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
@@ -100,6 +102,13 @@ public final class SyncApi {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
               deadline, () -> new Inbox(gateway, caller).apply(origin, request, deadline));
+        });
+    api.serve(
+        SyncTargetGrpc.getSpreadMethod(),
+        Caller.Role.PARTNER,
+        (caller, request, deadline) -> {
+          new Spreader(gateway, origin(caller, request.getOrigin().getName()), deadline).spread(request.getRunsList());
+          return SpreadResult.getDefaultInstance();
         });
     api.serve(
         SyncTargetGrpc.getSettleMethod(),

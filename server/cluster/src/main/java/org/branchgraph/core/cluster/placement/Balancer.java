@@ -1,5 +1,7 @@
 package org.branchgraph.core.cluster.placement;
 
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Keys;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -38,12 +40,20 @@ final class Balancer {
     }
     if (!plan.isRepairing() && !plan.awaitsWarming()) {
       census.groups().forEach(balancer::bringHome);
-      if (!strained) {
+      if (!strained && census.groups().stream().noneMatch(each -> isBeingSpread(census, each))) {
         balancer.evenCopysets();
         plan.working().forEach(balancer::evenReplicas);
         plan.working().forEach(balancer::evenLeaders);
       }
     }
+  }
+
+  /** A new mirror's shards lie together for a moment, before they reach their copysets. */
+  private static boolean isBeingSpread(Census census, Census.Group group) {
+    return group.change != null
+        && census.view.branch(Keys.layerAt(group.row.getFrom())) instanceof Branch layer
+        && layer.getMirror()
+        && layer.getPublishedCount() == 0;
   }
 
   /**

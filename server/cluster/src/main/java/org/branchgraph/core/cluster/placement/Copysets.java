@@ -69,7 +69,7 @@ public final class Copysets {
   }
 
   /** The recorded sets, mended for the nodes that have come and gone. */
-  static List<List<NodeRow>> of(CatalogView view) {
+  public static List<List<NodeRow>> of(CatalogView view) {
     List<NodeRow> staying = Roster.staying(view);
     Map<Integer, List<NodeRow>> recorded = new TreeMap<>();
     List<NodeRow> loose = new ArrayList<>();

@@ -92,10 +92,6 @@ public final class Inbox {
             runs.forEach(
                 run -> bookings.admit(bookings.arrival(origin, run), whole.contains(run))));
     CatalogView catalog = gateway.catalog().view();
-    if (parcels.size() == 1) {
-      Chunk only = parcels.getFirst().chunk();
-      Spreader.consider(gateway, Arrival.of(catalog, origin, only.getRun()), only);
-    }
     long largest =
         parcels.stream().mapToLong(each -> ChunkFormat.cargoBytes(each.chunk())).max().orElse(0);
     int width = Math.clamp(CARGO_BYTES_AT_ONCE / (largest + 1), 1, CHUNKS_AT_ONCE);

@@ -1,69 +1,137 @@
 package org.branchgraph.core.sync.receive;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
-import java.util.Collections;
-import java.util.Comparator;
-import org.branchgraph.core.catalog.Catalog;
+import com.google.protobuf.Empty;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.api.RunSize;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Roster;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.log.Member;
+import org.branchgraph.core.cluster.ShardIds;
+import org.branchgraph.core.cluster.hosting.Mover;
+import org.branchgraph.core.cluster.placement.Copysets;
+import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.sync.Chunk;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.transaction.Gateway;
 
 /**
- * Splits a layer that a large run is filling, so that several logs and lanes share the work. Left
- * to itself, a shard splits only once it has grown large.
+ * Spreads the layers that large runs are about to fill. Left to itself, a shard splits only once it
+ * has grown large, and its parts reach other nodes only as copies of all their data.
  */
-final class Spreader {
-  private static final long RECORDS_PER_SHARD = 100_000;
+public record Spreader(Gateway gateway, String origin, Deadline deadline) {
+  private static final double RECORDS_PER_SHARD_MIN = 100_000;
+
+  /** Of the size at which a shard splits. */
+  private static final double SHARE_PER_SHARD_MIN = 1.0 / 256;
+
   private static final int SHARDS_PER_NODE = 2;
-  private static final int TELLING_RECORDS_MIN = 1000;
-  private static final long PATIENCE_MILLIS = 2000;
 
-  private Spreader() {}
+  /** Fewer are filled sooner than they are moved. */
+  private static final int SHARDS_TO_MOVE_MIN = 6;
 
-  /** Begins to halve the shard that the chunk goes to, if that is due. Does not wait. */
-  static void consider(Gateway gateway, Arrival arrival, Chunk chunk) {
-    CatalogView catalog = arrival.catalog();
-    ByteString from = chunk.getSpan().getFrom();
-    long hashes = Spans.lastHash(Span.of(chunk.getSpan())) - Keys.hash(from);
-    // A chunk of one hub's links says nothing about the run's size.
-    if (!arrival.isWritable() || chunk.getRecords() < TELLING_RECORDS_MIN || hashes == 0) {
+  private static final long POLL_MILLIS = 20;
+  private static final long ASK_MILLIS = 1000;
+
+  /** With no step done for so long, a node is in trouble, and the runs go on as things are. */
+  private static final long STALL_MILLIS = 8000;
+
+  /** Returns when they are spread, or that takes too long. It may be repeated. */
+  public void spread(List<RunSize> runs) {
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    if (!Roster.rules(catalog).getBalance()) {
       return;
     }
-    int layer = arrival.delivery().getLayer();
-    Shard shard = catalog.shardAt(Keys.position(layer, from));
-    long start = Math.max(shard.getFrom(), Keys.firstPosition(layer));
-    long half = (Math.min(shard.getTo(), Keys.firstPosition(layer + 1)) - start) / 2;
-    if (half * chunk.getRecords() / hashes >= RECORDS_PER_SHARD
-        && Roster.rules(catalog).getBalance()
-        && half * SHARDS_PER_NODE * Roster.present(catalog).size() > Spans.HASHES / 2) {
-      Deadline deadline = gateway.lane().deadline(PATIENCE_MILLIS);
-      // It fails while the shard is busy with another change; a later chunk tries again.
-      gateway
-          .lane()
-          .start(
-              () ->
-                  gateway.catalog().change(deadline, update -> split(update, layer, start + half)));
+    // Many runs are spread already, by starting on different shards.
+    int shardsMax =
+        Math.min(
+            SHARDS_PER_NODE * Roster.present(catalog).size(),
+            Stamps.ISSUERS / 2 - catalog.shards().size());
+    double total = runs.stream().mapToDouble(run -> shardsWorth(catalog, run)).sum();
+    List<Layout> layouts = new ArrayList<>();
+    Set<Integer> layers = new HashSet<>();
+    List<List<String>> copysets = null;
+    for (RunSize run : runs) {
+      int shards = (int) Math.round(shardsWorth(catalog, run) * Math.min(1, shardsMax / total));
+      Arrival arrival = Arrival.of(catalog, origin, run.getRun());
+      int layer = arrival.delivery().getLayer();
+      if (shards > 1 && isNearlyEmpty(arrival, run) && layers.add(layer)) {
+        copysets = copysets == null ? workingCopysets(catalog) : copysets;
+        layouts.add(
+            Layout.of(catalog, layer, shards, shards < SHARDS_TO_MOVE_MIN ? List.of() : copysets));
+      }
     }
+    bringAbout(layouts);
   }
 
-  /** A leader reads back all that is written to its shard, so the members take turns to lead. */
-  private static void split(Catalog.Update update, int layer, long position) {
-    Multiset<String> leaders = HashMultiset.create();
-    update.unguarded().shardsOf(layer).forEach(shard -> leaders.add(shard.getMembers(0).getNode()));
-    Member idlest =
-        Collections.min(
-            update.shardAt(position).getMembersList(),
-            Comparator.comparingInt(member -> leaders.count(member.getNode())));
-    Changes.split(update, position, idlest);
+  private static double shardsWorth(CatalogView catalog, RunSize run) {
+    double bytesMin = SHARE_PER_SHARD_MIN * Roster.rules(catalog).getSplitBytes();
+    return Math.max(0, Math.max(run.getRecords() / RECORDS_PER_SHARD_MIN, run.getBytes() / bytesMin));
+  }
+
+  private static boolean isNearlyEmpty(Arrival arrival, RunSize left) {
+    return arrival.isWritable()
+        && arrival.catalog().branch(arrival.delivery().getLayer()) instanceof Branch layer
+        && layer.getPublishedCount() == 0
+        && arrival.written().stream().mapToLong(each -> each.getRecords()).sum() < left.getRecords() / 4
+        && arrival.missing().size() == 1;
+  }
+
+  private List<List<String>> workingCopysets(CatalogView catalog) {
+    List<List<String>> all =
+        Copysets.of(catalog).stream()
+            .map(set -> set.stream().map(NodeRow::getAddress).toList())
+            .filter(set -> set.size() >= Roster.rules(catalog).getReplicas())
+            .toList();
+    return Parallel.map(
+            gateway.lane(),
+            all,
+            all.size(),
+            set -> set.stream().allMatch(this::isWorking) ? set : List.<String>of())
+        .stream()
+        .filter(set -> !set.isEmpty())
+        .toList();
+  }
+
+  private boolean isWorking(String node) {
+    Empty empty = Empty.getDefaultInstance();
+    Deadline soon = deadline.within(ASK_MILLIS);
+    return gateway.rpc().call(node, Exchange.CONTROL_SLOT, Mover.WILL_LEAD, empty, soon).settle()
+        == null;
+  }
+
+  private void bringAbout(List<Layout> layouts) {
+    Deadline end = deadline.within(deadline.millisLeft() / 2);
+    Deadline stall = end;
+    List<Shard> seen = List.of();
+    while (!stall.passed()) {
+      CatalogView catalog = gateway.catalog().view();
+      if (layouts.stream().allMatch(each -> each.isReached(catalog))) {
+        return;
+      } else if (layouts.stream().anyMatch(each -> each.hasStep(catalog))) {
+        Retries.update(
+            gateway,
+            deadline,
+            update -> {
+              ShardIds ids = new ShardIds(update.unguarded());
+              Set<String> joined = new HashSet<>();
+              layouts.forEach(each -> each.beginSteps(update, ids, joined));
+              return joined;
+            });
+      }
+      List<Shard> shards =
+          layouts.stream().flatMap(each -> catalog.shardsOf(each.layer()).stream()).toList();
+      if (!shards.equals(seen)) {
+        seen = shards;
+        stall = end.within(STALL_MILLIS);
+      }
+      gateway.lane().sleep(POLL_MILLIS);
+    }
   }
 }

@@ -1,0 +1,200 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.CarrierGrpc;
+import org.branchgraph.api.FetchChunksRequest;
+import org.branchgraph.api.PartnerAccess;
+import org.branchgraph.api.RepositoryAccess;
+import org.branchgraph.api.SendChunksRequest;
+import org.branchgraph.api.SyncSourceGrpc;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.sync.carry.Outside;
+import org.branchgraph.pump.Moved;
+import org.branchgraph.pump.Partner;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Remote;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes carry a sync's chunks, and a new mirror lies on all of the partner's copysets. */
+class CarrierTest {
+  /** A node's way to the partner. */
+  private record Way(Pair pair, boolean open) implements Outside {
+    @Override
+    public void reach(PartnerAccess partner, Deadline deadline) {
+      if (!open) {
+        throw UNAVAILABLE.because("a firewall");
+      }
+    }
+
+    @Override
+    public void reach(RepositoryAccess repository, String passKey, Deadline deadline) {
+      throw new AssertionError(passKey);
+    }
+
+    @Override
+    public void apply(PartnerAccess partner, ApplyRequest request, Deadline deadline) {
+      deadline.lane().on(pair.world.lane(), () -> pair.partner.apply(request.getChunksList())).await(deadline, "the partner");
+    }
+
+    @Override
+    public void put(RepositoryAccess repository, String key, ByteString chunk, Deadline deadline) {
+      throw new AssertionError(key);
+    }
+
+    @Override
+    public ByteString get(RepositoryAccess repository, String key, int bytes, Deadline deadline) {
+      throw new AssertionError(key);
+    }
+  }
+
+  /** The command's side of a sync. */
+  private static final class Command implements Remote {
+    final Pair pair;
+    final List<String> obstacles = new ArrayList<>();
+    int cuts;
+
+    Command(Pair pair, int nodesWithoutWay) {
+      this.pair = pair;
+      List<SimNode> nodes = pair.source.cluster.nodes();
+      nodes.forEach(node -> node.carryThrough(new Way(pair, nodes.indexOf(node) >= nodesWithoutWay)));
+    }
+
+    @Override
+    public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+      cuts += method.equals(SyncSourceGrpc.getCutChunksMethod()) ? 1 : 0;
+      return pair.source.client.remote().call(method, request, timeout);
+    }
+
+    Moved sync(int chunkSize, Consumer<Moved> progress) {
+      var partner = new Partner(pair.target.client.remote(), "", PartnerAccess.getDefaultInstance());
+      Pump pump = new Pump(this, pair.source.workers).onNodes(obstacles::add);
+      return pump.sync(partner, List.of("*"), chunkSize, progress).moved();
+    }
+  }
+
+  @Test
+  void noChunkPassesThroughTheCommandWhileNodesOfBothSidesCrash() {
+    Pair.play(
+        5,
+        pair -> {
+          pair.source.populate("main", "r", 200);
+          pair.source.branch("main").fork("wet");
+          pair.source.populate("wet", "w", 50);
+          Command command = new Command(pair, 0);
+
+          Moved moved =
+              command.sync(
+                  10,
+                  sofar -> {
+                    if (sofar.chunks() % 7 == 0) {
+                      Site site = sofar.chunks() % 2 == 0 ? pair.source : pair.target;
+                      SimNode node = site.cluster.node(pair.world.random().nextInt(3));
+                      node.crash();
+                      node.start();
+                    }
+                  });
+
+          assertThat(command.cuts).isZero();
+          assertThat(moved.records()).isEqualTo(751);
+          assertThat(moved.bytesLeft()).isZero();
+          pair.assertMirrored("main", "wet");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theCommandCarriesWhatANodeCannot(int nodesWithoutWay) {
+    Pair.play(
+        3,
+        pair -> {
+          pair.source.populate("main", "r", 200);
+          Command command = new Command(pair, nodesWithoutWay);
+
+          command.sync(10, sofar -> {});
+
+          assertThat(command.obstacles).containsExactly("a firewall");
+          pair.assertMirrored("main");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "../key.pem", "chunks/0123456789abcdef/../../a.chunk", "/a.chunk"})
+  void aNodeTouchesOnlyABackupsChunks(String key) {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          Remote source = new Command(pair, 0);
+          var send = SendChunksRequest.newBuilder().setPassKey(key).build();
+          var fetch = FetchChunksRequest.newBuilder();
+          fetch.addChunksBuilder().setKey(key);
+          assertThatThrownBy(() -> source.call(CarrierGrpc.getSendChunksMethod(), send))
+              .hasMessageContaining("the key of a pass");
+          assertThatThrownBy(() -> source.call(CarrierGrpc.getFetchChunksMethod(), fetch.build()))
+              .hasMessageContaining("only a backup's chunks");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNewMirrorIsSpreadOverAllWorkingCopysetsBeforeItIsFilled(int nodesDown) {
+    Pair.play(
+        2,
+        SimSpec.of(12).withRules(rules -> rules.setSplitBytes(16 << 20).setBalance(true)),
+        pair -> {
+          byte[] content = new byte[4000];
+          pair.source.populate("main", "r", 600);
+          pair.source
+              .branch("main")
+              .write(
+                  tx -> {
+                    for (int i = 0; i < 600; i++) {
+                      pair.world.random().nextBytes(content);
+                      tx.setContent("r" + i, ByteString.copyFrom(content));
+                    }
+                  });
+          pair.target.cluster.awaitHealthy();
+          pair.target.cluster.nodes().stream().skip(1).limit(nodesDown).forEach(SimNode::crash);
+          List<Shard> atSecondChunk = new ArrayList<>();
+
+          new Command(pair, 0)
+              .sync(
+                  100,
+                  sofar -> {
+                    if (sofar.chunks() == 2) {
+                      var catalog = pair.target.cluster.node(0).gateway().catalog().view();
+                      catalog.branches().filter(each -> each.getMirror())
+                          .forEach(each -> atSecondChunk.addAll(catalog.shardsOf(each.getId())));
+                    }
+                  });
+
+          assertThat(atSecondChunk.stream().map(CarrierTest::nodesOf).distinct())
+              .hasSizeBetween(4 - nodesDown, 4);
+          pair.target.cluster.nodes().forEach(SimNode::start);
+          pair.target.cluster.awaitHealthy();
+          pair.assertMirrored("main");
+        });
+  }
+
+  private static Set<String> nodesOf(Shard shard) {
+    return shard.getMembersList().stream().map(Member::getNode).collect(Collectors.toSet());
+  }
+}
