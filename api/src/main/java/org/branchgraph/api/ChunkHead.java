@@ -1,11 +1,11 @@
 package org.branchgraph.api;
 
-import java.util.UUID;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /** How a sync chunk begins: {@code "BGSC"}, a format number, and a CRC-32C of that and the rest. */

@@ -1,6 +1,5 @@
 package org.branchgraph.client;
 
-import org.branchgraph.api.PartnerAccess;
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.branchgraph.api.PartnerAccess;
 import org.jspecify.annotations.Nullable;
 
 /**

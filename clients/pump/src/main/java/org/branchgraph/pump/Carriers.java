@@ -1,11 +1,11 @@
 package org.branchgraph.pump;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.branchgraph.api.Carried;
+import org.jspecify.annotations.Nullable;
 
 /** Decides who carries a job's chunks: the nodes if they can, and otherwise this process. */
 final class Carriers {
@@ -46,7 +46,9 @@ final class Carriers {
     return all.inTurn(
         () -> {
           Carried carried = unlessFailed(byNode);
-          return isHindered(carried) ? here.inTurn(() -> unlessFailed(byThisProcess)) : result.apply(carried);
+          return isHindered(carried)
+              ? here.inTurn(() -> unlessFailed(byThisProcess))
+              : result.apply(carried);
         });
   }
 

@@ -34,7 +34,11 @@ final class Loader {
 
   /** For a job that will load all these chunks. */
   Loader(
-      Remote cluster, Workers workers, @Nullable Fetching fetching, List<StoredChunk> all, Meter meter) {
+      Remote cluster,
+      Workers workers,
+      @Nullable Fetching fetching,
+      List<StoredChunk> all,
+      Meter meter) {
     this.cluster = cluster;
     this.fetching = fetching;
     this.meter = meter;
@@ -111,7 +115,8 @@ final class Loader {
   private Carried fetch(List<StoredChunk> batch, @Nullable ApplyRequest apply) {
     FetchChunksRequest.Builder request = FetchChunksRequest.newBuilder();
     request.setRepository(Objects.requireNonNull(fetching).access().get());
-    batch.forEach(each -> request.addChunksBuilder().setKey(each.label()).setBytes((int) each.size()));
+    batch.forEach(
+        each -> request.addChunksBuilder().setKey(each.label()).setBytes((int) each.size()));
     if (apply != null) {
       request.setApply(apply);
     }

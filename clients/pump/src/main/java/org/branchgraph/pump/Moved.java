@@ -10,6 +10,9 @@ public record Moved(long records, long chunks, long bytes, long bytesLeft) {
 
   public Moved plus(Moved more) {
     return new Moved(
-        records + more.records, chunks + more.chunks, bytes + more.bytes, bytesLeft + more.bytesLeft);
+        records + more.records,
+        chunks + more.chunks,
+        bytes + more.bytes,
+        bytesLeft + more.bytesLeft);
   }
 }

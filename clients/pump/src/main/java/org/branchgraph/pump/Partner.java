@@ -1,19 +1,12 @@
 package org.branchgraph.pump;
 
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.api.PartnerAccess;
-import org.branchgraph.api.RunSize;
-import org.branchgraph.api.SpreadRequest;
-import org.branchgraph.api.SendChunksRequest;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.api.AppliedChunk;
@@ -25,15 +18,20 @@ import org.branchgraph.api.MirrorDigestRequest;
 import org.branchgraph.api.MirrorSnapshotsRequest;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Origin;
+import org.branchgraph.api.PartnerAccess;
 import org.branchgraph.api.PruneRequest;
 import org.branchgraph.api.Pruned;
 import org.branchgraph.api.RestoreRequest;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.RunSize;
 import org.branchgraph.api.RunStatus;
+import org.branchgraph.api.SendChunksRequest;
 import org.branchgraph.api.SettleRequest;
 import org.branchgraph.api.SettleResult;
+import org.branchgraph.api.SpreadRequest;
 import org.branchgraph.api.SyncTargetGrpc;
+import org.jspecify.annotations.Nullable;
 
 /** The receiving cluster, and the name that the mirrors go under there. */
 public final class Partner {
@@ -75,7 +73,8 @@ public final class Partner {
     Meter meter = new Meter(progress);
     Set<Run> runs = new LinkedHashSet<>();
     List<List<StoredChunk>> waves = ChunkFiles.inWaves(paths, List::of);
-    Loader loader = new Loader(cluster, workers, null, waves.stream().flatMap(List::stream).toList(), meter);
+    Loader loader =
+        new Loader(cluster, workers, null, waves.stream().flatMap(List::stream).toList(), meter);
     for (List<StoredChunk> wave : waves) {
       runs.addAll(loader.load(wave, Map.of(), this));
       settle(List.of());
@@ -88,7 +87,9 @@ public final class Partner {
   }
 
   @Nullable SendChunksRequest directions() {
-    return access == null ? null : SendChunksRequest.newBuilder().setPartner(access).setOrigin(origin).build();
+    return access == null
+        ? null
+        : SendChunksRequest.newBuilder().setPartner(access).setOrigin(origin).build();
   }
 
   /** Has the cluster make room for runs of which it has the first chunks. */

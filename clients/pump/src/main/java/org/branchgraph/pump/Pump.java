@@ -1,34 +1,30 @@
 package org.branchgraph.pump;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import org.branchgraph.api.Carried;
-import org.branchgraph.api.CarrierGrpc;
-import org.branchgraph.api.SendChunksRequest;
 import com.google.common.collect.Lists;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import org.branchgraph.api.CarriedChunk;
-import org.branchgraph.api.ChunkHead;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.branchgraph.api.Carried;
+import org.branchgraph.api.CarriedChunk;
+import org.branchgraph.api.CarrierGrpc;
+import org.branchgraph.api.ChunkHead;
 import org.branchgraph.api.CutChunk;
 import org.branchgraph.api.CutRequest;
-import org.branchgraph.api.CutRequest.Piece;
 import org.branchgraph.api.Holdings;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.PlanRequest;
-import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.SendChunksRequest;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.UnfinishedRun;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws chunks from a source cluster, for a partner or for files. It remembers nothing: after any
@@ -37,7 +33,6 @@ import org.branchgraph.api.UnfinishedRun;
 public final class Pump {
   /** A plan fails only if the mirrors were moved or deleted while it ran. */
   private static final int PLANS_MAX = 8;
-
 
   /** What travelled, and where that leaves each mirror. */
   public record Result(Moved moved, List<NamedSnapshot> branches) {
@@ -66,7 +61,8 @@ public final class Pump {
     this(source, workers, takeOver, null);
   }
 
-  private Pump(Remote source, Workers workers, boolean takeOver, @Nullable Consumer<String> obstacles) {
+  private Pump(
+      Remote source, Workers workers, boolean takeOver, @Nullable Consumer<String> obstacles) {
     this.obstacles = obstacles;
     this.source = source;
     this.workers = workers;
@@ -93,7 +89,8 @@ public final class Pump {
     return sync(new Partner(target, origin), branches, chunkSize, progress);
   }
 
-  public Result sync(Partner partner, List<String> branches, int chunkSize, Consumer<Moved> progress) {
+  public Result sync(
+      Partner partner, List<String> branches, int chunkSize, Consumer<Moved> progress) {
     Meter meter = new Meter(progress);
     SendChunksRequest directions = partner.directions();
     Dealer dealer =
@@ -211,7 +208,9 @@ public final class Pump {
     return List.of();
   }
 
-  /** One whose chunks go by the directions where a node can follow them, and else by this process. */
+  /**
+   * One whose chunks go by the directions where a node can follow them, and else by this process.
+   */
   private Dealer dealer(
       Supplier<SendChunksRequest> directions,
       Carriage here,

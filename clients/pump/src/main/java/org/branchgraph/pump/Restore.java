@@ -1,7 +1,5 @@
 package org.branchgraph.pump;
 
-import java.util.function.Supplier;
-import org.branchgraph.api.RepositoryAccess;
 import com.google.errorprone.annotations.FormatMethod;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +12,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origins;
+import org.branchgraph.api.RepositoryAccess;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;

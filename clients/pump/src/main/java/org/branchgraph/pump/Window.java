@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Bounds the calls under way. A prompt call makes room for one more, and a slow one for one less.
- * A cluster's size is no guide, since a job may rest on one of its shards, or on a small partner.
+ * Bounds the calls under way. A prompt call makes room for one more, and a slow one for one less. A
+ * cluster's size is no guide, since a job may rest on one of its shards, or on a small partner.
  */
 final class Window {
   private static final long SLOW_NANOS = Duration.ofSeconds(3).toNanos();

@@ -1,8 +1,8 @@
 package org.branchgraph.pump;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A way to keep several calls under way. */
 public interface Workers {

@@ -41,7 +41,8 @@ final class Outbound implements Outside {
   private final boolean servesTls;
   private final Executor threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("outbound-", 1).daemon().factory());
-  private final Cache<PartnerAccess, Partner> partners = closingWhenIdle(each -> each.client().close());
+  private final Cache<PartnerAccess, Partner> partners =
+      closingWhenIdle(each -> each.client().close());
   private final Cache<RepositoryAccess, ObjectStore> stores = closingWhenIdle(ObjectStore::close);
 
   Outbound(boolean servesTls) {
@@ -101,7 +102,8 @@ final class Outbound implements Outside {
 
   @Override
   public ByteString get(RepositoryAccess repository, String key, int bytes, Deadline deadline) {
-    return UnsafeByteOperations.unsafeWrap(call(deadline, () -> store(repository).start(key, bytes)));
+    return UnsafeByteOperations.unsafeWrap(
+        call(deadline, () -> store(repository).start(key, bytes)));
   }
 
   private ObjectStore store(RepositoryAccess access) {

@@ -1,18 +1,13 @@
 package org.branchgraph.backup;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Run;
 import org.branchgraph.pump.StoredChunk;
@@ -64,6 +59,7 @@ record BackupIndex(Manifest manifest, List<StoredChunk> chunks) {
           .chunks()
           .add(new ChunkEntry(chunk.label(), chunk.size(), head.start().toByteArray()));
     }
-    return GzippedJson.encode(new Document(FORMAT, manifest.toByteArray(), List.copyOf(runs.values())));
+    return GzippedJson.encode(
+        new Document(FORMAT, manifest.toByteArray(), List.copyOf(runs.values())));
   }
 }

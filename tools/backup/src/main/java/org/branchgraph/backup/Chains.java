@@ -18,7 +18,10 @@ final class Chains {
     all =
         store.list(Backup.INDEXES).stream()
             .flatMap(index -> Backup.ofIndex(index.key()).stream())
-            .sorted(Comparator.comparingLong(Backup::stamp).thenComparing(Backup::id).thenComparing(Backup::bytes))
+            .sorted(
+                Comparator.comparingLong(Backup::stamp)
+                    .thenComparing(Backup::id)
+                    .thenComparing(Backup::bytes))
             .toList();
     Map<Long, Backup> starts = new HashMap<>();
     for (Backup backup : all) {

@@ -1,9 +1,9 @@
 package org.branchgraph.backup;
 
-import java.util.HashSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -75,7 +75,8 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
         new Chains(store)
             .all().stream().map(each -> Backup.chunksOf(each.id())).collect(Collectors.toSet());
     Instant limit = now.minus(ABANDONED_AFTER);
-    delete(store.list(Upload.NOTES).stream().filter(each -> each.written().isBefore(limit)).toList());
+    delete(
+        store.list(Upload.NOTES).stream().filter(each -> each.written().isBefore(limit)).toList());
     byFolder.forEach(
         (folder, objects) -> {
           if (Backup.isChunkFolder(folder)

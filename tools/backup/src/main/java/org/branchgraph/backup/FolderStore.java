@@ -1,13 +1,11 @@
 package org.branchgraph.backup;
 
-import org.branchgraph.api.RepositoryAccess;
-import java.io.InputStream;
-import java.util.Arrays;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -18,8 +16,10 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.branchgraph.api.RepositoryAccess;
 
 /** Objects as files, which only their owner may read. */
 record FolderStore(Path root) implements ObjectStore {

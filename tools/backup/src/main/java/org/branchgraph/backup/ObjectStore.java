@@ -1,10 +1,10 @@
 package org.branchgraph.backup;
 
-import org.branchgraph.api.RepositoryAccess;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.branchgraph.api.RepositoryAccess;
 import org.jspecify.annotations.Nullable;
 
 /** Named arrays of bytes, as in a folder or a bucket. Any thread may call it. */
@@ -20,7 +20,9 @@ public interface ObjectStore extends AutoCloseable {
   /** No more than the object's first so many bytes. */
   byte[] start(String key, int bytes);
 
-  /** Throws unless the object is there, and whoever stored it could read what this process stores. */
+  /**
+   * Throws unless the object is there, and whoever stored it could read what this process stores.
+   */
   void requireOwn(String key);
 
   /** What lets another process use it as this one does. */

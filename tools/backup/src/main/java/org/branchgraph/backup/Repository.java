@@ -1,13 +1,11 @@
 package org.branchgraph.backup;
 
-import java.time.Duration;
-import java.util.Comparator;
-import org.branchgraph.api.Run;
-import org.jspecify.annotations.Nullable;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,12 +14,14 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.Run;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.pump.Revivals;
 import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.pump.Workers;
+import org.jspecify.annotations.Nullable;
 
 /** The backups of one cluster, and of those that were restored from it. */
 public record Repository(ObjectStore store, Workers workers, InstantSource clock) {
@@ -34,7 +34,8 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
   }
 
   /**
-   * Backs up all branches, going on from the last backup if its chain is whole. One that was interrupted is finished first.
+   * Backs up all branches, going on from the last backup if its chain is whole. One that was
+   * interrupted is finished first.
    *
    * @param chainStart a chain that began before this is not continued
    */

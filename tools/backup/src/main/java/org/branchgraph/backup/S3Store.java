@@ -1,33 +1,33 @@
 package org.branchgraph.backup;
 
 import com.google.common.io.ByteStreams;
-import org.branchgraph.api.RepositoryAccess;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
-import software.amazon.awssdk.core.sync.ResponseTransformer;
-import software.amazon.awssdk.core.exception.RetryableException;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.branchgraph.api.RepositoryAccess;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /** Objects under a path in a bucket. The library finds the credentials, and retries. */
 final class S3Store implements ObjectStore {
@@ -45,7 +45,8 @@ final class S3Store implements ObjectStore {
   private final AwsCredentialsProvider credentials;
 
   static S3Store at(String location, @Nullable URI endpoint) {
-    Region region = endpoint == null ? new DefaultAwsRegionProviderChain().getRegion() : regionOutsideAmazon();
+    Region region =
+        endpoint == null ? new DefaultAwsRegionProviderChain().getRegion() : regionOutsideAmazon();
     return new S3Store(location, endpoint, region, DefaultCredentialsProvider.builder().build());
   }
 
@@ -53,7 +54,8 @@ final class S3Store implements ObjectStore {
     AwsCredentials given =
         access.getSessionToken().isEmpty()
             ? AwsBasicCredentials.create(access.getAccessKey(), access.getSecretKey())
-            : AwsSessionCredentials.create(access.getAccessKey(), access.getSecretKey(), access.getSessionToken());
+            : AwsSessionCredentials.create(
+                access.getAccessKey(), access.getSecretKey(), access.getSessionToken());
     return new S3Store(
         access.getLocation(),
         access.getEndpoint().isEmpty() ? null : URI.create(access.getEndpoint()),
@@ -61,7 +63,8 @@ final class S3Store implements ObjectStore {
         StaticCredentialsProvider.create(given));
   }
 
-  private S3Store(String location, @Nullable URI endpoint, Region region, AwsCredentialsProvider credentials) {
+  private S3Store(
+      String location, @Nullable URI endpoint, Region region, AwsCredentialsProvider credentials) {
     this.region = region;
     this.credentials = credentials;
     String[] parts = location.substring(SCHEME.length()).replaceFirst("/*$", "/").split("/", 2);
@@ -71,7 +74,9 @@ final class S3Store implements ObjectStore {
       throw new IllegalArgumentException("'" + location + "' names no bucket");
     }
     S3ClientBuilder builder =
-        S3Client.builder().region(region).credentialsProvider(credentials)
+        S3Client.builder()
+            .region(region)
+            .credentialsProvider(credentials)
             .httpClientBuilder(UrlConnectionHttpClient.builder())
             // Not every server reads a checksum that trails the body. It goes in a header instead.
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
@@ -136,11 +141,13 @@ final class S3Store implements ObjectStore {
     AwsCredentials present = call("", credentials::resolveCredentials);
     return RepositoryAccess.newBuilder()
         .setLocation(toString())
-        .setEndpoint(client.serviceClientConfiguration().endpointOverride().map(URI::toString).orElse(""))
+        .setEndpoint(
+            client.serviceClientConfiguration().endpointOverride().map(URI::toString).orElse(""))
         .setRegion(region.id())
         .setAccessKey(present.accessKeyId())
         .setSecretKey(present.secretAccessKey())
-        .setSessionToken(present instanceof AwsSessionCredentials session ? session.sessionToken() : "")
+        .setSessionToken(
+            present instanceof AwsSessionCredentials session ? session.sessionToken() : "")
         .build();
   }
 

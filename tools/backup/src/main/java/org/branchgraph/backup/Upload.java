@@ -1,6 +1,5 @@
 package org.branchgraph.backup;
 
-import java.util.Objects;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.branchgraph.api.CarriedChunk;
@@ -25,13 +25,13 @@ import org.branchgraph.api.CutRequest;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Range;
 import org.branchgraph.api.Run;
+import org.branchgraph.api.SendChunksRequest;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.backup.ObjectStore.Listed;
-import org.branchgraph.pump.Shelf;
-import org.branchgraph.api.SendChunksRequest;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Shelf;
 import org.branchgraph.pump.StoredChunk;
 
 /**

@@ -1,6 +1,5 @@
 package org.branchgraph.bench;
 
-import org.branchgraph.pump.Partner;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import java.util.function.Consumer;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Moved;
+import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Workers;
 
@@ -37,7 +37,11 @@ public final class Mirrors {
   public Pump.Result sync(List<String> branches, int chunkSize, Consumer<Moved> progress) {
     return new Pump(source::call, Workers.threads(CALLS_AT_ONCE))
         .onNodes(obstacle -> System.err.println("Chunks pass through this process: " + obstacle))
-        .sync(new Partner(partner::call, origin, partner.config().asPartner()), branches, chunkSize, progress);
+        .sync(
+            new Partner(partner::call, origin, partner.config().asPartner()),
+            branches,
+            chunkSize,
+            progress);
   }
 
   /** Reports each branch whose mirror has another digest, and returns the source's digests. */

@@ -72,7 +72,8 @@ final class RestoreCommand extends BulkCommand {
     if (repository.isGiven()) {
       repository.use(
           opened -> {
-            Restore restore = opened.restore(choice.among(RepositoryOptions.requireBackups(opened)));
+            Restore restore =
+                opened.restore(choice.among(RepositoryOptions.requireBackups(opened)));
             load(carrying.of(restore, opened.store(), new Transfer(output)), db);
             return opened;
           });

@@ -1,6 +1,5 @@
 package org.branchgraph.cli;
 
-import picocli.CommandLine.Mixin;
 import java.nio.file.Path;
 import java.util.List;
 import org.branchgraph.api.Run;
@@ -9,10 +8,10 @@ import org.branchgraph.client.Database;
 import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
-import org.branchgraph.pump.Remote;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -90,7 +89,11 @@ final class SyncCommand extends BulkCommand {
     Mirroring mirroring = new Mirroring(db::call, Transfer.workers());
     if (way.partner != null) {
       try (Database partner = ClientOptions.connectForBulk(way.partner)) {
-        sync(pump, mirroring, new Partner(partner::call, origin, partner.config().asPartner()), transfer);
+        sync(
+            pump,
+            mirroring,
+            new Partner(partner::call, origin, partner.config().asPartner()),
+            transfer);
       }
     } else if (way.folder != null) {
       List<String> matching = mirroring.select(branches, null, allowEmpty).branches();

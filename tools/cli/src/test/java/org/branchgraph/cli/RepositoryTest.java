@@ -1,11 +1,6 @@
 package org.branchgraph.cli;
 
 import static com.google.common.base.Preconditions.checkState;
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import org.branchgraph.pump.Moved;
-import org.branchgraph.pump.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -19,6 +14,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.backup.Backup;
@@ -28,7 +26,9 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.local.LocalCluster;
+import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Workers;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -158,7 +158,8 @@ class RepositoryTest {
       AtomicLong seconds = new AtomicLong(Instant.now().getEpochSecond());
       ObjectStore store = ObjectStore.at(dir.toString(), null);
       Repository repository =
-          new Repository(store, Workers.threads(1), () -> Instant.ofEpochSecond(seconds.addAndGet(5)));
+          new Repository(
+              store, Workers.threads(1), () -> Instant.ofEpochSecond(seconds.addAndGet(5)));
       Pump pump = new Pump(large::call, Workers.threads(1));
       Consumer<Moved> fuse = moved -> checkState(moved.bytes() < 40 << 20, "the command died");
       assertThatThrownBy(() -> repository.backUp(pump, Instant.MIN, fuse))

@@ -64,7 +64,18 @@ class SyncCommandsTest {
 
   @Test
   void theNodesCarryASyncToAPartnerThatTheyReach() {
-    Cli run = Cli.run("sync", "--config", source.clientConfig(), "--to", partner.clientConfig(), "--as", "direct", "--branch", "main", "--verify");
+    Cli run =
+        Cli.run(
+            "sync",
+            "--config",
+            source.clientConfig(),
+            "--to",
+            partner.clientConfig(),
+            "--as",
+            "direct",
+            "--branch",
+            "main",
+            "--verify");
     assertThat(run.exitCode()).isZero();
     assertThat(run.err()).doesNotContain(RepositoryTest.THROUGH_COMMAND);
   }

@@ -1,6 +1,5 @@
 package org.branchgraph.sim;
 
-import org.branchgraph.core.sync.carry.Outside;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +18,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.sim.client.Server;
 import org.branchgraph.sim.log.SimReplication;

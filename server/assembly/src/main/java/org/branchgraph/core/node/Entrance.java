@@ -1,7 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.sync.carry.Outside;
-import org.branchgraph.core.sync.carry.Carrier;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -25,6 +23,8 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.sync.carry.Carrier;
+import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.session.Session;

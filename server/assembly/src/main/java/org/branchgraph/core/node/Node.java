@@ -1,6 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.sync.carry.Outside;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -41,6 +40,7 @@ import org.branchgraph.core.shard.index.IndexMemory;
 import org.branchgraph.core.shard.index.IndexService;
 import org.branchgraph.core.shard.route.Peers;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.InheritedCache;
 

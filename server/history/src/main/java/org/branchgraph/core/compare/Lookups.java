@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -175,6 +176,30 @@ public final class Lookups {
   /** The versions of each span in one layer. */
   public List<List<Version>> versions(ScanSpec spec, List<Span> spans, Deadline deadline) {
     return inFull(spans, some -> gateway.reader().layers().scan(spec, some, deadline));
+  }
+
+  /** As {@link #versions}, but packed, in pages that follow the order of the spans. */
+  public List<Page> pages(ScanSpec spec, List<Span> spans, Deadline deadline) {
+    return Parallel.map(
+        gateway.lane(),
+        Lists.partition(spans, SPANS_PER_REQUEST),
+        REQUESTS_AT_ONCE,
+        some -> {
+          PageWriter all = new PageWriter();
+          for (List<Span> left = new ArrayList<>(some); !left.isEmpty(); ) {
+            int ended = 0;
+            for (Page page : gateway.reader().layers().scan(spec, List.copyOf(left), deadline)) {
+              all.addAll(page);
+              if (Spans.after(left.get(ended), page) instanceof Span rest) {
+                left.set(ended, rest);
+                break;
+              }
+              ended++;
+            }
+            left.subList(0, ended).clear();
+          }
+          return all.build();
+        });
   }
 
   private List<List<Version>> inFull(List<Span> spans, Function<List<Span>, List<Page>> read) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnHashes {
   /** No record has this value. */
-  private static final ByteString HIDDEN = ByteString.fromHex("ff");
+  public static final ByteString HIDDEN = ByteString.fromHex("ff");
 
   private OwnHashes() {}
 

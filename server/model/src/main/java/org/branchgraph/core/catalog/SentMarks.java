@@ -1,15 +1,15 @@
 package org.branchgraph.core.catalog;
 
-import org.branchgraph.core.catalog.SentRanges.Marked;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
-import com.google.common.collect.TreeRangeMap;
-import java.util.Collection;
+import org.branchgraph.core.catalog.SentRanges.Marked;
 
 /**
  * The stamp of the last sync in either direction, export or backup that each shard has logged. A

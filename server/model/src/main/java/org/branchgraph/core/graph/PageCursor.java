@@ -86,6 +86,11 @@ public final class PageCursor {
     return at;
   }
 
+  /** The so many records from that {@link #offset} up to this one. They share the array. */
+  public Page passedSince(int offset, int count) {
+    return Pages.of(array, offset, at, count, ByteString.EMPTY);
+  }
+
   public long stamp() {
     return (long) Slice.LONG.get(array, at + STAMP_OFFSET);
   }

@@ -51,6 +51,7 @@ public final class Headroom {
     Rewrite rewrite = upkeep.getRewrite();
     if (!accounts.isEmpty()
         && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
+            || !rewrite.getPackedPuts().isEmpty()
             || upkeep.getStaging().getWritesCount() > 0)) {
       admit(log, upkeep.getSerializedSize(), upkeep.hasRewrite() && rewrite.getPieceOf() == 0);
     }

@@ -80,6 +80,16 @@ public final class StoredValues {
     }
   }
 
+  public static void putAll(Batch batch, int layer, PageCursor records) {
+    for (; records.valid(); records.next()) {
+      byte[] key = records.storedKey(layer, records.stamp());
+      batch.put(Column.GRAPH, key, of(records));
+      if (records.part() == Part.CONTENT && !records.content().isEmpty()) {
+        batch.put(Column.CONTENT, key, records.content().toByteArray());
+      }
+    }
+  }
+
   public static void remove(Batch batch, int layer, Version version) {
     byte[] key = Keys.stored(layer, version.getKey(), version.getStamp());
     batch.delete(Column.GRAPH, key);

@@ -1,10 +1,9 @@
 package org.branchgraph.core.sync;
 
-import org.branchgraph.core.sync.receive.Spreader;
-import org.branchgraph.api.SpreadResult;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import org.branchgraph.api.SpreadResult;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.core.api.Api;
@@ -17,6 +16,7 @@ import org.branchgraph.core.sync.receive.Inbox;
 import org.branchgraph.core.sync.receive.Pruning;
 import org.branchgraph.core.sync.receive.Reports;
 import org.branchgraph.core.sync.receive.Settler;
+import org.branchgraph.core.sync.receive.Spreader;
 import org.branchgraph.core.sync.send.Matching;
 import org.branchgraph.core.sync.send.Source;
 import org.branchgraph.core.transaction.Gateway;
@@ -107,7 +107,8 @@ public final class SyncApi {
         SyncTargetGrpc.getSpreadMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
-          new Spreader(gateway, origin(caller, request.getOrigin().getName()), deadline).spread(request.getRunsList());
+          new Spreader(gateway, origin(caller, request.getOrigin().getName()), deadline)
+              .spread(request.getRunsList());
           return SpreadResult.getDefaultInstance();
         });
     api.serve(

@@ -18,6 +18,7 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.chunk.ChunkFormat;
+import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.junit.jupiter.api.Test;
 
 /** Reads copy stored values without parsing them, so a chunk may hold only what a commit could. */
@@ -56,7 +57,7 @@ class ChunkFormatTest {
             Records.content("a", ByteString.EMPTY),
             Records.of(Keys.out(LINK), Records.linkValue(LINK)),
             Records.tombstone(Keys.in(LINK)))
-        .forEach(record -> assertThat(carry(record).getRecordsCount()).isOne());
+        .forEach(record -> assertThat(carry(record).records().getCount()).isOne());
   }
 
   @Test
@@ -78,6 +79,14 @@ class ChunkFormatTest {
   }
 
   @Test
+  void refusesAKeyWithAnotherHashOrWithoutUtf8() {
+    ByteString key = Keys.prop("a", "p");
+    assertRefused(Records.tombstone(Keys.header("b").substring(0, 4).concat(key.substring(4))));
+    assertRefused(
+        Records.tombstone(key.substring(0, key.size() - 1).concat(ByteString.fromHex("ff"))));
+  }
+
+  @Test
   void refusesContentThatNoRecordRefersTo() {
     for (ByteString key : List.of(Keys.header("a"), Keys.content("a"))) {
       assertRefused(Records.tombstone(key).toBuilder().setContent(UNKNOWN_FIELD).build());
@@ -86,7 +95,7 @@ class ChunkFormatTest {
 
   @Test
   void refusesUnchangedStopsThatTheRunLacksOrThatRepeat() {
-    assertThat(carry(Cargo.newBuilder().addUnchangedStops(STOP)).getUnchangedStopsList())
+    assertThat(carry(Cargo.newBuilder().addUnchangedStops(STOP)).terms().getUnchangedStopsList())
         .containsExactly(STOP);
     for (List<Long> stops : List.of(List.of(STOP + 1), List.of(STOP, STOP))) {
       assertThatThrownBy(() -> carry(Cargo.newBuilder().addAllUnchangedStops(stops)))
@@ -98,11 +107,11 @@ class ChunkFormatTest {
     assertThatThrownBy(() -> carry(record)).hasMessageContaining("malformed");
   }
 
-  private static Cargo carry(Version record) {
+  private static PackedCargo carry(Version record) {
     return carry(Cargo.newBuilder().addRecords(record.toBuilder().setStamp(STOP)));
   }
 
-  private static Cargo carry(Cargo.Builder cargo) {
+  private static PackedCargo carry(Cargo.Builder cargo) {
     ByteString bytes =
         ChunkFormat.write(Run.newBuilder().addStops(STOP).build(), Spans.all(), cargo.build());
     return ChunkFormat.unpack(ChunkFormat.read(bytes, "it"), "it");

@@ -51,7 +51,10 @@ class CarrierTest {
 
     @Override
     public void apply(PartnerAccess partner, ApplyRequest request, Deadline deadline) {
-      deadline.lane().on(pair.world.lane(), () -> pair.partner.apply(request.getChunksList())).await(deadline, "the partner");
+      deadline
+          .lane()
+          .on(pair.world.lane(), () -> pair.partner.apply(request.getChunksList()))
+          .await(deadline, "the partner");
     }
 
     @Override
@@ -74,7 +77,8 @@ class CarrierTest {
     Command(Pair pair, int nodesWithoutWay) {
       this.pair = pair;
       List<SimNode> nodes = pair.source.cluster.nodes();
-      nodes.forEach(node -> node.carryThrough(new Way(pair, nodes.indexOf(node) >= nodesWithoutWay)));
+      nodes.forEach(
+          node -> node.carryThrough(new Way(pair, nodes.indexOf(node) >= nodesWithoutWay)));
     }
 
     @Override
@@ -84,7 +88,8 @@ class CarrierTest {
     }
 
     Moved sync(int chunkSize, Consumer<Moved> progress) {
-      var partner = new Partner(pair.target.client.remote(), "", PartnerAccess.getDefaultInstance());
+      var partner =
+          new Partner(pair.target.client.remote(), "", PartnerAccess.getDefaultInstance());
       Pump pump = new Pump(this, pair.source.workers).onNodes(obstacles::add);
       return pump.sync(partner, List.of("*"), chunkSize, progress).moved();
     }
@@ -181,7 +186,9 @@ class CarrierTest {
                   sofar -> {
                     if (sofar.chunks() == 2) {
                       var catalog = pair.target.cluster.node(0).gateway().catalog().view();
-                      catalog.branches().filter(each -> each.getMirror())
+                      catalog
+                          .branches()
+                          .filter(each -> each.getMirror())
                           .forEach(each -> atSecondChunk.addAll(catalog.shardsOf(each.getId())));
                     }
                   });

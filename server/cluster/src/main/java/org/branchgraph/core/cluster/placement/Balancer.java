@@ -1,13 +1,13 @@
 package org.branchgraph.core.cluster.placement;
 
-import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.graph.Keys;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 
 /**

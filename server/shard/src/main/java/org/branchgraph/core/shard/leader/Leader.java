@@ -17,6 +17,7 @@ import java.util.Map;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -444,6 +445,9 @@ public final class Leader {
     for (List<Version> versions : List.of(rewrite.getPutsList(), rewrite.getRemovalsList())) {
       versions.forEach(
           each -> replica.requireHolds(Keys.position(rewrite.getLayer(), each.getKey())));
+    }
+    for (PageCursor put = PageCursor.of(rewrite.getPackedPuts()); put.valid(); put.next()) {
+      replica.requireHolds(Keys.firstPosition(rewrite.getLayer()) | put.hash());
     }
     log(Upkeep.newBuilder().setRewrite(rewrite));
     if (!state.admits(rewrite)) {

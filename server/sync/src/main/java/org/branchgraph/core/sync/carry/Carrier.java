@@ -133,13 +133,16 @@ public final class Carrier {
       account.take(bytes, deadline);
       Deadline patience =
           request.hasApply() ? inTimeToAnswer(deadline) : deadline.halfWithin(REACH_MILLIS);
-      Function<CarriedChunk, ByteString> read = each -> read(request.getRepository(), each, patience);
+      Function<CarriedChunk, ByteString> read =
+          each -> read(request.getRepository(), each, patience);
       return unlessHindered(
           () -> Parallel.map(gateway.lane(), wanted, OBJECTS_AT_ONCE, read),
           chunks -> {
             // Applying draws for the chunks too, and must not wait for what its own call holds.
             account.giveBack(bytes);
-            return request.hasApply() ? apply(caller, request.getApply(), chunks, deadline) : advice();
+            return request.hasApply()
+                ? apply(caller, request.getApply(), chunks, deadline)
+                : advice();
           });
     }
   }
@@ -168,7 +171,9 @@ public final class Carrier {
     return Carried.newBuilder().setCallsMax(CALLS_ADVISED_PER_LANE * lanes).build();
   }
 
-  /** A failure outside is no failure of the job: the caller may get through, or learn the reason. */
+  /**
+   * A failure outside is no failure of the job: the caller may get through, or learn the reason.
+   */
   private static <T> Carried unlessHindered(Supplier<T> step, Function<T, Carried> next) {
     T result;
     try {

@@ -1,19 +1,28 @@
 package org.branchgraph.core.sync.chunk;
 
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.branchgraph.api.ChunkHead;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.compare.Ranges;
+import org.branchgraph.core.compare.Sum;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.ContentRef;
 import org.branchgraph.core.graph.Header;
@@ -21,6 +30,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.LinkProps;
 import org.branchgraph.core.graph.Origins;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
@@ -46,6 +56,9 @@ public final class ChunkFormat {
    */
   private static final byte FORMAT = 4;
 
+  private static final int RECORD_TAG = Cargo.RECORDS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+  private static final int STEP_TAG =
+      Cargo.HASH_STEPS_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
   private static final int COMPRESSION_LEVEL = 1;
   private static final int CARGO_COPIES = 6;
   private static final int BYTES_PER_RECORD = 400;
@@ -121,35 +134,70 @@ public final class ChunkFormat {
   }
 
   /** Slow: call it off the lane. */
-  public static Cargo unpack(Chunk chunk, String label) {
+  public static PackedCargo unpack(Chunk chunk, String label) {
     try {
-      Cargo cargo =
-          Cargo.parseFrom(Zstd.decompress(chunk.getCargo().toByteArray(), (int) cargoBytes(chunk)));
-      Version previous = null;
-      for (Version record : cargo.getRecordsList()) {
-        if (!isSound(record) || !belongs(record, previous, chunk)) {
-          throw damaged(label, "it has a record that is malformed or out of place");
-        }
-        previous = record;
-      }
-      List<Long> unchanged = cargo.getUnchangedStopsList();
+      byte[] bytes = Zstd.decompress(chunk.getCargo().toByteArray(), (int) cargoBytes(chunk));
+      PackedCargo cargo = pack(UnsafeByteOperations.unsafeWrap(bytes), chunk, label);
+      List<Long> unchanged = cargo.terms().getUnchangedStopsList();
       if (!Comparators.isInStrictOrder(unchanged, Long::compare)
           || !unchanged.stream().allMatch(stamp -> isInRun(stamp, chunk))) {
         throw damaged(label, "it has a stamp that is out of place");
       }
       return cargo;
-    } catch (InvalidProtocolBufferException | ZstdException e) {
+    } catch (IOException | ZstdException e) {
       throw damaged(label, e.getMessage());
     }
   }
 
-  private static boolean belongs(Version record, @Nullable Version previous, Chunk chunk) {
-    int order = previous == null ? -1 : Spans.ORDER.compare(previous.getKey(), record.getKey());
+  /** Parses and checks one record at a time. */
+  private static PackedCargo pack(ByteString cargo, Chunk chunk, String label) throws IOException {
+    CodedInputStream in = cargo.newCodedInput();
+    in.enableAliasing(true);
+    PageWriter records = new PageWriter(cargo.size());
+    LongList steps = new LongArrayList();
+    Cargo.Builder terms = Cargo.newBuilder();
+    Version previous = null;
+    for (int start = 0, tag = in.readTag();
+        tag != 0;
+        start = in.getTotalBytesRead(), tag = in.readTag()) {
+      if (tag == RECORD_TAG) {
+        Version record = in.readMessage(Version.parser(), ExtensionRegistryLite.getEmptyRegistry());
+        if (!isSound(record)
+            || !isInRun(record.getStamp(), chunk)
+            || !(previous == null ? isInSpan(record, chunk) : follows(record, previous))) {
+          throw misplaced(label);
+        }
+        records.add(record);
+        previous = record;
+      } else if (tag == STEP_TAG) {
+        ByteString step = in.readBytes();
+        if (step.size() != Sum.BYTES) {
+          throw damaged(label, "it has a malformed hash");
+        }
+        PackedCargo.addStep(Sum.parse(step), steps);
+      } else {
+        in.skipField(tag);
+        terms.mergeFrom(cargo.substring(start, in.getTotalBytesRead()));
+      }
+    }
+    if (previous != null && !isInSpan(previous, chunk)) {
+      throw misplaced(label);
+    }
+    return new PackedCargo(records.build(), steps, terms.build());
+  }
+
+  private static Failure misplaced(String label) {
+    return damaged(label, "it has a record that is malformed or out of place");
+  }
+
+  private static boolean follows(Version record, Version previous) {
+    int order = Spans.ORDER.compare(previous.getKey(), record.getKey());
+    return order < 0 || (order == 0 && previous.getStamp() < record.getStamp());
+  }
+
+  private static boolean isInSpan(Version record, Chunk chunk) {
     ByteString piece = Bounds.pieceKey(chunk.getSpan().getTo());
     return (piece == null || piece.equals(record.getKey()))
-        && (order < 0
-            || (order == 0 && previous != null && previous.getStamp() < record.getStamp()))
-        && isInRun(record.getStamp(), chunk)
         && Spans.contains(Span.of(chunk.getSpan()), Bounds.of(record));
   }
 
@@ -201,13 +249,19 @@ public final class ChunkFormat {
     };
   }
 
+  /** For bytes that are laid out as a key: its texts are UTF-8, and its hash is that of its id. */
   private static boolean isCanonical(ByteString key) {
-    String id = Keys.entity(key);
-    List<String> rest = Keys.rest(key);
-    return !id.isEmpty()
-        && Limits.fitsName(id)
-        && rest.stream().allMatch(Limits::fitsName)
-        && Keys.of(id, Keys.part(key), rest.toArray(String[]::new)).equals(key);
+    ByteBuffer bytes = ByteBuffer.wrap(key.toByteArray());
+    int part = Keys.partOffset(key);
+    int id = Keys.HASH_BYTES + Short.BYTES;
+    for (int text = part + 1; text < key.size(); text += Short.BYTES + bytes.getShort(text)) {
+      if (!Utf8.isWellFormed(bytes.array(), text + Short.BYTES, bytes.getShort(text))) {
+        return false;
+      }
+    }
+    return part > id
+        && Utf8.isWellFormed(bytes.array(), id, part - id)
+        && bytes.getInt(0) == (int) Keys.wideHash(bytes.array(), id, part - id);
   }
 
   private static Failure damaged(String label, @Nullable String how) {

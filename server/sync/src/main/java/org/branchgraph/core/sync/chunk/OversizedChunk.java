@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.function.Consumer;
 import org.branchgraph.api.ChunkHead;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -58,10 +59,10 @@ public final class OversizedChunk {
   /** Hands over chunks that hold the same records and cover the same keys. */
   public static void recut(ByteString bytes, String label, Consumer<ByteString> sink) {
     Chunk chunk = ChunkFormat.read(bytes, label, Integer.MAX_VALUE);
-    Cargo whole = ChunkFormat.unpack(chunk, label);
+    PackedCargo whole = ChunkFormat.unpack(chunk, label);
     OversizedChunk cuts = new OversizedChunk(chunk, sink);
-    Trail.of(whole.getRecordsList()).forEach(cuts::add);
-    cuts.cargo.addAllUnchangedStops(whole.getUnchangedStopsList());
+    Trail.of(Pages.versions(whole.records())).forEach(cuts::add);
+    cuts.cargo.addAllUnchangedStops(whole.terms().getUnchangedStopsList());
     cuts.endAt(chunk.getSpan().getTo());
   }
 

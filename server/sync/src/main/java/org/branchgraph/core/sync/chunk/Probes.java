@@ -17,7 +17,7 @@ public final class Probes {
   private Probes() {}
 
   /** Removals and content are always looked up, since the parent decides whether they travel. */
-  static boolean includes(Version record, long stop) {
+  public static boolean includes(Version record, long stop) {
     ByteString key = record.getKey();
     Part part = Keys.part(key);
     return !record.hasValue()
@@ -27,7 +27,7 @@ public final class Probes {
   }
 
   /** For a trail of a run with one stop. */
-  public static boolean includes(Trail trail, long stop) {
+  private static boolean includes(Trail trail, long stop) {
     return !trail.versions().isEmpty() && includes(trail.versions().getLast(), stop);
   }
 

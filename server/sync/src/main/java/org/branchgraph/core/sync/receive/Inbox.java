@@ -34,12 +34,12 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.sync.Cargo;
 import org.branchgraph.core.sync.Chunk;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.Delivery;
 import org.branchgraph.core.sync.chunk.Bounds;
 import org.branchgraph.core.sync.chunk.ChunkFormat;
+import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.send.ShardMarker;
@@ -238,7 +238,8 @@ public final class Inbox {
     try (Account account = gateway.heap().open()) {
       Chunk chunk = parcel.chunk();
       account.take(ChunkFormat.weight(ChunkFormat.cargoBytes(chunk), chunk.getRecords()), deadline);
-      Cargo cargo = gateway.lane().offload(() -> ChunkFormat.unpack(chunk, parcel.label())).await();
+      PackedCargo cargo =
+          gateway.lane().offload(() -> ChunkFormat.unpack(chunk, parcel.label())).await();
       ChunkReceipt receipt =
           writable
               ? new RunWriter(gateway, lookups, arrival.catalog(), delivery)

@@ -3,6 +3,8 @@ package org.branchgraph.core.sync.receive;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -10,6 +12,10 @@ import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -31,7 +37,7 @@ public final class LayerWriter {
   private static final int BYTES_PER_REWRITE = 1 << 20;
   private static final int REWRITES_AT_ONCE = 4;
 
-  private record Batch(int shard, List<Version> versions) {}
+  private record Batch(int shard, Page records) {}
 
   private final Router router;
   private final int layer;
@@ -50,7 +56,20 @@ public final class LayerWriter {
 
   /** Returns a stamp that a replica has closed only if it has the versions. */
   public long put(List<Version> versions, Deadline deadline) {
-    return rewrite(versions, Rewrite.Builder::addAllPuts, deadline);
+    Page records = Pages.of(versions, ByteString.EMPTY);
+    return shell.getPieceOf() == 0
+        ? put(records, deadline)
+        : rewrite(records, (rewrite, some) -> rewrite.addAllPuts(Pages.versions(some)), deadline);
+  }
+
+  long put(Page records, Deadline deadline) {
+    return rewrite(records, (rewrite, some) -> rewrite.setPackedPuts(some.getRecords()), deadline);
+  }
+
+  /** A stamp that a replica with one of the keys has closed only if it has all that was put. */
+  long settle(List<ByteString> keys, Deadline deadline) {
+    // No version has the stamp 0, and only the shard that has a key takes its removal.
+    return remove(Lists.transform(keys, Records::tombstone), deadline);
   }
 
   /** Makes a stage's records pieces of the commit. False if some shard no longer has them. */
@@ -83,8 +102,11 @@ public final class LayerWriter {
     return shell.toBuilder();
   }
 
-  void remove(List<Version> versions, Deadline deadline) {
-    rewrite(versions, Rewrite.Builder::addAllRemovals, deadline);
+  long remove(List<Version> versions, Deadline deadline) {
+    return rewrite(
+        Pages.of(versions, ByteString.EMPTY),
+        (rewrite, some) -> rewrite.addAllRemovals(Pages.versions(some)),
+        deadline);
   }
 
   /** Makes every shard of the layer refuse lower epochs. Returns a stamp as {@link #put} does. */
@@ -97,20 +119,18 @@ public final class LayerWriter {
   }
 
   private long rewrite(
-      List<Version> versions,
-      BiFunction<Rewrite.Builder, List<Version>, Rewrite.Builder> fill,
-      Deadline deadline) {
+      Page records, BiFunction<Rewrite.Builder, Page, Rewrite.Builder> fill, Deadline deadline) {
     Function<Batch, Long> send =
         batch -> {
           Upkeep upkeep =
-              Upkeep.newBuilder().setRewrite(fill.apply(rewrite(), batch.versions())).build();
+              Upkeep.newBuilder().setRewrite(fill.apply(rewrite(), batch.records())).build();
           return router.leaderCall(batch.shard(), ShardCalls.UPKEEP, upkeep, deadline).getClock();
         };
     try {
       return router
           .routed(
               deadline,
-              map -> Parallel.map(router.lane(), batches(map, versions), REWRITES_AT_ONCE, send))
+              map -> Parallel.map(router.lane(), batches(map, records), REWRITES_AT_ONCE, send))
           .stream()
           .reduce(0L, Math::max);
     } catch (Failure failure) {
@@ -118,23 +138,22 @@ public final class LayerWriter {
     }
   }
 
-  private List<Batch> batches(CatalogView map, List<Version> versions) {
+  private List<Batch> batches(CatalogView map, Page records) {
     List<Batch> batches = new ArrayList<>();
-    Shard shard = null;
-    long bytes = 0;
-    for (Version version : versions) {
-      long position = Keys.position(layer, version.getKey());
-      if (shard == null
-          || position < shard.getFrom()
-          || position >= shard.getTo()
-          || bytes >= BYTES_PER_REWRITE
-          || batches.getLast().versions().size() == RECORDS_PER_REWRITE) {
-        shard = map.shardAt(position);
-        batches.add(new Batch(shard.getId(), new ArrayList<>()));
-        bytes = 0;
+    long start = Keys.firstPosition(layer);
+    for (PageCursor record = PageCursor.of(records); record.valid(); ) {
+      Shard shard = map.shardAt(start | record.hash());
+      int from = record.offset();
+      int count = 0;
+      while (record.valid()
+          && (start | record.hash()) >= shard.getFrom()
+          && (start | record.hash()) < shard.getTo()
+          && record.offset() - from < BYTES_PER_REWRITE
+          && count < RECORDS_PER_REWRITE) {
+        record.next();
+        count++;
       }
-      batches.getLast().versions().add(version);
-      bytes += version.getSerializedSize();
+      batches.add(new Batch(shard.getId(), record.passedSince(from, count)));
     }
     return batches;
   }

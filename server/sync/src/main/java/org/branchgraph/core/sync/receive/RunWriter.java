@@ -1,6 +1,5 @@
 package org.branchgraph.core.sync.receive;
 
-import static java.util.function.Predicate.not;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -10,6 +9,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +30,8 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Sum;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -39,12 +41,11 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.sync.Cargo;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.Delivery;
 import org.branchgraph.core.sync.chunk.Bounds;
 import org.branchgraph.core.sync.chunk.LongTrail;
-import org.branchgraph.core.sync.chunk.Probes;
+import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.chunk.Trail;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.sync.lineage.Runs;
@@ -93,50 +94,54 @@ final class RunWriter {
   }
 
   /** Leaves the hash of an owner that the span cuts to {@link #finish}. */
-  ChunkReceipt write(Span span, Cargo cargo, Deadline deadline) {
-    List<Version> records = cargo.getRecordsList();
-    if (!records.isEmpty()) {
-      List<Version> stored =
+  ChunkReceipt write(Span span, PackedCargo cargo, Deadline deadline) {
+    Page records = cargo.records();
+    if (records.getCount() > 0) {
+      Page stored =
           lookups.inTurn(() -> readBack(span, records, writer.put(records, deadline), deadline));
-      if (!cargo.getRecut()) {
-        verify(stored, cargo, deadline);
+      OwnerHashes owners = hash(span, stored, cargo.terms().getSampled(), deadline);
+      if (!cargo.terms().getRecut() && !owners.steps.equals(cargo.hashSteps())) {
+        throw mismatch(deadline);
       }
-      List<Trail> held = hashed(withHashes(Trail.of(counted(stored, deadline))), deadline);
-      List<Trail.HashStep> steps =
-          gateway.lane().offload(() -> Trail.hashSteps(held, run.getStopsList())).await();
-      List<Trail.HashStep> whole =
-          steps.stream().filter(step -> !isCut(span, step.last().key())).toList();
-      lookups.inTurn(() -> writer.put(hashes(whole), deadline));
+      lookups.inTurn(() -> writer.put(owners.hashes.build(), deadline));
     }
-    if (cargo.getUnchangedStopsCount() > 0) {
-      List<Version> commits = Lists.transform(cargo.getUnchangedStopsList(), Markers::unchangedAt);
+    if (cargo.terms().getUnchangedStopsCount() > 0) {
+      List<Version> commits =
+          Lists.transform(cargo.terms().getUnchangedStopsList(), Markers::unchangedAt);
       lookups.inTurn(() -> writer.put(commits, deadline));
     }
     return ChunkReceipt.newBuilder()
         .setSpan(span.toMessage())
-        .setRecords(records.size())
+        .setRecords(records.getCount())
         .setEpoch(delivery.getEpoch())
         .build();
   }
 
-  /** Compares what was read back, and the values that it replaces, with the source's figures. */
-  private void verify(List<Version> stored, Cargo cargo, Deadline deadline) {
-    Predicate<Trail> probed =
-        trail -> !cargo.getSampled() || Probes.includes(trail, Runs.stamp(run));
-    List<Trail> owned =
-        Trail.of(stored.stream().filter(each -> Keys.part(each.getKey()).isOwned()).toList());
-    List<Trail> based = withBases(owned, published, inherited, probed, deadline);
-    List<Trail> held =
-        cargo.getSampled()
-            ? Lists.transform(based, trail -> Probes.sampled(trail, Runs.stamp(run)))
-            : based;
-    List<Trail.HashStep> steps =
-        gateway.lane().offload(() -> Trail.hashSteps(held, run.getStopsList())).await();
-    List<Sum> expected =
-        cargo.getHashStepsList().stream().map(Sum::parse).filter(not(Sum.ZERO::equals)).toList();
-    if (!Lists.transform(steps, Trail.HashStep::amount).equals(expected)) {
-      throw mismatch(deadline);
+  private OwnerHashes hash(Span span, Page stored, boolean sampled, Deadline deadline) {
+    boolean cutsFirst = Bounds.cutsOwner(span.getFrom());
+    boolean cutsLast = Bounds.cutsOwner(span.getTo());
+    ByteString from = span.getFrom();
+    ByteString to = span.getTo();
+    Predicate<ByteString> isWhole =
+        key ->
+            !(cutsFirst && Keys.sameEntity(key, from)) && !(cutsLast && Keys.sameEntity(key, to));
+    var terms =
+        new OwnerHashes.Terms(
+            run.getStopsList(), published, sampled, branch.getOwnHashes(), isWhole);
+
+    Map<ByteString, Sum> below = new HashMap<>();
+    if (!inherited.layers().isEmpty()) {
+      List<ByteString> keys = gateway.lane().offload(() -> terms.inheritedKeys(stored)).await();
+      Iterator<@Nullable ByteString> values = lookups.values(inherited, keys, deadline);
+      for (ByteString key : keys) {
+        ByteString value = values.next();
+        below.put(key, Keys.part(key) == Part.OWNER_HASH ? Sum.parse(value) : Sum.of(key, value));
+      }
     }
+    return gateway
+        .lane()
+        .offload(() -> new OwnerHashes(terms, stored, key -> below.getOrDefault(key, Sum.ZERO)))
+        .await();
   }
 
   private List<Version> counted(List<Version> stored, Deadline deadline) {
@@ -154,7 +159,8 @@ final class RunWriter {
   void finish(Collection<ChunkReceipt> receipts, Deadline deadline) {
     Set<String> cut = cutOwners(receipts);
     if (!isFounding() || !cut.isEmpty()) {
-      finish(cut, deadline);
+      // Stragglers from earlier runs could bring back versions that pruning has since removed.
+      storeHashes(cut, writer.fence(deadline), deadline);
     }
   }
 
@@ -165,7 +171,8 @@ final class RunWriter {
       inner.addAll(
           Sets.difference(cutOwners(stretch), cutOwners(List.of(Stretches.joined(stretch)))));
     }
-    finish(inner, deadline);
+    storeHashes(
+        inner, writer.settle(inner.stream().map(Keys::header).toList(), deadline), deadline);
   }
 
   private static Set<String> cutOwners(Collection<ChunkReceipt> receipts) {
@@ -178,9 +185,7 @@ final class RunWriter {
     return cut;
   }
 
-  private void finish(Set<String> cut, Deadline deadline) {
-    // Stragglers from earlier runs could bring back versions that pruning has since removed.
-    long settled = writer.fence(deadline);
+  private void storeHashes(Set<String> cut, long settled, Deadline deadline) {
     List<Trail.HashStep> steps = new ArrayList<>();
     Parallel.map(gateway.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
         .forEach(steps::addAll);
@@ -297,8 +302,7 @@ final class RunWriter {
       ByteString key = step.last().key();
       boolean sameOwner = !hashes.isEmpty() && hashes.getLast().getKey().equals(key);
       hash = (sameOwner ? hash : Sum.parse(step.last().before())).plus(step.amount());
-      Version.Builder version = Version.newBuilder().setKey(key).setStamp(step.stamp());
-      hashes.add((hash.equals(Sum.ZERO) ? version : version.setValue(hash.toBytes())).build());
+      hashes.add(OwnerHashes.version(key, step.stamp(), hash));
     }
     return hashes;
   }
@@ -307,49 +311,37 @@ final class RunWriter {
    * The versions of the owned records and of their owners' hashes, which lie a few steps on. A new
    * layer holds nothing but this run, so one scan does for all the keys.
    */
-  private List<Version> readBack(Span span, List<Version> sent, long settled, Deadline deadline) {
+  private Page readBack(Span span, Page sent, long settled, Deadline deadline) {
     ByteString piece = Bounds.pieceKey(span.getTo());
     if (piece != null) {
-      return readBackPiece(piece, sent, settled, deadline);
+      return Pages.of(
+          readBackPiece(piece, Pages.versions(sent), settled, deadline), ByteString.EMPTY);
     }
     List<Span> spans =
         isFounding()
             ? List.of(Bounds.records(span))
-            : Lists.transform(ownedKeysAndHashes(sent), Spans::of);
+            : Lists.transform(OwnerHashes.withHashes(ownedKeys(sent)), Spans::of);
     ScanSpec.Builder spec = history(settled, Runs.stamp(run));
     if (!isFounding()) {
       spec.addStops(published).addAllStops(run.getStopsList());
     }
-    List<Version> versions = new ArrayList<>(spans.size());
-    for (List<Version> found : lookups.versions(spec.build(), spans, deadline)) {
-      for (Version version : found) {
-        if (counts(version, span)) {
-          versions.add(version);
+    List<Page> pages = lookups.pages(spec.build(), spans, deadline);
+    PageWriter stored = new PageWriter(Math.toIntExact(Pages.bytes(pages)));
+    for (Page page : pages) {
+      for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+        if (counts(record, span)) {
+          stored.add(record);
         }
       }
     }
-    return versions;
+    return stored.build();
   }
 
-  private boolean counts(Version version, Span span) {
-    Part part = Keys.part(version.getKey());
+  private boolean counts(PageCursor record, Span span) {
+    Part part = record.part();
     return part == Part.CONTENT
-        ? version.getStamp() <= published || Spans.contains(span, Bounds.of(version))
+        ? record.stamp() <= published || Spans.contains(span, Bounds.of(record.version()))
         : part.isOwned() || part == Part.OWNER_HASH;
-  }
-
-  /** Gives an empty trail to each owner's hash that the layer has no version of. */
-  private static List<Trail> withHashes(List<Trail> trails) {
-    List<Trail> all = new ArrayList<>(2 * trails.size());
-    for (int i = 0; i < trails.size(); i++) {
-      ByteString key = trails.get(i).key();
-      all.add(trails.get(i));
-      if (Keys.part(key) != Part.OWNER_HASH
-          && (i + 1 == trails.size() || !Keys.sameEntity(key, trails.get(i + 1).key()))) {
-        all.add(new Trail(Keys.ownerHash(key), null, List.of()));
-      }
-    }
-    return all;
   }
 
   /**
@@ -398,24 +390,12 @@ final class RunWriter {
     return published == 0;
   }
 
-  private static boolean isCut(Span span, ByteString key) {
-    return (Bounds.cutsOwner(span.getFrom()) && Keys.sameEntity(key, span.getFrom()))
-        || (Bounds.cutsOwner(span.getTo()) && Keys.sameEntity(key, span.getTo()));
-  }
-
-  private static List<ByteString> ownedKeysAndHashes(List<Version> records) {
-    List<ByteString> keys = new ArrayList<>(2 * records.size());
-    for (Version record : records) {
-      ByteString key = record.getKey();
-      if (Keys.part(key).isOwned() && (keys.isEmpty() || !keys.getLast().equals(key))) {
-        if (!keys.isEmpty() && !Keys.sameEntity(key, keys.getLast())) {
-          keys.add(Keys.ownerHash(keys.getLast()));
-        }
-        keys.add(key);
+  private static List<ByteString> ownedKeys(Page records) {
+    List<ByteString> keys = new ArrayList<>(records.getCount());
+    for (PageCursor record = PageCursor.of(records); record.valid(); record.next()) {
+      if (record.part().isOwned()) {
+        keys.add(record.key());
       }
-    }
-    if (!keys.isEmpty()) {
-      keys.add(Keys.ownerHash(keys.getLast()));
     }
     return keys;
   }

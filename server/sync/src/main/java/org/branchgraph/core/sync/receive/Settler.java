@@ -31,6 +31,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.chunk.Cutter;
+import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.Verdict;
@@ -290,7 +291,7 @@ public final class Settler {
       Span span = missing.removeLast();
       try (Account account = gateway.heap().open()) {
         Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline.chargedTo(account));
-        ChunkReceipt receipt = writer.write(cut.span(), cut.cargo(), deadline);
+        ChunkReceipt receipt = writer.write(cut.span(), PackedCargo.of(cut.cargo()), deadline);
         stored.add(Optional.of(new Inbox.Stored(arrival, receipt)));
         if (!cut.span().equals(span)) {
           missing.add(Spans.between(cut.span().getTo(), span.getTo()));

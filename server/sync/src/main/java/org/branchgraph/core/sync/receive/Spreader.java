@@ -72,14 +72,16 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
 
   private static double shardsWorth(CatalogView catalog, RunSize run) {
     double bytesMin = SHARE_PER_SHARD_MIN * Roster.rules(catalog).getSplitBytes();
-    return Math.max(0, Math.max(run.getRecords() / RECORDS_PER_SHARD_MIN, run.getBytes() / bytesMin));
+    return Math.max(
+        0, Math.max(run.getRecords() / RECORDS_PER_SHARD_MIN, run.getBytes() / bytesMin));
   }
 
   private static boolean isNearlyEmpty(Arrival arrival, RunSize left) {
     return arrival.isWritable()
         && arrival.catalog().branch(arrival.delivery().getLayer()) instanceof Branch layer
         && layer.getPublishedCount() == 0
-        && arrival.written().stream().mapToLong(each -> each.getRecords()).sum() < left.getRecords() / 4
+        && arrival.written().stream().mapToLong(each -> each.getRecords()).sum()
+            < left.getRecords() / 4
         && arrival.missing().size() == 1;
   }
 
