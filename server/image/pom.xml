@@ -17,6 +17,10 @@
       <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-history</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

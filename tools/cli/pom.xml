@@ -178,6 +178,7 @@
                   <failOnBlacklist>true</failOnBlacklist>
                   <includedLicenses>
                     <includedLicense>Apache-2.0</includedLicense>
+                    <includedLicense>Apache 2</includedLicense>
                     <includedLicense>Apache 2.0</includedLicense>
                     <includedLicense>Apache License 2.0</includedLicense>
                     <includedLicense>Apache License V2.0</includedLicense>

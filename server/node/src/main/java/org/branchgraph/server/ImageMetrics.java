@@ -13,6 +13,7 @@ final class ImageMetrics {
     metrics.gauge("image_bytes", "Of that limit, set aside for images", images::heldBytes);
     register(metrics, "entities", images.counts().entities);
     register(metrics, "lists", images.counts().lists);
+    metrics.total("image_checks", "Checks of edits that needed no read", images.counts()::checks);
   }
 
   private static void register(Metrics metrics, String what, ImageCounts.Kind counts) {

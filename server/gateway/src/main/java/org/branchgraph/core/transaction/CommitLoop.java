@@ -165,7 +165,7 @@ final class CommitLoop implements AutoCloseable {
     RecordSource inherited = spans -> layers.inherited(spans, 0, false, work.deadline()).await();
     CommitRequest.Builder request = shell.toBuilder();
     // First, since it may read and write.
-    Checks.add(request, plan, inherited, nearLimit, work);
+    Checks.add(request, plan, layers, inherited, nearLimit, work);
     plan.addTo(request, inherited);
     request.setAfter(Longs.max(shell.getAfter(), snapshot.stamp(), basis.stamp()));
     basis.addTo(request);

@@ -81,6 +81,11 @@ public final class BranchReader {
     return reader.inherited(below, spans, limit, content, deadline);
   }
 
+  /** See {@link LayerImages#bodyBytes}. The span is the entity's. */
+  public int inheritedBodyBytes(String id, Span span) {
+    return reader.bodyBytes(reader.below(catalog.view(), opened), id, span);
+  }
+
   public boolean hasShardsAtMost(int most) {
     return catalog.view().firstShardsOf(id(), most + 1).size() <= most;
   }

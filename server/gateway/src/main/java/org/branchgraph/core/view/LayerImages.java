@@ -8,6 +8,15 @@ import org.branchgraph.core.shard.PointAnswer;
 
 /** Copies of the farthest layers that are cheaper to ask than their shards. One for each lane. */
 public interface LayerImages {
+  int ABSENT = 0;
+  int UNKNOWN = -1;
+
+  /**
+   * No less than the page of the entity's header and props takes, or one of the two constants. It
+   * asks nobody.
+   */
+  int bodyBytes(Layer layer, String id, long hash);
+
   /**
    * The live records of a {@linkplain Span#isPoint point} within what an entity owns. Never waits.
    *

@@ -26,6 +26,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.PointAnswer;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads records. A limit (0 for none) applies to each layer, so a page may hold more. A page may
@@ -36,6 +37,7 @@ public final class ViewReader {
   private final InheritedCache cache;
   private final SpareReader spare;
   private final PointReader points;
+  private @Nullable LayerImages images;
 
   public ViewReader(
       Rpc rpc, Router router, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
@@ -113,7 +115,24 @@ public final class ViewReader {
   }
 
   public void useImages(LayerImages source) {
+    images = source;
     points.useImages(source);
+  }
+
+  /** As {@link LayerImages#bodyBytes}, for all inherited layers. The span is the entity's. */
+  int bodyBytes(List<Layer> below, String id, Span span) {
+    if (below.isEmpty()) {
+      return LayerImages.ABSENT;
+    }
+    for (int depth = 0; depth < below.size() - 1; depth++) {
+      if (filterOf(below.get(depth)).mayHave(span)) {
+        return LayerImages.UNKNOWN;
+      }
+    }
+    Layer base = below.getLast();
+    return images == null || base.settledAt() != 0
+        ? LayerImages.UNKNOWN
+        : images.bodyBytes(base, id, span.hash());
   }
 
   public LayerReader layers() {

@@ -2,7 +2,6 @@ package org.branchgraph.core.image;
 
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -10,7 +9,6 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -74,7 +72,8 @@ final class BaseLayer {
   }
 
   Sample sample(long stamp) {
-    ImageLayout nowhere = ImageLayout.newBuilder().setStamp(stamp).build();
+    ExtractRequest.Builder nowhere =
+        ExtractRequest.newBuilder().setLayout(ImageLayout.newBuilder().setStamp(stamp));
     Sample sample = new Sample(subject.getKind());
     while (!sample.isEnough()) {
       sample.add(extract(nowhere, new HashRange(sample.next(), Spans.HASHES), false));
@@ -85,14 +84,9 @@ final class BaseLayer {
   /**
    * @param gently it then rests for as long as the call took, so that a busy replica is asked less
    */
-  Extract extract(ImageLayout receivers, HashRange hashes, boolean gently) {
+  Extract extract(ExtractRequest.Builder shell, HashRange hashes, boolean gently) {
     ExtractRequest request =
-        ExtractRequest.newBuilder()
-            .setSubject(subject)
-            .setLayout(receivers)
-            .setFrom(hashes.from())
-            .setTo(hashes.to())
-            .build();
+        shell.setSubject(subject).setFrom(hashes.from()).setTo(hashes.to()).build();
     long position = Keys.firstPosition(subject.getLayer()) + hashes.from();
     Deadline deadline = lane.deadline(CALL_MILLIS);
     Extract extract =
@@ -110,10 +104,10 @@ final class BaseLayer {
   }
 
   /**
-   * Shows the visitor the key of a record of each entity that has changed between the stamps, in
-   * what the image has of it. Stops early once the visitor returns false.
+   * Shows the visitor what each entity has had written between the stamps, of the records that the
+   * image has. Stops early once the visitor returns false.
    */
-  void visitChanged(long since, long until, Predicate<ByteString> visitor) {
+  void visitChanged(long since, long until, Predicate<Page> visitor) {
     ScanSpec spec =
         new Layer(subject.getLayer(), until, 0, true)
             .spec(0, false)
@@ -127,7 +121,7 @@ final class BaseLayer {
             Page page = changes.read(spec, rest, lane.deadline(CALL_MILLIS));
             boolean goesOn =
                 Pages.byEntity(Pages.retain(page, record -> isCopied(record.part()))).stream()
-                    .allMatch(entity -> visitor.test(PageCursor.of(entity).key()));
+                    .allMatch(visitor);
             rest = goesOn ? Spans.after(rest, page) : null;
           }
         });

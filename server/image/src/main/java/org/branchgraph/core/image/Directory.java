@@ -43,6 +43,7 @@ final class Directory {
 
   // Since the last report.
   private final Majority missedAt = new Majority();
+  private long uses;
   private long served;
   private long missed;
   private long calls;
@@ -64,14 +65,17 @@ final class Directory {
     int first = 0;
     for (int high = layout.getWindowsCount(); first < high; ) {
       int middle = (first + high) >>> 1;
-      StampWindow window = layout.getWindows(middle);
-      if (window.getFrom() <= stamp && stamp <= window.getUntil()) {
+      if (has(layout.getWindows(middle), stamp)) {
         high = middle;
       } else {
         first = middle + 1;
       }
     }
     return first < layout.getWindowsCount() ? first : -1;
+  }
+
+  static boolean has(StampWindow window, long stamp) {
+    return window.getFrom() <= stamp && stamp <= window.getUntil();
   }
 
   ImageSubject subject() {
@@ -139,14 +143,18 @@ final class Directory {
     return call(holder, ImageCalls.WALK, request, deadline);
   }
 
-  /**
-   * Counts what a reader at this stamp has wanted. One at 0 does not need an image of any stamp.
-   */
+  /** For reads that gain from the image, but would not pay for another. */
+  void keepInUse(int reads) {
+    uses += reads;
+    reportIfDue();
+  }
+
+  /** Counts what a reader at this stamp has wanted. */
   void note(long stamp, int moreServed, int moreMissed) {
     served += moreServed;
     missed += moreMissed;
     counts.served.add(moreServed);
-    if (moreMissed > 0 || missedAt.stamp() == 0) {
+    if (moreMissed > 0 || served == moreServed) {
       counts.missed.add(moreMissed);
       missedAt.add(stamp, Math.max(1, moreMissed));
     }
@@ -173,7 +181,7 @@ final class Directory {
       }
       lane.sleep(deadline.pauseMillis(tries));
     }
-    note(stamp, READS_BEFORE_REPORT, 0);
+    keepInUse(READS_BEFORE_REPORT);
     return layout;
   }
 
@@ -182,7 +190,7 @@ final class Directory {
   }
 
   private void reportIfDue() {
-    if (reporting || served + missed < READS_BEFORE_REPORT) {
+    if (reporting || uses + served + missed < READS_BEFORE_REPORT) {
       return;
     }
     reporting = true;
@@ -195,6 +203,7 @@ final class Directory {
             .setOutside(outside)
             .setOutsideStamps(
                 StampWindow.newBuilder().setFrom(earliestOutside).setUntil(latestOutside));
+    uses = 0;
     served = 0;
     missed = 0;
     calls = 0;
@@ -205,14 +214,14 @@ final class Directory {
   }
 
   private Promise<ImageLayout> send(ImageDemand.Builder demand, Deadline deadline) {
-    String keeper = Placement.keeperOf(router.map(), subject).orElse(rpc.self());
-    return rpc.call(
-            keeper,
-            ImageCalls.SLOT,
-            ImageCalls.DEMAND,
-            demand.setSubject(subject).build(),
-            deadline)
+    return askKeeper(ImageCalls.DEMAND, demand.setSubject(subject).build(), deadline)
         .map(this::adopt);
+  }
+
+  <Q extends MessageLite, R extends MessageLite> Promise<R> askKeeper(
+      Method<Q, R> method, Q request, Deadline deadline) {
+    String keeper = Placement.keeperOf(router.map(), subject).orElse(rpc.self());
+    return rpc.call(keeper, ImageCalls.SLOT, method, request, deadline);
   }
 
   /** A new keeper has no image at first, and its predecessor's holders serve meanwhile. */

@@ -1,6 +1,7 @@
 package org.branchgraph.core.image;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -77,20 +78,32 @@ final class Extractor {
     long next = request.getFrom();
     int pages = 0;
     long recordBytes = 0;
+    Roster roster = new Roster();
+    Consumer<Page> visitor =
+        request.getWithRoster()
+            ? entity -> {
+              packer.add(entity);
+              roster.add(entity);
+            }
+            : packer::add;
     do {
       Page page = firstPage(replica, layer, Spans.hashes(next, request.getTo()), memory);
       long whole = page.isLast() ? request.getTo() : Keys.hash(page.getResume());
       recordBytes += page.bytes();
       if (whole == next) {
         // One entity fills the page by itself.
+        roster.forget(next);
         packer.omit(next++);
       } else {
-        lane.offload(() -> pack(page, whole, packer)).await();
+        lane.offload(() -> visit(page, whole, visitor)).await();
         next = whole;
       }
     } while (++pages < PAGES_PER_CALL
         && next < Math.min(request.getTo(), HashRange.ofShard(replica.shard(), layer.id()).to()));
-    return Extract.newBuilder().setNext(next).setRecordBytes(recordBytes);
+    Extract.Builder reply = Extract.newBuilder().setNext(next).setRecordBytes(recordBytes);
+    return request.getWithRoster()
+        ? reply.setRoster(lane.offload(() -> roster.withoutShortSeries().toMessage()).await())
+        : reply;
   }
 
   private Page firstPage(Replica replica, Layer layer, Span span, Account memory) {
@@ -106,11 +119,11 @@ final class Extractor {
   }
 
   /** Takes the entities below a hash, since the page may end within the next. */
-  private static Done pack(Page page, long below, Packer packer) {
+  private static Done visit(Page page, long below, Consumer<Page> visitor) {
     Page data =
         Pages.retain(
             page, record -> record.hash() < below && record.isLive() && record.part().isData());
-    Pages.byEntity(data).forEach(packer::add);
+    Pages.byEntity(data).forEach(visitor);
     return Done.DONE;
   }
 }

@@ -20,6 +20,8 @@ public final class ImageCalls {
   public static final Method<BytesValue, BytesValue> READ =
       new Method<>("image.read", BytesValue.parser(), BytesValue.parser());
 
+  static final Method<ImageSubject, RosterMessage> ROSTER =
+      new Method<>("image.roster", ImageSubject.parser(), RosterMessage.parser());
   static final Method<PartName, Empty> PROBE =
       new Method<>("image.probe", PartName.parser(), Empty.parser());
   static final Method<ReservePart, Empty> RESERVE =

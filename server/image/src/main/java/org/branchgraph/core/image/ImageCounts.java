@@ -28,6 +28,13 @@ public final class ImageCounts {
   public final Kind entities = new Kind();
   public final Kind lists = new Kind();
 
+  final LongAdder checks = new LongAdder();
+
+  /** How often a roster has told an edit whether an entity exists. */
+  public long checks() {
+    return checks.sum();
+  }
+
   Kind of(ImageKind kind) {
     return kind == ImageKind.ENTITIES ? entities : lists;
   }

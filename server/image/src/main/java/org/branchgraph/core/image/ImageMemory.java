@@ -11,6 +11,7 @@ final class ImageMemory {
   private static final int SHARES = 16;
 
   private static final int SHARES_OF_A_LEADER = 4;
+  private static final int ROSTERS_PER_SHARE = 4;
 
   private final long cacheBytes;
   private final long holderBytes;
@@ -29,7 +30,12 @@ final class ImageMemory {
     this.holderBytes = Math.max(cacheBytes, holderBytes);
     this.resizeCache = resizeCache;
     shareBytes = Math.max(1, cacheBytes / SHARES);
-    cachedBytes = cacheBytes;
+    fitCache();
+  }
+
+  /** What the cache always leaves for a {@link Roster}. */
+  long rosterBytes() {
+    return shareBytes / ROSTERS_PER_SHARE;
   }
 
   /** The cache's size on a node that holds nothing. */
@@ -79,7 +85,7 @@ final class ImageMemory {
     long left = Math.max(shareBytes, cacheBytes - Math.ceilDiv(borrowed, shareBytes) * shareBytes);
     if (left != cachedBytes) {
       cachedBytes = left;
-      resizeCache.accept(left);
+      resizeCache.accept(left - rosterBytes());
     }
   }
 }

@@ -37,17 +37,25 @@ public final class ImageReader implements LayerImages {
   private final Router router;
   private final HeapBudget heap;
   private final Holder holder;
+  private final RosterCopy roster;
   private final ImageCounts counts;
   private final SequencedMap<ImageSubject, Directory> directories = new LinkedHashMap<>();
 
   /** By layer. */
   private final Int2ObjectMap<EntityReads> entityReads = new Int2ObjectOpenHashMap<>();
 
-  ImageReader(Rpc rpc, Router router, HeapBudget heap, Holder holder, ImageCounts counts) {
+  ImageReader(
+      Rpc rpc,
+      Router router,
+      HeapBudget heap,
+      Holder holder,
+      RosterCopy roster,
+      ImageCounts counts) {
     this.rpc = rpc;
     this.router = router;
     this.heap = heap;
     this.holder = holder;
+    this.roster = roster;
     this.counts = counts;
   }
 
@@ -80,6 +88,19 @@ public final class ImageReader implements LayerImages {
     return readsOf(layer.id()) instanceof EntityReads reads
         ? reads.read(layer.stamp(), span, deadline, fromShards)
         : fromShards.get();
+  }
+
+  @Override
+  public int bodyBytes(Layer layer, String id, long hash) {
+    EntityReads reads = readsOf(layer.id());
+    RosterCopy.Held held =
+        reads == null ? null : roster.at(layer.stamp(), reads.directory(), rpc.lane());
+    int bytes = held == null ? UNKNOWN : held.roster().bodyBytes(id, hash, held.bodyBytesMax());
+    if (reads != null && bytes != UNKNOWN) {
+      counts.checks.increment();
+      reads.directory().keepInUse(1);
+    }
+    return bytes;
   }
 
   private @Nullable EntityReads readsOf(int layer) {

@@ -1,13 +1,14 @@
 package org.branchgraph.core.image;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Account;
@@ -28,7 +29,8 @@ final class ImageSource implements LinkSource {
   private final List<Layer> below;
 
   private @Nullable PatchedWalk patched;
-  private @Nullable PredictedWalk predicted;
+  private @Nullable Scout predictor;
+  private @Nullable Lookahead predicted;
 
   ImageSource(
       Transaction transaction,
@@ -45,24 +47,44 @@ final class ImageSource implements LinkSource {
     this.memory = memory;
   }
 
-  @Override
-  public List<Page> read(List<String> ids, List<Span> spans, int limit) {
-    Map<String, Page> known =
-        ids.isEmpty() || !transaction.isPlain()
-            ? Map.of()
-            : fromImage(ids, spans.subList(0, ids.size()), limit);
-    IntFunction<@Nullable Page> knownAt = i -> i < ids.size() ? known.get(ids.get(i)) : null;
-    List<Span> others =
-        IntStream.range(0, spans.size())
-            .filter(i -> knownAt.apply(i) == null)
-            .mapToObj(spans::get)
-            .toList();
-    Iterator<Page> read = transaction.read(others, limit, false).iterator();
+  /** A page for each span. Those that are not known by their indexes are read together. */
+  static List<Page> withOthers(
+      List<Span> spans,
+      IntFunction<@Nullable Page> known,
+      Function<List<Span>, List<Page>> reader) {
     List<Page> pages = new ArrayList<>(spans.size());
+    IntArrayList others = new IntArrayList();
     for (int i = 0; i < spans.size(); i++) {
-      pages.add(knownAt.apply(i) instanceof Page page ? page : read.next());
+      Page page = known.apply(i);
+      pages.add(page == null ? Pages.EMPTY : page);
+      if (page == null) {
+        others.add(i);
+      }
+    }
+    if (!others.isEmpty()) {
+      Iterator<Page> read =
+          reader.apply(others.intStream().mapToObj(spans::get).toList()).iterator();
+      others.intStream().forEach(index -> pages.set(index, read.next()));
     }
     return pages;
+  }
+
+  @Override
+  public List<Page> read(List<String> ids, List<Span> spans, int limit) {
+    if (ids.isEmpty() || !transaction.isPlain()) {
+      return fromShards(spans, limit);
+    } else if (below.isEmpty() || query.getLinks()) {
+      // It keeps an image in use, but a new one would serve it no better.
+      directory.keepInUse(ids.size());
+    } else if (patchedWalk() instanceof PatchedWalk walk) {
+      return withOthers(
+          spans, walk.pages(ids, spans, limit)::get, others -> fromShards(others, limit));
+    } else {
+      directory.note(below.getLast().stamp(), 0, ids.size());
+    }
+    return directory.layout().getHoldersCount() == 0
+        ? fromShards(spans, limit)
+        : predicted(ids, spans, limit);
   }
 
   @Override
@@ -70,21 +92,19 @@ final class ImageSource implements LinkSource {
     memory.close();
   }
 
-  private Map<String, Page> fromImage(List<String> ids, List<Span> spans, int limit) {
-    if (below.isEmpty() || query.getLinks()) {
-      // It keeps an image in use, but a new one would serve it no better.
-      directory.note(0, ids.size(), 0);
-    } else if (patchedWalk() instanceof PatchedWalk walk) {
-      return walk.pages(ids, spans, limit);
-    } else {
-      directory.note(below.getLast().stamp(), 0, ids.size());
+  private List<Page> fromShards(List<Span> spans, int limit) {
+    return transaction.read(spans, limit, false);
+  }
+
+  private List<Page> predicted(List<String> ids, List<Span> spans, int limit) {
+    if (predictor == null || predicted == null) {
+      predictor = scout(0);
+      predicted = new Lookahead(transaction, this::fromShards, predictor, progress, memory);
     }
-    // A strong transaction would conflict over what was read in vain.
-    if (predicted == null && !transaction.isStrong() && directory.layout().getHoldersCount() > 0) {
-      predicted = new PredictedWalk(transaction, scout(0), query, memory);
-    }
-    // The start is often a hub, or has changed, and then nothing comes as predicted.
-    return predicted == null || progress.depth() == 0 ? Map.of() : predicted.pages(ids);
+    List<SplitId> starts = ids.stream().map(SplitId::of).toList();
+    List<Page> pages = predicted.pages(starts, spans, limit);
+    starts.forEach(predictor::take);
+    return pages;
   }
 
   private @Nullable PatchedWalk patchedWalk() {
@@ -92,7 +112,9 @@ final class ImageSource implements LinkSource {
       int window = Directory.windowOf(directory.layout(), below.getLast().stamp());
       if (window >= 0) {
         Part direction = query.getIncoming() ? Part.IN : Part.OUT;
-        patched = new PatchedWalk(transaction, scout(window), directory, below, direction);
+        patched =
+            new PatchedWalk(
+                transaction, scout(window), directory, below, direction, progress, memory);
       }
     }
     return patched;

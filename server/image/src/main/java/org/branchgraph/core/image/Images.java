@@ -17,6 +17,7 @@ import org.branchgraph.core.view.InheritedCache;
 public final class Images {
   private final ImageMemory memory;
   private final Holder holder;
+  private final RosterCopy roster = new RosterCopy();
   private final ImageCounts counts = new ImageCounts();
   private final Map<Lane, ImageReader> readers = new HashMap<>();
 
@@ -29,7 +30,8 @@ public final class Images {
   /** Call it once for each lane. */
   public void install(Gateway gateway, Replicas replicas) {
     Rpc rpc = gateway.rpc();
-    ImageReader reader = new ImageReader(rpc, gateway.router(), gateway.heap(), holder, counts);
+    ImageReader reader =
+        new ImageReader(rpc, gateway.router(), gateway.heap(), holder, roster, counts);
     gateway.transactions().walkWith(reader::linksFor);
     gateway.reader().useImages(reader);
     rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc, replicas, gateway.heap())::extract);
@@ -59,6 +61,15 @@ public final class Images {
                 holders,
                 memory);
     Map<ImageSubject, Keeper> keepers = new HashMap<>();
+    gateway
+        .rpc()
+        .serveSteps(
+            ImageCalls.ROSTER,
+            (slot, subject) ->
+                Promise.of(
+                    keepers.get(subject) instanceof Keeper keeper
+                        ? keeper.roster()
+                        : RosterMessage.getDefaultInstance()));
     gateway
         .rpc()
         .serveSteps(

@@ -115,11 +115,14 @@ final class Keeper {
     return (image == null ? ImageLayout.newBuilder() : image.layout()).setBuilding(working).build();
   }
 
+  RosterMessage roster() {
+    return image == null ? RosterMessage.getDefaultInstance() : image.roster();
+  }
+
   private void count(ImageDemand demand) {
     idle = lane.deadline(IDLE_MILLIS);
     // What an earlier keeper's image still serves is about to be missed.
-    long lacking =
-        demand.getMissed() + (image == null && demand.getStamp() != 0 ? demand.getServed() : 0);
+    long lacking = demand.getMissed() + (image == null ? demand.getServed() : 0);
     served += demand.getServed();
     missed += lacking;
     missedAt.add(demand.getStamp(), lacking);
@@ -204,7 +207,7 @@ final class Keeper {
       tooSmallUntil = lane.deadline(1000 * REVIEW_SECONDS);
       missed = 0;
     } else if (awaited || image != null || isBuildEarned()) {
-      KeptImage built = new KeptImage(base, holders, stamp, cut(sample));
+      KeptImage built = new KeptImage(base, holders, stamp, cut(sample), memory.rosterBytes());
       try {
         placeAndFill(built, awaited);
       } catch (Failure failure) {

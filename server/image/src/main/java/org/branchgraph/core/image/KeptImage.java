@@ -1,8 +1,11 @@
 package org.branchgraph.core.image;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -17,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -117,13 +121,15 @@ final class KeptImage {
   private final ImageLayout.Builder shape;
 
   private final List<KeptPart> parts;
+  private final KeptRoster roster;
   private boolean released;
 
-  KeptImage(BaseLayer base, Holders holders, long stamp, Sample.Cut cut) {
+  KeptImage(BaseLayer base, Holders holders, long stamp, Sample.Cut cut, long rosterBytes) {
     this.base = base;
     this.holders = holders;
     lane = holders.rpc().lane();
     partBytes = cut.partBytes();
+    roster = new KeptRoster(hasEntities() ? rosterBytes : 0);
     shape =
         ImageLayout.newBuilder()
             .setImage(lane.random().nextLong())
@@ -135,7 +141,11 @@ final class KeptImage {
   }
 
   ImageLayout.Builder layout() {
-    return layoutOf(part -> part.sealed);
+    return layoutOf(part -> part.sealed).setRosterStamps(roster().getStamps());
+  }
+
+  RosterMessage roster() {
+    return roster.published();
   }
 
   private ImageLayout.Builder layoutOf(Predicate<KeptPart> listed) {
@@ -192,6 +202,7 @@ final class KeptImage {
       base.inParallel(pieces(), piece -> copy(piece, gently));
       base.requireKept(shape.getStamp());
       forEach(KeptPart::isFilling, KeptPart::seal);
+      roster.publish(shape, missingParts() == 0);
     } finally {
       parts.stream().filter(KeptPart::isFilling).forEach(KeptPart::release);
     }
@@ -221,9 +232,12 @@ final class KeptImage {
     HashRange rest = piece.hashes();
     try {
       while (!rest.isEmpty() && piece.receivers().stream().anyMatch(KeptPart::isFilling)) {
-        Extract extract =
-            base.extract(
-                layoutOf(piece.receivers()::contains).clearWindows().build(), rest, gently);
+        ExtractRequest.Builder request =
+            ExtractRequest.newBuilder()
+                .setLayout(layoutOf(piece.receivers()::contains).clearWindows())
+                .setWithRoster(roster.isGathering());
+        Extract extract = base.extract(request, rest, gently);
+        roster.gather(extract);
         extract.getFailedPartsList().forEach(part -> parts.get(part).lose());
         rest = new HashRange(extract.getNext(), rest.to());
       }
@@ -246,10 +260,13 @@ final class KeptImage {
     long[] marks = {
       parts.stream().flatMap(part -> part.marks.stream()).mapToLong(List::size).sum()
     };
+    IntSet hashes = new IntOpenHashSet();
     base.visitChanged(
         later ? widest.getUntil() : target,
         later ? target : anchor,
-        key -> {
+        written -> {
+          ByteString key = PageCursor.of(written).key();
+          roster.noteChange(written, !hashes.add((int) Keys.hash(key)));
           int part =
               hasEntities()
                   ? HashRange.partOf(Keys.hash(key), parts.size())
@@ -265,6 +282,7 @@ final class KeptImage {
     forEach(part -> part.sealed, part -> part.sendMarks(part.marks.size()));
     shape.addWindows(
         later ? widest.toBuilder().setUntil(target) : widest.toBuilder().setFrom(target));
+    roster.publish(shape, false);
     return true;
   }
 

@@ -52,31 +52,31 @@ final class LinkPart extends HeldPart {
       for (; answered < asked.size() && reply.bytes() < REPLY_BYTES; answered++) {
         visit(new Step(asked.get(answered), request.getAhead(answered)));
       }
-      int extra = 0;
-      while (!steps.isEmpty() && extra < request.getExtraLists() && reply.bytes() < REPLY_BYTES) {
-        extra += visit(steps.remove()) ? 1 : 0;
+      while (!steps.isEmpty()
+          && seen.size() - asked.size() < request.getEntitiesAhead()
+          && reply.bytes() < REPLY_BYTES) {
+        visit(steps.remove());
       }
       return PartLists.newBuilder().setChunk(reply.build()).setAnswered(answered).build();
     }
 
-    private boolean visit(Step step) {
+    private void visit(Step step) {
       long hash = step.id().hash();
       List<Edge> edges =
           request.getWindow() < wrongFrom(hash)
               ? chunks.get(chunkOf(hash)).edgesOf(step.id(), hash)
               : null;
       if (edges == null) {
-        return false;
+        return;
       } else if (request.hasType()) {
         edges.removeIf(edge -> !edge.type().equals(request.getType()));
       }
       reply.add(step.id(), edges);
       for (Edge edge : edges) {
-        if (step.ahead() > 0 && partition.partOf(edge.far()) == number && seen.add(edge.far())) {
+        if (seen.add(edge.far()) && step.ahead() > 0 && partition.partOf(edge.far()) == number) {
           steps.add(new Step(edge.far(), step.ahead() - 1));
         }
       }
-      return true;
     }
   }
 }

@@ -2,22 +2,22 @@ package org.branchgraph.core.image;
 
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.read.LinkSource;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fork's lists as the image's, with the links that its own layers have added. The image does not
@@ -31,6 +31,7 @@ final class PatchedWalk {
   private final Directory directory;
   private final List<Layer> below;
   private final Part direction;
+  private final Lookahead ownLayers;
 
   /** The image is of the last of the layers below the fork. */
   PatchedWalk(
@@ -38,33 +39,45 @@ final class PatchedWalk {
       Scout scout,
       Directory directory,
       List<Layer> below,
-      Part direction) {
+      Part direction,
+      LinkSource.Progress progress,
+      Account memory) {
     this.transaction = transaction;
     this.scout = scout;
     this.directory = directory;
     this.below = below;
     this.direction = direction;
+    ownLayers = new Lookahead(transaction, this::patches, scout, progress, memory);
   }
 
-  /** The pages that it can give, by id. */
-  Map<String, Page> pages(List<String> ids, List<Span> spans, int limit) {
-    List<Page> patches = patches(spans, limit);
+  /** The pages that it can give, and null for the others. */
+  List<@Nullable Page> pages(List<String> ids, List<Span> spans, int limit) {
     List<SplitId> starts = ids.stream().map(SplitId::of).toList();
-    if (IntStream.range(0, ids.size())
-        .anyMatch(i -> !scout.hasAskedFor(starts.get(i)) && onlyAdds(patches.get(i)))) {
-      scout.fetch(scout.route(starts), transaction.deadline());
+    // The holders are asked first, so that they answer while the fork's own layer is read.
+    Scout.Round round =
+        scout.ask(
+            starts.stream().allMatch(scout::hasAskedFor) ? List.of() : scout.route(starts),
+            transaction.deadline());
+    if (ownLayers.predicts()) {
+      round.await();
     }
-    Map<String, Page> pages = HashMap.newHashMap(ids.size());
+    List<Page> patches = ownLayers.pages(starts, spans, limit);
+    round.await();
+    List<@Nullable Page> pages = new ArrayList<>(ids.size());
+    int served = 0;
     int missed = 0;
     for (int i = 0; i < ids.size(); i++) {
       Optional<List<Edge>> list = scout.take(starts.get(i));
-      if (list.isPresent() && onlyAdds(patches.get(i))) {
-        pages.put(ids.get(i), Pages.visible(patches.get(i), pageOf(ids.get(i), list.get())));
-      } else if (onlyAdds(patches.get(i))) {
-        missed++;
+      boolean usable = onlyAdds(patches.get(i));
+      if (list.isPresent() && usable) {
+        pages.add(Pages.visible(patches.get(i), pageOf(ids.get(i), list.get())));
+        served++;
+      } else {
+        pages.add(null);
+        missed += usable ? 1 : 0;
       }
     }
-    directory.note(below.getLast().stamp(), pages.size(), missed);
+    directory.note(below.getLast().stamp(), served, missed);
     return pages;
   }
 
@@ -84,11 +97,14 @@ final class PatchedWalk {
                 spans,
                 Pages::overlay,
                 transaction.deadline());
-    return Streams.zip(own.stream(), between.stream(), Pages::overlay).toList();
+    return Streams.zip(own.stream(), between.stream().map(Pages::inheritable), Pages::overlay)
+        .toList();
   }
 
-  private static boolean onlyAdds(Page patch) {
-    return patch.isLast() && Pages.retain(patch, PageCursor::isLive).getCount() == patch.getCount();
+  private boolean onlyAdds(Page patch) {
+    return patch.isLast()
+        && Pages.retain(patch, record -> record.isLive() || record.part() != direction).getCount()
+            == patch.getCount();
   }
 
   private Page pageOf(String id, List<Edge> edges) {

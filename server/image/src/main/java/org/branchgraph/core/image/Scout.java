@@ -37,6 +37,7 @@ final class Scout {
   private static final long HELD_BYTES_MAX = 4 << 20;
 
   private static final int OBJECT_BYTES = 160;
+  private static final int DETOURS_SHARE = 4;
 
   /** An entity that the traversal will probably reach, so many levels from now. */
   record Stop(SplitId id, int level) {}
@@ -52,6 +53,9 @@ final class Scout {
   private final Map<SplitId, Optional<List<Edge>>> lists = new HashMap<>();
 
   private long heldBytes;
+
+  /** How many more entities the traversal may reach than the last route led to. */
+  private int unforeseen;
 
   Scout(
       Directory directory,
@@ -84,15 +88,20 @@ final class Scout {
     return list;
   }
 
-  /** The starts, and what the lists in hand lead to from there, breadth first. */
+  /**
+   * The entities whose lists the traversal will probably want, breadth first: the starts, and what
+   * the lists in hand lead to from there, until those lists have shown it all that it may reach.
+   */
   List<Stop> route(List<SplitId> starts) {
     List<Stop> route = new ArrayList<>();
     starts.forEach(id -> route.add(new Stop(id, 0)));
     Set<SplitId> passed = new HashSet<>(starts);
     int most = starts.size() + entitiesAhead();
-    for (int i = 0; i < route.size() && route.size() < most; i++) {
-      int level = route.get(i).level() + 1;
-      for (Edge edge : lists.getOrDefault(route.get(i).id(), Optional.empty()).orElse(List.of())) {
+    int expanded = 0;
+    for (; expanded < route.size() && route.size() < most; expanded++) {
+      int level = route.get(expanded).level() + 1;
+      for (Edge edge :
+          lists.getOrDefault(route.get(expanded).id(), Optional.empty()).orElse(List.of())) {
         if (level <= progress.levelsLeft()
             && passed.add(edge.far())
             && !progress.hasReached(edge.far().text())) {
@@ -100,45 +109,54 @@ final class Scout {
         }
       }
     }
-    return route;
+    unforeseen = Math.max(0, most - route.size());
+    return route.subList(0, Math.max(expanded, starts.size()));
   }
 
-  /** One round of calls, for the stops that it has not asked for. False if it learned nothing. */
-  boolean fetch(List<Stop> route, Deadline deadline) {
-    long horizon = Math.min(progress.levelsLeft(), horizonOf(route));
+  /** Calls that are under way, each with the stops that it asks for. */
+  final class Round {
+    private final Queue<Map.Entry<List<Stop>, Promise<PartLists>>> calls = new ArrayDeque<>();
+
+    /** False if it learned nothing. */
+    boolean await() {
+      int before = lists.size();
+      while (!calls.isEmpty()) {
+        Map.Entry<List<Stop>, Promise<PartLists>> call = calls.remove();
+        receive(call.getKey(), call.getValue());
+      }
+      return lists.size() > before;
+    }
+  }
+
+  /** Calls each part once, for the stops of the last route that it has not asked for. */
+  Round ask(List<Stop> route, Deadline deadline) {
     SortedMap<Integer, List<Stop>> byPart = new TreeMap<>();
     for (Stop stop : route) {
       if (!hasAskedFor(stop.id())) {
         byPart.computeIfAbsent(partition.partOf(stop.id()), unused -> new ArrayList<>()).add(stop);
       }
     }
-    Queue<Promise<PartLists>> replies = new ArrayDeque<>();
+    Round round = new Round();
     Deadline soon = deadline.halfWithin(CALL_MILLIS);
-    int extraLists = entitiesAhead() / Math.max(1, byPart.size());
-    byPart.forEach((part, stops) -> replies.add(ask(part, stops, horizon, extraLists, soon)));
-    int before = lists.size();
-    byPart.values().forEach(stops -> receive(stops, replies.remove()));
-    return lists.size() > before;
-  }
-
-  /** A route that already has all that the traversal may reach can only get shallower. */
-  private long horizonOf(List<Stop> route) {
-    long beyondStarts = route.stream().filter(stop -> stop.level() > 0).count();
-    return beyondStarts >= progress.idsLeft() ? route.getLast().level() : Long.MAX_VALUE;
+    // What the fork's own links lead to takes the place of some that was foreseen.
+    int ahead = Math.max(unforeseen, entitiesAhead() / DETOURS_SHARE) / Math.max(1, byPart.size());
+    byPart.forEach(
+        (part, stops) -> round.calls.add(Map.entry(stops, call(part, stops, ahead, soon))));
+    return round;
   }
 
   private int entitiesAhead() {
     return heldBytes > HELD_BYTES_MAX ? 0 : (int) Math.min(progress.idsLeft(), ENTITIES_AHEAD_MAX);
   }
 
-  private Promise<PartLists> ask(
-      int part, List<Stop> stops, long horizon, int extraLists, Deadline deadline) {
+  private Promise<PartLists> call(int part, List<Stop> stops, int entities, Deadline deadline) {
     WalkPart.Builder request =
-        shell.toBuilder().setName(ImageCalls.partOf(layout, part)).setExtraLists(extraLists);
+        shell.toBuilder().setName(ImageCalls.partOf(layout, part)).setEntitiesAhead(entities);
     for (Stop stop : stops) {
       long ahead = Math.max(LEVELS_AHEAD_MIN, progress.depth() + stop.level());
       request.addIds(stop.id().text());
-      request.addAhead(Math.clamp(Math.min(ahead, horizon - stop.level()), 0, ENTITIES_AHEAD_MAX));
+      request.addAhead(
+          Math.clamp(Math.min(ahead, progress.levelsLeft() - stop.level()), 0, ENTITIES_AHEAD_MAX));
     }
     return directory.walk(layout.getHolders(part), request.build(), deadline);
   }

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.image.ImageCalls;
 import org.branchgraph.core.image.ImageCounts;
 import org.branchgraph.core.image.ImageLayout;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 /** What a fork inherits of single entities is the same with an image as without. */
 class EntityImageTest {
   private static final long HOUR = 3_600_000;
+  private static final int ROOM_FOR_A_ROSTER = 80 << 10;
 
   @Test
   void forksAtOtherStampsAndOfForksReadTheirOwnEntities() {
@@ -59,6 +64,82 @@ class EntityImageTest {
           for (String id : river.changedIds()) {
             // What one fork has cached must not reach another for which it differs.
             forks.forEach(fork -> requireAsStored(fork.weak(), List.of(id)).rollback());
+          }
+        });
+  }
+
+  @Test
+  void editsLearnWithoutAReadWhichEntitiesTheirForksInherit() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR, ROOM_FOR_A_ROSTER);
+          List<SimBranch> forks = new ArrayList<>();
+          for (int i = 0; i < 4; i++) {
+            river.main.write(river::changeEntities);
+            String born = "reach/" + (5000 + i);
+            String dead = "reach/" + (4999 + i);
+            river.main.write(
+                tx -> {
+                  tx.create(born, "Reach", Map.of());
+                  if (tx.get(dead) != null) {
+                    tx.delete(dead);
+                  }
+                });
+            forks.add(river.main.fork("fork" + i));
+          }
+          forks.get(1).write(river::changeEntities);
+          forks.get(1).write(tx -> tx.delete("reach/5001"));
+          forks.add(forks.get(1).fork("nested"));
+          Collections.shuffle(forks, world.random());
+          forks.forEach(fork -> awaitRoster(river, fork));
+
+          List<String> ids = new ArrayList<>(river.changedIds());
+          ids.addAll(
+              List.of(
+                  "reach/5000",
+                  "reach/5001",
+                  "reach/5002",
+                  "reach/5003",
+                  "reach/05",
+                  "reach/",
+                  "reach/4294967301",
+                  "reach/7",
+                  River.id(7)));
+          for (SimBranch fork : forks) {
+            for (String id : ids) {
+              boolean exists =
+                  fork.read(tx -> tx.get(get(List.of(id), true))).getFirst().hasEntity();
+              assertThat(ClientError.codeOf(() -> fork.write(tx -> tx.set(id, Map.of("flow", 1)))))
+                  .as(id)
+                  .isEqualTo(exists ? null : ErrorCode.NOT_FOUND);
+              assertThat(
+                      ClientError.codeOf(() -> fork.write(tx -> tx.create(id, "Reach", Map.of()))))
+                  .as(id)
+                  .isEqualTo(exists ? ErrorCode.ALREADY_EXISTS : null);
+            }
+          }
+        });
+  }
+
+  @Test
+  void aBlindSetCannotTakeAnInheritedEntityPastTheLimit() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = new River(world, HOUR, ROOM_FOR_A_ROSTER);
+          Map<String, String> nearlyAll = Map.of("rows", "x".repeat(Limits.PROPS_BYTES_MAX - 1000));
+          river.main.write(tx -> tx.set(River.id(1), nearlyAll));
+          awaitRoster(river, river.main.fork("first"));
+          river.main.write(tx -> tx.set(River.id(2), nearlyAll));
+          SimBranch later = river.main.fork("later");
+          awaitRoster(river, later);
+
+          for (String id : List.of(River.id(1), River.id(2))) {
+            assertThat(
+                    ClientError.codeOf(
+                        () -> later.write(tx -> tx.set(id, Map.of("more", "x".repeat(2000))))))
+                .isEqualTo(ErrorCode.INVALID_ARGUMENT);
           }
         });
   }
@@ -191,6 +272,20 @@ class EntityImageTest {
   private static void awaitImage(River river, SimBranch fork) {
     for (int tries = 0; servedShare(river, fork) < 0.9; tries++) {
       assertThat(tries).as("passes before an image serves them").isLessThan(30);
+      river.world.sleep(2000);
+    }
+  }
+
+  private static void awaitRoster(River river, SimBranch fork) {
+    LongSupplier checks =
+        () ->
+            river.cluster.nodes().stream().mapToLong(node -> node.images().counts().checks()).sum();
+    long before = checks.getAsLong();
+    for (int tries = 0; checks.getAsLong() < before + 1000; tries++) {
+      assertThat(tries).as("passes before a roster serves them").isLessThan(30);
+      for (List<String> ids : Lists.partition(River.ids().subList(100, River.REACHES), 16)) {
+        fork.write(tx -> ids.forEach(tx::keep));
+      }
       river.world.sleep(2000);
     }
   }

@@ -10,6 +10,8 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Slack;
+import org.branchgraph.core.view.BranchReader;
+import org.branchgraph.core.view.LayerImages;
 import org.branchgraph.core.view.SpanReader;
 
 /**
@@ -23,6 +25,16 @@ public final class Checks {
   private static final class Inherited implements BiConsumer<Span, Page> {
     boolean exists;
     long bytes;
+    final Span span;
+    final boolean mustBeRead;
+
+    Inherited(Subject subject, BranchReader layers) {
+      span = subject.inheritedSpan();
+      int known = layers.inheritedBodyBytes(subject.id, span);
+      mustBeRead = known == LayerImages.UNKNOWN;
+      exists = known > LayerImages.ABSENT;
+      bytes = exists ? known : 0;
+    }
 
     @Override
     public void accept(Span span, Page page) {
@@ -39,17 +51,23 @@ public final class Checks {
   public static void add(
       CommitRequest.Builder request,
       Plan plan,
+      BranchReader layers,
       RecordSource inherited,
       boolean nearLimit,
       Work work) {
     List<Subject> checked = new ArrayList<>(plan.subjects().size());
-    List<Span> spans = new ArrayList<>(plan.subjects().size());
+    List<Inherited> inheritances = new ArrayList<>(plan.subjects().size());
+    List<Span> spans = new ArrayList<>(0);
     List<String> large = new ArrayList<>(0);
     for (Subject subject : plan.subjects()) {
       if (subject.expected != null) {
         work.take(2L * (Weights.ENTRY + subject.id.length()));
         checked.add(subject);
-        spans.add(subject.inheritedSpan());
+        Inherited below = new Inherited(subject, layers);
+        inheritances.add(below);
+        if (below.mustBeRead) {
+          spans.add(below.span);
+        }
       }
       if (subject.hasLargeProps() && !subject.isSetBlindly()) {
         large.add(subject.id);
@@ -59,9 +77,11 @@ public final class Checks {
     SpanReader reader = new SpanReader(spans, inherited::read);
     for (int i = 0; i < checked.size(); i++) {
       Subject subject = checked.get(i);
-      Inherited below = new Inherited();
-      reader.next(below);
-      Check.Builder check = subject.check(spans.get(i), below.exists, below.bytes);
+      Inherited below = inheritances.get(i);
+      if (below.mustBeRead) {
+        reader.next(below);
+      }
+      Check.Builder check = subject.check(below.span, below.exists, below.bytes);
       if (subject.isSetBlindly() && (nearLimit || !check.hasRoom())) {
         check.clearRoom();
         large.add(subject.id);

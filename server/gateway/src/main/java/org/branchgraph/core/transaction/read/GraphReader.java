@@ -255,6 +255,10 @@ public final class GraphReader {
     return withSourcesRescued(transaction.read(spans, limit, false), incoming);
   }
 
+  Transaction transaction() {
+    return transaction;
+  }
+
   LinkSource linksFor(Traverse query, LinkSource.Progress progress) {
     return transactions.linkSources().open(transaction, query, progress);
   }

@@ -17,6 +17,9 @@ public interface LinkSource {
   interface Progress {
     boolean hasReached(String id);
 
+    /** In which it would now read the entity's links. */
+    Span spanOf(String id);
+
     /** How many more ids it may reach. */
     long idsLeft();
 
@@ -36,7 +39,7 @@ public interface LinkSource {
    * As {@link Transaction#read}. Unless the query asks for the links themselves, only their types
    * and ends need be right, and one record may stand for several parallel links.
    *
-   * @param ids the entities of the first spans, which start with their first links
+   * @param ids the entities of the spans if those start with their first links, and otherwise none
    */
   List<Page> read(List<String> ids, List<Span> spans, int limit);
 

@@ -12,11 +12,14 @@ import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.plan.RecordSource;
 
 /** A breadth-first walk along links, which reads many entities of a level at once. */
@@ -26,7 +29,12 @@ final class Traversal implements LinkSource.Progress {
 
   private static final int OVERHEAD_BYTES_PER_ID = 150;
 
+  private static final int SPARE_SPANS = 32;
+  private static final int UNCHECKED_BYTES_MAX = 128 << 10;
+
   private final GraphReader reader;
+  private final Transaction transaction;
+  private final Part direction;
   private final Traverse query;
   private final LinkSource links;
   private final Account memory;
@@ -47,11 +55,19 @@ final class Traversal implements LinkSource.Progress {
   /** Of the links in the page under way. */
   private long linkBytes;
 
+  /** Links of the page under way whose sources may have to be rescued from the collector. */
+  private final List<Page> unchecked = new ArrayList<>();
+
+  private long uncheckedBytes;
+  private long entitiesRead;
+
   Traversal(GraphReader reader, Traverse query, Account memory) {
     Limits.checkId(query.getStart());
     query.getOtherStartsList().forEach(Limits::checkId);
     Limits.checkName("link type", query.getType());
     this.reader = reader;
+    transaction = reader.transaction();
+    direction = query.getIncoming() ? Part.IN : Part.OUT;
     this.query = query;
     this.memory = memory;
     limit = query.getLimit() <= 0 ? Long.MAX_VALUE : query.getLimit();
@@ -84,12 +100,28 @@ final class Traversal implements LinkSource.Progress {
         break;
       }
     }
+    rescueSources();
     return page;
   }
 
   @Override
   public boolean hasReached(String id) {
     return seen.contains(id);
+  }
+
+  /** The collector's flag lies next to an entity's links, so one span can have both. */
+  @Override
+  public Span spanOf(String id) {
+    if (!readsFlags()) {
+      return Spans.links(id, query.getIncoming(), query.hasType() ? query.getType() : null);
+    }
+    return query.getIncoming()
+        ? Spans.entity(id, Part.IN, Part.SOURCES_CONDEMNED)
+        : Spans.entity(id, Part.CONDEMNED, Part.OUT);
+  }
+
+  private boolean readsFlags() {
+    return !query.hasType() && !transaction.isStrong() && transaction.isPlain();
   }
 
   @Override
@@ -118,42 +150,70 @@ final class Traversal implements LinkSource.Progress {
     // At first, no more is read than could still be needed.
     int wanted = Math.clamp(idsLeft(), leastWanted, GraphReader.PAGE_RECORDS);
     leastWanted = Math.min(2 * leastWanted, GraphReader.PAGE_RECORDS);
-    List<String> ids = new ArrayList<>();
-    List<Span> spans = new ArrayList<>();
-    String type = query.hasType() ? query.getType() : null;
-    while (!isLevelDone() && spans.size() < Math.min(wanted, RecordSource.SPANS_PER_READ)) {
-      if (level.isEmpty()) {
-        spans.add(unfinished.remove());
-      } else {
-        ids.add(level.remove());
-        spans.add(Spans.links(ids.getLast(), query.getIncoming(), type));
+    boolean continues = level.isEmpty();
+    List<String> ids = take(level, Math.min(wanted, entitiesNeeded()));
+    List<Span> spans =
+        continues ? take(unfinished, wanted) : ids.stream().map(this::spanOf).toList();
+    List<Page> pages = links.read(ids, spans, wanted);
+    entitiesRead += ids.size();
+    for (int i = 0; i < spans.size() && reached() < limit; i++) {
+      Page page = pages.get(i);
+      Page followed = Pages.retain(page, record -> record.part() == direction);
+      follow(followed, found);
+      boolean unflagged =
+          !continues && readsFlags() && page.isLast() && followed.getCount() == page.getCount();
+      if (!unflagged && followed.getCount() > 0 && transaction.holdsWhatItReads()) {
+        unchecked.add(Pages.detached(followed));
+        uncheckedBytes += followed.bytes();
       }
-    }
-    List<Page> pages =
-        reader.withSourcesRescued(links.read(ids, spans, wanted), query.getIncoming());
-    long bytes = 0;
-    for (int i = 0; i < spans.size(); i++) {
-      for (PageCursor link = PageCursor.of(pages.get(i));
-          link.valid() && reached() < limit;
-          link.next()) {
-        if (query.getLinks()) {
-          Link followed = Records.link(link.version());
-          found.addLinks(followed);
-          linkBytes += followed.getSerializedSize();
-        }
-        String id = link.farEnd().toStringUtf8();
-        if (seen.add(id)) {
-          found.addIds(id);
-          nextLevel.add(id);
-          bytes += bytesFor(id);
-        }
-      }
-      Span rest = Spans.after(spans.get(i), pages.get(i));
-      if (rest != null) {
+      if (Spans.after(spans.get(i), page) instanceof Span rest) {
         unfinished.add(rest);
       }
     }
+    if (unchecked.size() >= RecordSource.SPANS_PER_READ || uncheckedBytes >= UNCHECKED_BYTES_MAX) {
+      rescueSources();
+    }
+  }
+
+  /** A quarter more than would reach the limit, if each leads to as many as those so far did. */
+  private int entitiesNeeded() {
+    double each = (double) entitiesRead / Math.max(1, reached());
+    return entitiesRead == 0 ? Integer.MAX_VALUE : (int) (SPARE_SPANS + 1.25 * each * idsLeft());
+  }
+
+  private static <T> List<T> take(Deque<T> from, int most) {
+    List<T> taken = new ArrayList<>();
+    while (!from.isEmpty() && taken.size() < Math.min(most, RecordSource.SPANS_PER_READ)) {
+      taken.add(from.remove());
+    }
+    return taken;
+  }
+
+  private void follow(Page page, IdPage.Builder found) {
+    long bytes = 0;
+    for (PageCursor link = PageCursor.of(page); link.valid() && reached() < limit; link.next()) {
+      if (query.getLinks()) {
+        Link followed = Records.link(link.version());
+        found.addLinks(followed);
+        linkBytes += followed.getSerializedSize();
+      }
+      String id = link.farEnd().toStringUtf8();
+      if (seen.add(id)) {
+        found.addIds(id);
+        nextLevel.add(id);
+        bytes += bytesFor(id);
+      }
+    }
     memory.keep(bytes);
+  }
+
+  /** Once for many levels, and always before the client sees them. */
+  private void rescueSources() {
+    if (!unchecked.isEmpty()) {
+      reader.withSourcesRescued(unchecked, query.getIncoming());
+    }
+    unchecked.clear();
+    uncheckedBytes = 0;
   }
 
   private static long bytesFor(String id) {

@@ -1,0 +1,82 @@
+package org.branchgraph.core.image;
+
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Part;
+import org.jspecify.annotations.Nullable;
+
+/** The roster of one image, as its keeper gathers it and extends it to each new window. */
+final class KeptRoster {
+  /** An entity whose props may have grown by more within one window is no longer listed. */
+  private static final int GROWTH_BYTES_MAX = 1024;
+
+  /** While it is gathered, ranges still have their gaps, and take so many times the room. */
+  private static final int DRAFT_GROWTH = 8;
+
+  private static final int MESSAGE_BYTES_MAX = 4 << 20;
+
+  private final long bytesMax;
+
+  /** Null once it has become too large. */
+  private @Nullable Roster draft;
+
+  private boolean gathered;
+  private RosterMessage published = RosterMessage.getDefaultInstance();
+
+  /** With a limit of 0 there is none. */
+  KeptRoster(long bytesMax) {
+    this.bytesMax = bytesMax;
+    draft = bytesMax == 0 ? null : new Roster();
+  }
+
+  RosterMessage published() {
+    return published;
+  }
+
+  boolean isGathering() {
+    return draft != null && !gathered;
+  }
+
+  void gather(Extract extract) {
+    if (draft != null && extract.hasRoster()) {
+      draft.addAll(extract.getRoster());
+      draft = draft.heapBytes() > DRAFT_GROWTH * bytesMax ? null : draft;
+    }
+  }
+
+  /**
+   * Takes what has been written of one entity on the way to a new window.
+   *
+   * @param again other records of it have been noted for this window, so these are not all
+   */
+  void noteChange(Page written, boolean again) {
+    PageCursor first = PageCursor.of(written);
+    if (draft != null
+        && (again
+            || first.part() == Part.HEADER
+            || Roster.bytesOfBody(written) > GROWTH_BYTES_MAX)) {
+      draft.forget(first.hash());
+    }
+  }
+
+  /**
+   * @param whole every part of the image is filled, so all of the layer has been gathered
+   */
+  void publish(ImageLayoutOrBuilder image, boolean whole) {
+    gathered |= whole;
+    if (draft != null && gathered) {
+      int widenings = image.getWindowsCount() - 1;
+      RosterMessage next =
+          draft
+              .toMessage()
+              .setStamps(image.getWindows(widenings))
+              .setBodyBytesMax(Roster.BODY_BYTES_MAX + widenings * GROWTH_BYTES_MAX)
+              .build();
+      if (next.getSerializedSize() <= Math.min(bytesMax, MESSAGE_BYTES_MAX)) {
+        published = next;
+      } else {
+        draft = null;
+      }
+    }
+  }
+}
