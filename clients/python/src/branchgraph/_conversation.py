@@ -2,7 +2,6 @@
 
 import threading
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from time import monotonic
 from typing import NamedTuple, TypeVar
@@ -128,8 +127,10 @@ class Conversation:
 
     def start_commit(self) -> None:
         """Sends the commit now, if that takes no waiting. All else is left to `commit`."""
-        with suppress(Error):
+        try:
             self._whole(self._start_commit)
+        except Error:
+            return
 
     def commits_within(self, seconds: float) -> bool:
         """Waits for so long at most, and says whether `commit` would now return at once."""
@@ -162,11 +163,9 @@ class Conversation:
         edits, self.unsent = self.unsent, []
         begun, self._begun = self._begun, None
         reply = self._persist(edits, operation, begun, attempts or Attempts(self._route.nodes))
-        self._observed = True
+        self._observe(reply)
         if reply.HasField("query") and reply.query.edits and self._anchor is None:
             self._anchor = reply.query.anchor
-        self.snapshot = reply.snapshot or self.snapshot
-        self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
         if (
             reply.HasField("entities")
             and reply.entities.props_cursor
@@ -174,6 +173,11 @@ class Conversation:
         ):
             self._fetch_props(reply.entities, operation)
         return reply
+
+    def _observe(self, reply: Reply) -> None:
+        self._observed = True
+        self.snapshot = reply.snapshot or self.snapshot
+        self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
 
     def _fail(self, error: BaseException | None) -> None:
         if self._failure is None:
@@ -203,13 +207,21 @@ class Conversation:
     def _start_commit(self) -> None:
         if self.unsent and _are_small(self.unsent):
             self._note_anchor()
-            with suppress(Unavailable):  # The connection has just ended, so nothing was sent.
-                attempts = Attempts(self._route.nodes)
+            attempts = Attempts(self._route.nodes)
+            try:
                 node = self._choose(attempts)
-                if self._session_at(node).greeted:
-                    self._begun = self._start(node, self.unsent, _COMMIT, attempts, blocking=False)
+                if (session := self._session_at(node)).greeted:
+                    self._begun = self._start(node, session, self.unsent, _COMMIT, attempts, False)
+            except Unavailable:  # The connection has just ended, so nothing was sent.
+                return
 
     def _commit(self) -> int:
+        if (begun := self._begun) and (reply := begun.waiter.reply) and reply.committed.stamp:
+            self.unsent, self._begun = [], None
+            begun.node.committed_at = monotonic()
+            begun.node.retries.served()
+            self._observe(self._noted(reply, begun.session))
+            return self._committed_at(reply.committed.stamp)
         reader = self._observed and self._anchor is None and not self.unsent
         if reader and not self._begin.strong:
             self.leave()  # A weak reader has nothing to validate.
@@ -221,10 +233,13 @@ class Conversation:
             if not committed.late:  # Only a large delete that has got further earns a new timeout.
                 attempts = Attempts(self._route.nodes)
             committed = self._exchange(_COMMIT, attempts).committed
+        return self._committed_at(committed.stamp)
+
+    def _committed_at(self, stamp: int) -> int:
         if self._anchor is not None:
-            self._route.committed(committed.stamp)
-        self.stamp = committed.stamp
-        return self.stamp
+            self._route.committed(stamp)
+        self.stamp = stamp
+        return stamp
 
     def ended(self) -> None:
         """Notes that the node has ended the transaction."""
@@ -251,7 +266,7 @@ class Conversation:
             node = begun.node if begun else self._choose(attempts)
             attempt, begun = begun, None
             try:
-                reply = self._finish(attempt or self._start(node, edits, operation, attempts))
+                reply = self._finish(attempt or self._start(node, self._session_at(node), edits, operation, attempts))
             except Unavailable as error:
                 self.leave()
                 first = not self._observed
@@ -285,13 +300,13 @@ class Conversation:
     def _start(
         self,
         node: Node,
+        session: Session,
         edits: list[Edit],
         operation: Request,
         attempts: Attempts,
         blocking: bool = True,
     ) -> _Attempt:
         """Sends everything. It waits only for a new connection, and for edits that go ahead."""
-        session = self._session_at(node)
         session.await_greeting(attempts.deadline, attempts.patience())
         *ahead, last = _pieces(edits, operation)
         small = not (self._observed or self.is_bulk or ahead or last.HasField("query")) and (
@@ -431,13 +446,14 @@ def _pieces(edits: list[Edit], operation: Request) -> list[Request]:
             size = 0
         pieces[-1].edits.append(edit)
         size += edit.ByteSize()
-    pieces[-1].MergeFrom(operation)
+    if operation is not _COMMIT:  # Whose fields are set as it is sent.
+        pieces[-1].MergeFrom(operation)
     return pieces
 
 
 def _are_small(edits: list[Edit]) -> bool:
     """Whether they are few, and none would go ahead of the last request."""
-    return len(edits) < _SMALL_EDITS and sum(edit.ByteSize() for edit in edits[:-1]) < _PIECE_BYTES
+    return len(edits) == 1 or (len(edits) < _SMALL_EDITS and sum(edit.ByteSize() for edit in edits[:-1]) < _PIECE_BYTES)
 
 
 def _owner(edit: Edit) -> str:

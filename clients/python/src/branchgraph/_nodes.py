@@ -101,9 +101,10 @@ class Node:
         self, session: Session, test: Callable[[Session], bool] = Session.is_silent
     ) -> bool:
         """Only a session that is waited on notices silence early, and that may be a lane's."""
-        return test(session) or any(
-            each.greeted and each.end is None and test(each) for each in self._on_lanes.values()
-        )
+        for each in self._on_lanes.values():
+            if test(each) and each.greeted and each.end is None:
+                return True
+        return test(session)
 
     def is_healthy(self) -> bool:
         """Whether new work should come here. A failed node is probed in the background."""
@@ -167,13 +168,13 @@ class Nodes:
     def choose(self, hint: str, avoid: Sequence[Node]) -> Node:
         """`hint` is the address that the cluster recommends; `avoid` have failed the caller."""
         self.require_own_process()
+        hinted = self._named(hint)
+        if (first := hinted or self._home) not in avoid and first.is_healthy():
+            return first
 
         def fits(node: Node) -> bool:
             return node not in avoid and node.is_healthy()
 
-        hinted = self._named(hint)
-        if hinted is not None and fits(hinted):
-            return hinted
         # Any other node would have to fetch all that the partners hold.
         for node in (*map(self._named, hinted.partners if hinted else ()), self._home):
             if node is not None and fits(node):

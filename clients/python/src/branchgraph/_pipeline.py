@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from queue import SimpleQueue
 from time import monotonic
-from typing import NamedTuple
+from typing import Protocol
 
 from branchgraph._exit import call_before_exit, call_before_termination
 from branchgraph._pace import caller
@@ -23,25 +23,27 @@ _TROUBLE_THREADS = 64
 _log = logging.getLogger("branchgraph")
 
 
-class AsyncCommit(NamedTuple):
+class AsyncCommit(Protocol):
     """The steps of a commit. The first and the last are given its future."""
 
-    start: Callable[["Future[int]"], None]
-    succeeds_within: Callable[[float], bool]
-    """Waits for so many seconds at most, and says whether `finish` would now return at once."""
-    finish: Callable[["Future[int]"], int]
-    """Does what a blocking commit does from there on, also if `start` was interrupted."""
+    def _start_commit(self, outcome: "Future[int]") -> None: ...
+
+    def _commits_within(self, seconds: float) -> bool:
+        """Waits for so long at most, and says whether the end would now come at once."""
+
+    def _end_commit(self, outcome: "Future[int]") -> int:
+        """Does what a blocking commit does from there on, also if the start was interrupted."""
 
 
 class _Condition(threading.Condition):
     """Its `with` calls the lock directly. The base's own methods can be interrupted holding it."""
 
     def __init__(self) -> None:
-        self._mutex = threading.RLock()
-        super().__init__(self._mutex)
+        self.mutex = threading.RLock()
+        super().__init__(self.mutex)
 
-    __enter__ = property(lambda self: self._mutex.__enter__)
-    __exit__ = property(lambda self: self._mutex.__exit__)
+    __enter__ = property(lambda self: self.mutex.__enter__)
+    __exit__ = property(lambda self: self.mutex.__exit__)
 
 
 class _UnreadError:
@@ -70,12 +72,15 @@ class _Outcome(Future[int]):
     """A commit's future. An error that nobody reads is logged once nobody can any more."""
 
     _error: _UnreadError | None = None
+    _stamp: int | None = None
 
     def __init__(self) -> None:
         super().__init__()
         self._condition = _Condition()
 
     def result(self, timeout: float | None = None) -> int:
+        if self._stamp is not None:
+            return self._stamp
         self.exception(timeout)
         return super().result()
 
@@ -87,6 +92,10 @@ class _Outcome(Future[int]):
         if self._error is not None:
             self._error.dismiss()
         return error
+
+    def succeed(self, stamp: int) -> None:
+        self.set_result(stamp)
+        self._stamp = stamp  # Reading it then takes no lock.
 
     def fail(self, error: BaseException) -> None:
         self._error = _UnreadError(error)
@@ -172,7 +181,7 @@ class Pipeline:
         admitted, late_at = True, 0.0
         try:
             admitted = self._admit(outcome)
-            commit.start(outcome)
+            commit._start_commit(outcome)
             late_at = monotonic() + _PATIENCE
         finally:
             if admitted:  # However far it has come, only the collector ends it.
@@ -201,8 +210,8 @@ class Pipeline:
 
     def _admit(self, outcome: _Outcome) -> bool:
         """False once the process is ending, when nothing would wait for the commit."""
-        with self._changed:
-            while len(self._under_way) >= self._room() and not self._in_callback():
+        with self._changed.mutex:
+            while self._is_full() and not self._in_callback():
                 self._changed.wait()
             if _process.ending and not self._in_callback():
                 return False
@@ -211,8 +220,11 @@ class Pipeline:
             self._under_way.add(outcome)
             return True
 
-    def _room(self) -> int:
-        return _UNDER_WAY_HELD_BACK if monotonic() < self._held_back_until else _UNDER_WAY_MAX
+    def _is_full(self) -> bool:
+        count = len(self._under_way)
+        return count >= _UNDER_WAY_MAX or (
+            count >= _UNDER_WAY_HELD_BACK and monotonic() < self._held_back_until
+        )
 
     def _in_callback(self) -> bool:
         return hasattr(self._thread, "finishes")
@@ -226,7 +238,7 @@ class Pipeline:
         if oldest is None:
             return False
         commit, outcome, late_at = oldest
-        if commit.succeeds_within(max(0, late_at - monotonic())):
+        if commit._commits_within(max(0, late_at - monotonic())):
             self._finish(commit, outcome)
             return True
         with self._changed:
@@ -255,18 +267,18 @@ class Pipeline:
         try:
             _settle(commit, outcome)
         finally:
-            with self._changed:
+            with self._changed.mutex:
                 self._under_way.discard(outcome)
                 self._changed.notify_all()
 
 
 def _settle(commit: AsyncCommit, outcome: _Outcome) -> None:
     try:
-        stamp = commit.finish(outcome)
+        stamp = commit._end_commit(outcome)
     except BaseException as error:
         outcome.fail(error)
     else:
-        outcome.set_result(stamp)
+        outcome.succeed(stamp)
 
 
 def _start_daemon(work: Callable[[], None]) -> threading.Thread:

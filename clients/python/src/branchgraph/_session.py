@@ -145,14 +145,15 @@ class Session:
         left = deadline - monotonic()
         # The node gets less time than the client, so that its answer arrives.
         request.timeout_millis = max(1, int(1000 * (left - min(left / 4, 0.25))))
-        size = request.ByteSize()
+        encoded = request.SerializeToString()
+        size = len(encoded)
         if size > _REQUEST_BYTES_MAX:
             raise InvalidArgument("a request holds at most 95 MiB; ask for less")
         waiter = Waiter(number, size, blocking and self._may_use_socket(request.transaction))
         try:
             self._waiters[number] = waiter
             send = self._stream.send_now if waiter.listens else self._stream.queue
-            send(request, caller.is_hurried())
+            send(encoded, caller.is_hurried())
         except BaseException:
             self._waiters.pop(number, None)
             raise
@@ -204,9 +205,9 @@ class Session:
         request = Request(transaction=transaction)
         request.rollback.SetInParent()
         if urgent:
-            self._stream.queue(request)
+            self._stream.queue(request.SerializeToString())
         else:
-            self._stream.send_with_next(request)
+            self._stream.send_with_next(request.SerializeToString())
 
     def call(
         self, method: str, request: Message, reply: type[M], deadline: float, patience: float
@@ -366,7 +367,7 @@ class Session:
         if not self.greeted:
             self.greeted = True
             self._settled.set()
-        for reply in replies.replies:
+        for reply in replies.replies[:]:
             self._hand_over(reply.id, reply)
 
     def _hand_over(self, number: int, reply: Reply | None) -> None:

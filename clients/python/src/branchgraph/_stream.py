@@ -8,10 +8,11 @@ from time import monotonic
 from typing import Protocol
 
 from google.protobuf.message import DecodeError
+from google.protobuf.wrappers_pb2 import BytesValue
 
 from branchgraph._errors import Error, NodeLost
 from branchgraph._socket import FrameSocket, is_from_socket
-from branchgraph.v1.transactions_pb2 import Replies, Request, Requests
+from branchgraph.v1.transactions_pb2 import Replies, Requests
 
 IDLE_TIME = 5.0
 _NEWS_GAP = 1.0
@@ -23,6 +24,11 @@ _STAMPS_PER_SECOND = 250_000 << 14
 def _is_breakage(failure: BaseException) -> bool:
     """Anything else comes from a signal's handler, and must reach the program."""
     return is_from_socket(failure) or isinstance(failure, DecodeError)
+
+
+def _as_field(request: bytes) -> bytes:
+    """As an element of `Requests.requests`, which has the same number and form."""
+    return BytesValue(value=request).SerializeToString()
 
 
 class Owner(Protocol):
@@ -49,9 +55,9 @@ class Stream:
         self._owner = owner
         self._socket: FrameSocket | None = None
         self._clock_offset: int | None = None
-        # Requests with whether their callers are in a hurry. None only wakes the sender.
-        self._outbox: SimpleQueue[tuple[Request | None, bool] | None] = SimpleQueue()
-        self._lingering: deque[Request] = deque()
+        # Encoded requests, with whether their callers are in a hurry. None wakes the sender.
+        self._outbox: SimpleQueue[tuple[bytes | None, bool] | None] = SimpleQueue()
+        self._lingering: deque[bytes] = deque()
         self._sender_lingers = False
         # Its one entry names the thread that reads. No lock can be taken and noted in one step.
         self._listener: dict[None, int] = {}
@@ -73,23 +79,23 @@ class Stream:
         if self._sender.is_alive() and threading.current_thread() is not self._sender:
             self._sender.join(1)
 
-    def queue(self, request: Request | None, hurried: bool = False) -> None:
+    def queue(self, request: bytes | None, hurried: bool = False) -> None:
         """None is a ping. This takes no lock and does not wait, so a finalizer may call it."""
         self._outbox.put((request, hurried))
 
-    def send_with_next(self, request: Request) -> None:
+    def send_with_next(self, request: bytes) -> None:
         """For a request that has no reply and can wait a moment, which saves it a packet."""
         self._lingering.append(request)
         if not self._sender_lingers:
             self._outbox.put(None)
 
-    def send_now(self, request: Request, hurried: bool) -> None:
+    def send_now(self, request: bytes, hurried: bool) -> None:
         """An interrupt in here ends the stream."""
         if not self._outbox.empty():
             self._outbox.put((request, hurried))
             return
         batch = self._new_batch()
-        batch.requests.append(request)
+        batch.append(request)
         if not self._write(batch, hurried):
             self._outbox.put(None)
 
@@ -147,24 +153,24 @@ class Stream:
             self._fail(failure)
             raise
 
-    def _new_batch(self) -> Requests:
-        batch = Requests()
+    def _new_batch(self) -> list[bytes]:
+        batch = []
         while self._lingering:
             try:
-                batch.requests.append(self._lingering.popleft())
+                batch.append(self._lingering.popleft())
             except IndexError:  # Another thread was first.
                 break
         return batch
 
-    def _write(self, batch: Requests, hurried: bool) -> bool:
+    def _write(self, batch: list[bytes], hurried: bool) -> bool:
         """False if some of it has to wait for room."""
         socket = self._socket
         if socket is None or self._clock_offset is None:  # Only pings come before the greeting.
             return True
-        batch.patient = not hurried
-        batch.now = self._clock_offset + int(monotonic() * _STAMPS_PER_SECOND)
+        now = self._clock_offset + int(monotonic() * _STAMPS_PER_SECOND)
+        rest = Requests(patient=not hurried, now=now).SerializeToString()
         try:
-            return socket.write(batch.SerializeToString())
+            return socket.write(b"".join([*map(_as_field, batch), rest]))
         except BaseException as failure:
             self._fail(failure)
             if _is_breakage(failure):
@@ -224,15 +230,15 @@ class Stream:
             if item is not None:
                 self._send_gathered(item)
 
-    def _send_gathered(self, item: tuple[Request | None, bool] | None) -> None:
+    def _send_gathered(self, item: tuple[bytes | None, bool] | None) -> None:
         batch, size, hurried = self._new_batch(), 0, False
         while item is not None:
             if item[0] is None:  # A ping only gets its answer if it travels alone.
-                self._write(Requests(), hurried=False)
+                self._write([], hurried=False)
             else:
-                batch.requests.append(item[0])
-                size += item[0].ByteSize()
+                batch.append(item[0])
+                size += len(item[0])
             hurried |= item[1]
             item = None if size >= _BATCH_BYTES or self._outbox.empty() else self._outbox.get()
-        if batch.requests:
+        if batch:
             self._write(batch, hurried)

@@ -11,7 +11,6 @@ from branchgraph import _query, _values
 from branchgraph._conversation import Conversation
 from branchgraph._errors import Error, InvalidArgument, OutcomeUnknown
 from branchgraph._inherited import InheritedFrames
-from branchgraph._pipeline import AsyncCommit
 from branchgraph._query import Parameters, Result
 from branchgraph._values import Entity, Link, Props, content_bytes, encode_props, text
 from branchgraph.v1 import graph_pb2
@@ -280,7 +279,9 @@ class Transaction:
 
     def set(self, id: str, props: Props) -> None:
         """Sets the props given and leaves the others. None removes one."""
-        self._edit(Edit(set=_props(id, props)))
+        edit = Edit()
+        _fill(edit.set, id, props)
+        self._edit(edit)
 
     def set_frame(self, frame: Any) -> None:
         """A `set` for each row of a pandas DataFrame that is indexed by id.
@@ -299,7 +300,9 @@ class Transaction:
 
     def add(self, id: str, amounts: Mapping[str, int | float]) -> None:
         """Adds to numeric props; a missing one counts as 0. Adds never conflict with each other."""
-        self._edit(Edit(add=_props(id, amounts)))
+        edit = Edit()
+        _fill(edit.add, id, amounts)
+        self._edit(edit)
 
     def require(
         self,
@@ -392,10 +395,7 @@ class Transaction:
             if self._outcome is None:
                 if self._state != "open":
                     raise _over()
-                conversation = self._conversation
-                return conversation.pipeline.submit(
-                    AsyncCommit(self._start_commit, conversation.commits_within, self._end_commit)
-                )
+                return self._conversation.pipeline.submit(self)
             return self._outcome
 
     def _may_have_committed(self) -> bool:
@@ -411,6 +411,9 @@ class Transaction:
     def _start_commit(self, outcome: "Future[int]") -> None:
         self._outcome, self._state = outcome, "committing"
         self._conversation.start_commit()
+
+    def _commits_within(self, seconds: float) -> bool:
+        return self._conversation.commits_within(seconds)
 
     def _end_commit(self, outcome: "Future[int]") -> int:
         # An interrupt before the start has left the transaction open, and that future with nobody.
@@ -554,10 +557,9 @@ def _entity(
     return entity
 
 
-def _props(id: str, props: Props) -> SetProps:
-    change = SetProps(id=text("an id", id))
+def _fill(change: SetProps, id: str, props: Props) -> None:
+    change.id = text("an id", id)
     encode_props(props, change.props)
-    return change
 
 
 def _link(source: str, type: str, target: str, key: str) -> graph_pb2.Link:
