@@ -1,5 +1,8 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.api.Get;
+import org.branchgraph.api.Request;
+import org.branchgraph.core.runtime.Pace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -47,6 +50,38 @@ class BatchingTest {
               .isGreaterThan(3 * (int) MEASURED_MILLIS / 4);
           others.await();
         });
+  }
+
+  @Test
+  void aPatientReadLeavesWithTheNextCommitsAndWaitsNoLongerThanABeatIfTheyAreStuck() {
+    Stage.playOnce(
+        stage -> {
+          SimBranch patient = client(stage, true);
+          SimBranch waiting = client(stage, false);
+          Promise<Done> others =
+              stage.world.start(() -> offer(stage, client(stage, true), 2 * SETTLING_MILLIS));
+          stage.world.sleep(SETTLING_MILLIS);
+          long atOnce = medianReadMillis(stage, waiting);
+          assertThat(medianReadMillis(stage, patient)).isGreaterThan(atOnce);
+
+          stage.cluster.nodes().forEach(node -> node.host().setDiskStuck(true));
+          assertThat(medianReadMillis(stage, patient))
+              .isBetween(Pace.BEAT_MILLIS, atOnce + 2 * Pace.BEAT_MILLIS);
+          stage.cluster.nodes().forEach(node -> node.host().setDiskStuck(false));
+          others.await();
+        });
+  }
+
+  private static long medianReadMillis(Stage stage, SimBranch main) {
+    List<Long> times = new ArrayList<>();
+    while (times.size() < 21) {
+      stage.world.sleep(stage.world.random().nextLong(Pace.BEAT_MILLIS));
+      long began = stage.world.millis();
+      Request.Builder read = Request.newBuilder().setGet(Get.newBuilder().addIds(stage.left));
+      assertThat(main.weak().send(read.setLast(true)).getEntities().getFound(0).hasEntity()).isTrue();
+      times.add(stage.world.millis() - began);
+    }
+    return times.stream().sorted().toList().get(10);
   }
 
   private static SimBranch client(Stage stage, boolean patient) {

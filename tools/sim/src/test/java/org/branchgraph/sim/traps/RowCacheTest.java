@@ -59,6 +59,32 @@ class RowCacheTest {
         });
   }
 
+  @Test
+  void aFollowerKeepsItsRowsWhileTheyAreReadAndDropsThemWhenTheyAreOnlyWritten() {
+    Stage.playWithAmpleCaches(
+        stage -> {
+          SimStore store = stage.node(2).host().store();
+          readAtFollowerAfter(1, stage);
+          long scans = store.scansOf(stage.main.id());
+          for (int round = 0; round < 5; round++) {
+            readAtFollowerAfter(5, stage);
+          }
+          assertThat(store.scansOf(stage.main.id())).isEqualTo(scans);
+
+          readAtFollowerAfter(200, stage);
+          assertThat(store.scansOf(stage.main.id())).isGreaterThan(scans);
+        });
+  }
+
+  private static void readAtFollowerAfter(int commits, Stage stage) {
+    for (int level = 1; level <= commits; level++) {
+      Map<String, Object> props = Map.of("level", level);
+      stage.via(0).write(tx -> tx.set(stage.left, props));
+    }
+    stage.world.sleep(1200);
+    assertThat(stage.via(2).weak().number(stage.left, "level")).isEqualTo(commits);
+  }
+
   private static void create(SimBranch branch, int first, Map<String, Long> levels) {
     branch.write(
         tx -> {

@@ -60,18 +60,29 @@ final class LayerFilter {
   private final LongArrayList starts = new LongArrayList(1);
   private final List<Page> pages = new ArrayList<>(1);
 
+  private long rowsScanned;
+
   /** While a worker scans: the rows written since, which it may not see. */
   private @Nullable LongList written;
 
-  /** For the positions from one to below another, which lie in one layer. */
-  LayerFilter(Lane lane, Store store, int owner, long from, long to) {
+  /**
+   * For the positions from one to below another, which lie in one layer.
+   *
+   * @param eager whether the first miss builds it, since more reads are sure to follow
+   */
+  LayerFilter(Lane lane, Store store, int owner, long from, long to, boolean eager) {
     this.lane = lane;
     this.store = store;
     this.owner = owner;
     cache = store.cache();
     end = to;
     starts.add(from);
-    pages.add(new Page(0, 0));
+    pages.add(new Page(0, eager ? 0 : ROWS_PER_PAGE));
+  }
+
+  /** What building it has cost. */
+  long rowsScanned() {
+    return rowsScanned;
   }
 
   /** A bit for each part of the sides on which the store may have records at the position. */
@@ -151,6 +162,7 @@ final class LayerFilter {
 
   private void replace(int index, long to, Scanned scanned, LongList meanwhile) {
     LongList rows = scanned.rows();
+    rowsScanned += rows.size();
     long from = starts.removeLong(index);
     pages.remove(index);
     int count = Math.max(1, Math.ceilDiv(rows.size(), ROWS_PER_PAGE));

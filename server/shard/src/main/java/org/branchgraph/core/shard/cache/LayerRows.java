@@ -47,8 +47,6 @@ final class LayerRows {
   /** A seek in the store costs about as much as following so many writes. */
   private static final int WRITES_PER_LOAD = 8;
 
-  private static final int READS_MIN = 16;
-
   /** The rows of one position that a worker is loading, and the versions stored there meanwhile. */
   private record Loading(long position, Set<Side> sides, List<Batch.Put> missed) {}
 
@@ -70,7 +68,7 @@ final class LayerRows {
   private long reads;
   private long writesSinceRead;
 
-  LayerRows(Lane lane, Store store, RowCache cache, int layer, Shard shard) {
+  LayerRows(Lane lane, Store store, RowCache cache, int layer, Shard shard, boolean leads) {
     this.lane = lane;
     this.store = store;
     this.cache = cache;
@@ -78,7 +76,7 @@ final class LayerRows {
     owner = cache.newOwner();
     long from = Math.max(shard.getFrom(), Keys.firstPosition(layer));
     long to = Math.min(shard.getTo(), Keys.firstPosition(layer + 1));
-    filter = new LayerFilter(lane, store, owner, from, to);
+    filter = new LayerFilter(lane, store, owner, from, to, leads);
   }
 
   /** As {@link Rows#read}. The rows that are not in memory are loaded together, with one seek. */
@@ -179,7 +177,7 @@ final class LayerRows {
 
   /** Whether keeping the rows exact has cost more since the last read than loading them would. */
   boolean isNeglected() {
-    return writesSinceRead > WRITES_PER_LOAD * Math.max(READS_MIN, reads);
+    return writesSinceRead > WRITES_PER_LOAD * reads + filter.rowsScanned();
   }
 
   /** Follows a stored version, as far as the use says. */

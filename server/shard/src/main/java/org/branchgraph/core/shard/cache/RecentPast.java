@@ -30,10 +30,10 @@ public final class RecentPast {
    * stamp 0 says that the record had none.
    */
   private static final class Entity {
-    final Map<ByteString, TreeMap<Long, Version>> records = new HashMap<>();
+    final Map<ByteString, Versions> records = new HashMap<>();
   }
 
-  private record Write(Entity entity, ByteString key, int bytes) {}
+  private record Write(Entity entity, ByteString key, Versions versions, int bytes) {}
 
   private final long bytesMax;
 
@@ -62,9 +62,8 @@ public final class RecentPast {
       }
       return null;
     }
-    TreeMap<Long, Version> versions = entity.records.get(key);
-    Map.Entry<Long, Version> found = versions == null ? null : versions.floorEntry(stamp);
-    return found == null ? null : found.getValue();
+    Versions versions = entity.records.get(key);
+    return versions == null ? null : versions.at(stamp);
   }
 
   /** To be told of each stored version, before its row is. */
@@ -75,25 +74,21 @@ public final class RecentPast {
     }
     ByteString key = Keys.recordKey(stored);
     int more = OVERHEAD_BYTES + stored.length + value.length;
-    TreeMap<Long, Version> versions = entity.records.get(key);
+    Versions versions = entity.records.get(key);
     if (versions == null) {
       Rows.Present present = layer.peek(stored);
       if (present == null) {
         return;
       }
       PageCursor record = PageCursor.of(present.page());
-      Version first = record.valid() ? record.version() : Version.getDefaultInstance();
-      // Its value would otherwise keep a whole row alive.
-      Version copy = StoredValues.version(first.getStamp(), StoredValues.of(first));
-      versions = new TreeMap<>(Map.of(first.getStamp(), copy));
+      byte[] first =
+          record.valid() ? StoredValues.of(record) : StoredValues.of(Version.getDefaultInstance());
+      versions = new Versions(record.valid() ? record.stamp() : 0, first);
       entity.records.put(key, versions);
-      more += OVERHEAD_BYTES + copy.getSerializedSize();
+      more += OVERHEAD_BYTES + first.length;
     }
-    long stamp = Keys.stamp(stored);
-    if (stamp >= versions.firstKey()) {
-      versions.put(stamp, StoredValues.version(stamp, value));
-    }
-    writes.add(new Write(entity, key, more));
+    versions.add(Keys.stamp(stored), value);
+    writes.add(new Write(entity, key, versions, more));
     for (bytes += more; bytes > bytesMax; ) {
       forget(writes.remove());
     }
@@ -105,7 +100,7 @@ public final class RecentPast {
     if (entity != null) {
       entity.records.computeIfPresent(
           Keys.recordKey(stored),
-          (key, versions) -> Keys.stamp(stored) < versions.firstKey() ? versions : null);
+          (key, versions) -> Keys.stamp(stored) < versions.firstStamp() ? versions : null);
     }
   }
 
@@ -121,11 +116,10 @@ public final class RecentPast {
 
   private void forget(Write oldest) {
     bytes -= oldest.bytes();
-    TreeMap<Long, Version> versions = oldest.entity().records.get(oldest.key());
-    if (versions != null && versions.size() > 2) {
-      versions.pollFirstEntry();
+    if (oldest.versions().size() > 2) {
+      oldest.versions().dropFirst();
     } else {
-      oldest.entity().records.remove(oldest.key());
+      oldest.entity().records.remove(oldest.key(), oldest.versions());
     }
   }
 }

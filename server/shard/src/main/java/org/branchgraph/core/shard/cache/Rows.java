@@ -234,7 +234,7 @@ public final class Rows {
   private LayerRows of(int layer) {
     LayerRows rows = layers.get(layer);
     if (rows == null) {
-      rows = new LayerRows(replica.lane, store, cache, layer, replica.shard());
+      rows = new LayerRows(replica.lane, store, cache, layer, replica.shard(), replica.isLeader());
       layers.put(layer, rows);
     }
     return rows;
