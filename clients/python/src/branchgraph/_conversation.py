@@ -266,7 +266,9 @@ class Conversation:
             node = begun.node if begun else self._choose(attempts)
             attempt, begun = begun, None
             try:
-                reply = self._finish(attempt or self._start(node, self._session_at(node), edits, operation, attempts))
+                reply = self._finish(
+                    attempt or self._start(node, self._session_at(node), edits, operation, attempts)
+                )
             except Unavailable as error:
                 self.leave()
                 first = not self._observed
@@ -453,7 +455,9 @@ def _pieces(edits: list[Edit], operation: Request) -> list[Request]:
 
 def _are_small(edits: list[Edit]) -> bool:
     """Whether they are few, and none would go ahead of the last request."""
-    return len(edits) == 1 or (len(edits) < _SMALL_EDITS and sum(edit.ByteSize() for edit in edits[:-1]) < _PIECE_BYTES)
+    return len(edits) == 1 or (
+        len(edits) < _SMALL_EDITS and sum(edit.ByteSize() for edit in edits[:-1]) < _PIECE_BYTES
+    )
 
 
 def _owner(edit: Edit) -> str:

@@ -287,14 +287,16 @@ class Request(_message.Message):
     def __init__(self, id: _Optional[int] = ..., transaction: _Optional[int] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., timeout_millis: _Optional[int] = ..., last: bool = ..., edits_seen: _Optional[int] = ..., snapshot_unseen: bool = ..., get: _Optional[_Union[Get, _Mapping]] = ..., links: _Optional[_Union[ListLinks, _Mapping]] = ..., traverse: _Optional[_Union[Traverse, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., rollback: _Optional[_Union[Rollback, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.ReadFrame, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.Query, _Mapping]] = ...) -> None: ...
 
 class Requests(_message.Message):
-    __slots__ = ["now", "patient", "requests"]
+    __slots__ = ["now", "patient", "pipelined", "requests"]
     NOW_FIELD_NUMBER: _ClassVar[int]
     PATIENT_FIELD_NUMBER: _ClassVar[int]
+    PIPELINED_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_FIELD_NUMBER: _ClassVar[int]
     now: int
     patient: bool
+    pipelined: bool
     requests: _containers.RepeatedCompositeFieldContainer[Request]
-    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., patient: bool = ..., now: _Optional[int] = ...) -> None: ...
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., patient: bool = ..., now: _Optional[int] = ..., pipelined: bool = ...) -> None: ...
 
 class Resolve(_message.Message):
     __slots__ = ["anchor", "branch", "generation", "id"]

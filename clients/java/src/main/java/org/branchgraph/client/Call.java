@@ -24,6 +24,9 @@ abstract class Call {
   /** Whether a slower answer would hold up the caller's next call. */
   boolean hurried;
 
+  /** Whether its caller does nothing else until it has ended. */
+  boolean blocks;
+
   /** Whether the node may have received the request. */
   boolean sent;
 

@@ -1,14 +1,14 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.api.Get;
-import org.branchgraph.api.Request;
-import org.branchgraph.core.runtime.Pace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.Get;
+import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
@@ -56,29 +56,32 @@ class BatchingTest {
   void aPatientReadLeavesWithTheNextCommitsAndWaitsNoLongerThanABeatIfTheyAreStuck() {
     Stage.playOnce(
         stage -> {
+          long past = stage.main.latestStamp();
           SimBranch patient = client(stage, true);
           SimBranch waiting = client(stage, false);
           Promise<Done> others =
-              stage.world.start(() -> offer(stage, client(stage, true), 2 * SETTLING_MILLIS));
+              stage.world.start(() -> offer(stage, patient, 2 * SETTLING_MILLIS));
           stage.world.sleep(SETTLING_MILLIS);
-          long atOnce = medianReadMillis(stage, waiting);
-          assertThat(medianReadMillis(stage, patient)).isGreaterThan(atOnce);
+          long atOnce = medianReadMillis(stage, waiting, past);
+          assertThat(medianReadMillis(stage, patient, past)).isGreaterThan(atOnce);
 
           stage.cluster.nodes().forEach(node -> node.host().setDiskStuck(true));
-          assertThat(medianReadMillis(stage, patient))
+          assertThat(medianReadMillis(stage, patient, past))
               .isBetween(Pace.BEAT_MILLIS, atOnce + 2 * Pace.BEAT_MILLIS);
           stage.cluster.nodes().forEach(node -> node.host().setDiskStuck(false));
           others.await();
         });
   }
 
-  private static long medianReadMillis(Stage stage, SimBranch main) {
+  /** Of reads of the past, which need no commit. */
+  private static long medianReadMillis(Stage stage, SimBranch main, long past) {
     List<Long> times = new ArrayList<>();
     while (times.size() < 21) {
       stage.world.sleep(stage.world.random().nextLong(Pace.BEAT_MILLIS));
       long began = stage.world.millis();
       Request.Builder read = Request.newBuilder().setGet(Get.newBuilder().addIds(stage.left));
-      assertThat(main.weak().send(read.setLast(true)).getEntities().getFound(0).hasEntity()).isTrue();
+      assertThat(main.at(past).send(read.setLast(true)).getEntities().getFound(0).hasEntity())
+          .isTrue();
       times.add(stage.world.millis() - began);
     }
     return times.stream().sorted().toList().get(10);

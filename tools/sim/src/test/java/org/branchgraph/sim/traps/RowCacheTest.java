@@ -77,12 +77,13 @@ class RowCacheTest {
   }
 
   private static void readAtFollowerAfter(int commits, Stage stage) {
+    long stamp = 0;
     for (int level = 1; level <= commits; level++) {
       Map<String, Object> props = Map.of("level", level);
-      stage.via(0).write(tx -> tx.set(stage.left, props));
+      stamp = stage.via(0).write(tx -> tx.set(stage.left, props));
     }
     stage.world.sleep(1200);
-    assertThat(stage.via(2).weak().number(stage.left, "level")).isEqualTo(commits);
+    assertThat(stage.via(2).at(stamp).number(stage.left, "level")).isEqualTo(commits);
   }
 
   private static void create(SimBranch branch, int first, Map<String, Long> levels) {

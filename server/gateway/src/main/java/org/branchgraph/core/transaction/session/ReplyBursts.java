@@ -6,7 +6,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
 
 /**
- * Lets the answers to patient reads leave together with those to a lane's commits.
+ * Lets the answers to pipelined reads leave together with those to a lane's commits.
  *
  * <p>Sending an answer costs more than working it out. A lane that gathers answers its commits once
  * in each beat, so a read that waits for that moment shares its packet with whatever else its

@@ -60,6 +60,7 @@ final class RequestParser {
       switch (field()) {
         case Requests.REQUESTS_FIELD_NUMBER -> addRequest(start, into);
         case Requests.PATIENT_FIELD_NUMBER -> into.setPatient(flag());
+        case Requests.PIPELINED_FIELD_NUMBER -> into.setPipelined(flag());
         case Requests.NOW_FIELD_NUMBER -> into.setNow(number());
         default -> giveUp();
       }

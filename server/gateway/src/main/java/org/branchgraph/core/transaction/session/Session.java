@@ -66,7 +66,10 @@ public final class Session {
   private Meter meter = (requestId, operation) -> {};
   private ReplyBatch outgoing = new ReplyBatch();
   private int inFlight;
-  private boolean patient;
+
+  /** Whether no caller loses time if a read is answered a little later. */
+  private boolean readsMayWait;
+
   private boolean flushDue;
   private long batchesSent;
   private long heardNanos;
@@ -128,8 +131,8 @@ public final class Session {
     if (requests.getRequestsCount() == 0) {
       greet();
     } else {
-      patient = requests.getPatient();
-      Pace.Urgency urgency = patient ? Pace.Urgency.PATIENT : Pace.Urgency.HURRIED;
+      readsMayWait = requests.getPatient() && requests.getPipelined();
+      Pace.Urgency urgency = requests.getPatient() ? Pace.Urgency.PATIENT : Pace.Urgency.HURRIED;
       lane.pace().noteClient(urgency, requests.getRequestsCount());
     }
     for (int i = 0; i < requests.getRequestsCount(); i++) {
@@ -334,7 +337,7 @@ public final class Session {
 
   /** For the answer that ends a transaction, so that no transaction waits more than once. */
   private void sendWithBurst(ReplyDraft reply) {
-    if (!patient || flushDue || !bursts.isOneComing()) {
+    if (!readsMayWait || flushDue || !bursts.isOneComing()) {
       send(reply);
       return;
     }

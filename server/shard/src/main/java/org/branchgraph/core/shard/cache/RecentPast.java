@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Version;
