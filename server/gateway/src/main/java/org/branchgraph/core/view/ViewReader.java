@@ -4,6 +4,7 @@ import static org.branchgraph.core.shard.route.Router.Patience.HEDGED;
 import static org.branchgraph.core.shard.route.Router.Patience.PATIENT;
 import static org.branchgraph.core.shard.route.Router.Patience.POOLED;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Page;
@@ -80,6 +82,33 @@ public final class ViewReader {
           return (layer.pinned() && !layer.isUnborn() ? spec.setCatalogVersion(0) : spec).build();
         };
     return fold(view, specs, spans, Pages::overlay, deadline);
+  }
+
+  /**
+   * What some inherited layers, none of them the farthest, have written. Tombstones are included.
+   */
+  public List<Page> readPatches(
+      List<Layer> between, List<Span> spans, int limit, Deadline deadline) {
+    List<LayerFilters.Filter> filters = between.stream().map(this::filterOf).toList();
+    int[] written =
+        IntStream.range(0, spans.size())
+            .filter(i -> Iterables.any(filters, filter -> filter.mayHave(spans.get(i))))
+            .toArray();
+    List<Page> pages = new ArrayList<>(Collections.nCopies(spans.size(), Pages.EMPTY));
+    if (written.length > 0) {
+      List<Span> some = IntStream.of(written).mapToObj(spans::get).toList();
+      List<Page> read =
+          fold(
+              new View(between),
+              layer -> layer.spec(limit, false).build(),
+              some,
+              Pages::overlay,
+              deadline);
+      for (int i = 0; i < written.length; i++) {
+        pages.set(written[i], Pages.inheritable(read.get(i)));
+      }
+    }
+    return pages;
   }
 
   /** Reads every layer from its replicas, and lays each one's pages over the farther ones'. */

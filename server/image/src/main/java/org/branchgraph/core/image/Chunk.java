@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
  * list  =  stem number bytes-of-edges edge...
  * edge  = (2 * type + 1 if a stem follows) [stem] (far number - own number, in zigzag)
  * word  = length UTF-8
- * block = hash(4) start(4) of every 16th list
+ * block = hash(4) start(4) of every eighth list
  * </pre>
  *
  * Fields without a size are varints. Stems and types are offsets among the words.
  */
 final class Chunk {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
-  static final int LISTS_PER_BLOCK = 16;
+  static final int LISTS_PER_BLOCK = 8;
 
   private final ByteBuffer bytes;
   private final int words;

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -28,7 +29,7 @@ public final class ImageReader implements LayerImages {
 
   private static final int LIMIT_MIN = 16;
 
-  /** Each level asks all layers above the image, where an ordinary read has filters and a cache. */
+  /** What any layer above the image has written is asked of them all, and is not cached. */
   private static final int LAYERS_MAX = 4;
 
   private static final int DIRECTORIES_MAX = 64;
@@ -133,7 +134,10 @@ public final class ImageReader implements LayerImages {
         || (!below.isEmpty() && below.getLast().settledAt() != 0)) {
       return LinkSource.of(transaction);
     }
-    return new ImageSource(transaction, query, progress, directory, below, heap.openForExtras());
+    Shard own = router.map().onlyShardOf(branch.getId());
+    boolean patchIsFar = below.size() > 1 || own == null || router.replicaHere(own.getId()) == null;
+    return new ImageSource(
+        transaction, query, progress, directory, below, patchIsFar, heap.openForExtras());
   }
 
   /** Null if the layer can have no image. */

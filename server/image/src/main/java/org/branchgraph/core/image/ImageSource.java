@@ -25,6 +25,9 @@ final class ImageSource implements LinkSource {
   private final Directory directory;
   private final Account memory;
 
+  /** Reading the layers above the image takes a round trip. */
+  private final boolean patchIsFar;
+
   /** Empty for a branch that is no fork. */
   private final List<Layer> below;
 
@@ -38,7 +41,9 @@ final class ImageSource implements LinkSource {
       LinkSource.Progress progress,
       Directory directory,
       List<Layer> below,
+      boolean patchIsFar,
       Account memory) {
+    this.patchIsFar = patchIsFar;
     this.transaction = transaction;
     this.query = query;
     this.progress = progress;
@@ -82,7 +87,7 @@ final class ImageSource implements LinkSource {
     } else {
       directory.note(below.getLast().stamp(), 0, ids.size());
     }
-    return directory.layout().getHoldersCount() == 0
+    return directory.layout().getHoldersCount() == 0 || !mayGuess()
         ? fromShards(spans, limit)
         : predicted(ids, spans, limit);
   }
@@ -92,6 +97,11 @@ final class ImageSource implements LinkSource {
     memory.close();
   }
 
+  /** A strong transaction would conflict over what was read in vain. */
+  private boolean mayGuess() {
+    return !transaction.isStrong();
+  }
+
   private List<Page> fromShards(List<Span> spans, int limit) {
     return transaction.read(spans, limit, false);
   }
@@ -99,10 +109,13 @@ final class ImageSource implements LinkSource {
   private List<Page> predicted(List<String> ids, List<Span> spans, int limit) {
     if (predictor == null || predicted == null) {
       predictor = scout(0);
-      predicted = new Lookahead(transaction, this::fromShards, predictor, progress, memory);
+      predicted = new Lookahead(this::fromShards, progress, memory);
     }
-    List<SplitId> starts = ids.stream().map(SplitId::of).toList();
-    List<Page> pages = predicted.pages(starts, spans, limit);
+    List<Scout.Stop> starts = predictor.arriveAt(ids);
+    List<Scout.Stop> route = predicted.wantsRoute(spans) ? predictor.route(starts) : List.of();
+    Scout.Round round = predictor.ask(route, transaction.deadline());
+    List<Page> pages = predicted.pages(spans, limit, route);
+    round.await();
     starts.forEach(predictor::take);
     return pages;
   }
@@ -112,9 +125,10 @@ final class ImageSource implements LinkSource {
       int window = Directory.windowOf(directory.layout(), below.getLast().stamp());
       if (window >= 0) {
         Part direction = query.getIncoming() ? Part.IN : Part.OUT;
-        patched =
-            new PatchedWalk(
-                transaction, scout(window), directory, below, direction, progress, memory);
+        patched = new PatchedWalk(transaction, scout(window), directory, below, direction);
+        if (patchIsFar && mayGuess()) {
+          patched.readPatchesAhead(progress, memory);
+        }
       }
     }
     return patched;

@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.net.Method;
@@ -104,6 +106,9 @@ final class KeptImage {
 
     void renewUntilReleased() {
       for (; !released; lane.sleep(RENEW_MILLIS)) {
+        if (base.catalog().get(Table.NODES, holder) instanceof NodeRow node && node.getSlow()) {
+          lose();
+        }
         tell(ImageCalls.RENEW, name);
       }
     }

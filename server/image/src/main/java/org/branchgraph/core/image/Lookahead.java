@@ -7,21 +7,16 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.plan.RecordSource;
 import org.branchgraph.core.transaction.read.LinkSource;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For what a walk must read from the shards even though there is an image: all links of {@code
- * main} itself, and a fork's own. The image predicts where the walk goes, and all of that is read
- * in one round, not in one for each level. A wrong prediction costs time only.
+ * main} itself, and a fork's own. The image predicts where the walk goes, and each round reads all
+ * that it has predicted so far, not just one level. A wrong prediction costs time only.
  */
 final class Lookahead {
-  /** A walk that fans out ends before this, and a prediction would take as many rounds as it. */
-  private static final int DEPTH_MIN = 12;
-
-  private static final int ROUNDS_MAX = 16;
   private static final long HELD_BYTES_MAX = 4 << 20;
   private static final int ENTRY_BYTES = 200;
 
@@ -33,38 +28,28 @@ final class Lookahead {
     List<Page> read(List<Span> spans, int limit);
   }
 
-  private final Transaction transaction;
   private final Reader reader;
-  private final Scout scout;
   private final LinkSource.Progress progress;
   private final Account memory;
   private final Map<Span, Page> ahead = new HashMap<>();
   private long heldBytes;
 
-  Lookahead(
-      Transaction transaction,
-      Reader reader,
-      Scout scout,
-      LinkSource.Progress progress,
-      Account memory) {
-    this.transaction = transaction;
+  Lookahead(Reader reader, LinkSource.Progress progress, Account memory) {
     this.reader = reader;
-    this.scout = scout;
     this.progress = progress;
     this.memory = memory;
   }
 
-  /** A strong transaction would conflict over what was read in vain. */
-  boolean predicts() {
-    return progress.depth() >= DEPTH_MIN && !transaction.isStrong();
+  /** Whether it would read these now, and could read more with them. */
+  boolean wantsRoute(List<Span> spans) {
+    // The start is often a hub, of which more is wanted than of a guess.
+    return progress.depth() > 0 && heldBytes < HELD_BYTES_MAX && !ahead.keySet().containsAll(spans);
   }
 
-  /** As the reader's pages for these spans, which are those of the entities. */
-  List<Page> pages(List<SplitId> ids, List<Span> spans, int limit) {
-    if (!predicts()) {
-      return reader.read(spans, limit);
-    } else if (heldBytes < HELD_BYTES_MAX && !ahead.keySet().containsAll(spans)) {
-      readAhead(ids);
+  /** As the reader's pages for these spans, which are those of the route's starts. */
+  List<Page> pages(List<Span> spans, int limit, List<Scout.Stop> route) {
+    if (route.size() > spans.size() && wantsRoute(spans)) {
+      readAhead(route);
     }
     return ImageSource.withOthers(
         spans, index -> take(spans.get(index)), others -> reader.read(others, limit));
@@ -80,16 +65,10 @@ final class Lookahead {
     return page.isLast() ? page : null;
   }
 
-  private void readAhead(List<SplitId> starts) {
-    List<Scout.Stop> route = scout.route(starts);
-    for (int round = 0;
-        round < ROUNDS_MAX && scout.ask(route, transaction.deadline()).await();
-        round++) {
-      route = scout.route(starts);
-    }
+  private void readAhead(List<Scout.Stop> route) {
     List<Span> spans =
         route.stream()
-            .map(stop -> progress.spanOf(stop.id().text()))
+            .map(stop -> progress.spanOf(stop.id))
             .filter(span -> !ahead.containsKey(span))
             .limit(RecordSource.SPANS_PER_READ)
             .toList();

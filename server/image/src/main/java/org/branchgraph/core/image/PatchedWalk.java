@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageWriter;
@@ -16,7 +15,6 @@ import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.read.LinkSource;
 import org.branchgraph.core.view.Layer;
-import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +29,7 @@ final class PatchedWalk {
   private final Directory directory;
   private final List<Layer> below;
   private final Part direction;
-  private final Lookahead ownLayers;
+  private @Nullable Lookahead patchesAhead;
 
   /** The image is of the last of the layers below the fork. */
   PatchedWalk(
@@ -39,38 +37,37 @@ final class PatchedWalk {
       Scout scout,
       Directory directory,
       List<Layer> below,
-      Part direction,
-      LinkSource.Progress progress,
-      Account memory) {
+      Part direction) {
     this.transaction = transaction;
     this.scout = scout;
     this.directory = directory;
     this.below = below;
     this.direction = direction;
-    ownLayers = new Lookahead(transaction, this::patches, scout, progress, memory);
+  }
+
+  void readPatchesAhead(LinkSource.Progress progress, Account memory) {
+    patchesAhead = new Lookahead(this::patches, progress, memory);
   }
 
   /** The pages that it can give, and null for the others. */
   List<@Nullable Page> pages(List<String> ids, List<Span> spans, int limit) {
-    List<SplitId> starts = ids.stream().map(SplitId::of).toList();
-    // The holders are asked first, so that they answer while the fork's own layer is read.
-    Scout.Round round =
-        scout.ask(
-            starts.stream().allMatch(scout::hasAskedFor) ? List.of() : scout.route(starts),
-            transaction.deadline());
-    if (ownLayers.predicts()) {
-      round.await();
-    }
-    List<Page> patches = ownLayers.pages(starts, spans, limit);
+    List<Scout.Stop> starts = scout.arriveAt(ids);
+    boolean hasAll =
+        Scout.areAskedFor(starts) && (patchesAhead == null || !patchesAhead.wantsRoute(spans));
+    List<Scout.Stop> route = hasAll ? List.of() : scout.route(starts);
+    // The holders are asked first, so that they answer while the fork's layers are read.
+    Scout.Round round = scout.ask(route, transaction.deadline());
+    List<Page> patches =
+        patchesAhead == null ? patches(spans, limit) : patchesAhead.pages(spans, limit, route);
     round.await();
     List<@Nullable Page> pages = new ArrayList<>(ids.size());
     int served = 0;
     int missed = 0;
     for (int i = 0; i < ids.size(); i++) {
-      Optional<List<Edge>> list = scout.take(starts.get(i));
+      List<Scout.Hop> list = scout.take(starts.get(i));
       boolean usable = onlyAdds(patches.get(i));
-      if (list.isPresent() && usable) {
-        pages.add(Pages.visible(patches.get(i), pageOf(ids.get(i), list.get())));
+      if (list != null && usable) {
+        pages.add(Pages.visible(patches.get(i), pageOf(ids.get(i), list)));
         served++;
       } else {
         pages.add(null);
@@ -91,14 +88,8 @@ final class PatchedWalk {
         transaction
             .layers()
             .reader()
-            .fold(
-                new View(below.subList(0, below.size() - 1)),
-                layer -> layer.spec(limit, false).build(),
-                spans,
-                Pages::overlay,
-                transaction.deadline());
-    return Streams.zip(own.stream(), between.stream().map(Pages::inheritable), Pages::overlay)
-        .toList();
+            .readPatches(below.subList(0, below.size() - 1), spans, limit, transaction.deadline());
+    return Streams.zip(own.stream(), between.stream(), Pages::overlay).toList();
   }
 
   private boolean onlyAdds(Page patch) {
@@ -107,10 +98,10 @@ final class PatchedWalk {
             == patch.getCount();
   }
 
-  private Page pageOf(String id, List<Edge> edges) {
+  private Page pageOf(String id, List<Scout.Hop> list) {
     PageWriter page = new PageWriter();
-    for (Edge edge : edges) {
-      page.add(Keys.of(id, direction, edge.type(), edge.far().text(), ""), LINK);
+    for (Scout.Hop hop : list) {
+      page.add(Keys.of(id, direction, hop.type(), hop.far().id, ""), LINK);
     }
     return page.build();
   }

@@ -46,10 +46,9 @@ final class Placement {
         Comparator.comparing(node -> leaders.contains(node.getAddress()));
     List<NodeRow> quietestFirst =
         nodes(catalog)
-            .filter(node -> !taken.contains(node.getAddress()))
+            .filter(node -> !node.getSlow() && !taken.contains(node.getAddress()))
             .sorted(
                 leadersLast
-                    .thenComparing(NodeRow::getSlow)
                     .thenComparing(node -> members.contains(node.getAddress()))
                     .thenComparing(node -> leadersByHost.count(node.getHost()))
                     .thenComparing(rendezvous(subject)))

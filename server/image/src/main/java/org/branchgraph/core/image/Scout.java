@@ -1,15 +1,10 @@
 package org.branchgraph.core.image;
 
-import java.util.ArrayDeque;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.branchgraph.api.Traverse;
@@ -19,6 +14,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.read.LinkSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs ahead of one traversal in the image. It walks the lists that it has, as far as the traversal
@@ -26,21 +22,59 @@ import org.branchgraph.core.transaction.read.LinkSource;
  */
 final class Scout {
   /** A holder that takes longer is passed over. */
-  private static final long CALL_MILLIS = 500;
+  private static final long CALL_MILLIS = 300;
 
   private static final int ENTITIES_AHEAD_MAX = 4096;
 
   /** How far a holder walks ahead at first. It then grows with the depth of the traversal. */
   private static final int LEVELS_AHEAD_MIN = 8;
 
+  /** A fork's own links may lead to this part of the rest, in place of what was foreseen. */
+  private static final int DETOURS_SHARE = 4;
+
   /** With more in hand, it asks only for what is needed now. */
   private static final long HELD_BYTES_MAX = 4 << 20;
 
   private static final int OBJECT_BYTES = 160;
-  private static final int DETOURS_SHARE = 4;
 
-  /** An entity that the traversal will probably reach, so many levels from now. */
-  record Stop(SplitId id, int level) {}
+  /** An entity that the traversal has come to, or probably will. */
+  static final class Stop {
+    final String id;
+
+    /** Null until the image has given it, which it may not. */
+    private @Nullable List<Hop> list;
+
+    private boolean asked;
+
+    /** The traversal has reached it, so no route need lead there. */
+    private boolean reached;
+
+    private int lastRoute;
+
+    /** On that route, how many levels it lay ahead. */
+    private int level;
+
+    private long bytes;
+
+    private Stop(String id) {
+      this.id = id;
+    }
+  }
+
+  /** As an {@link Edge}. */
+  record Hop(String type, Stop far) {}
+
+  /** Calls that are under way, each with the stops that it asks for. */
+  final class Round {
+    private final List<List<Stop>> asked = new ArrayList<>();
+    private final List<Promise<PartLists>> replies = new ArrayList<>();
+
+    void await() {
+      for (int i = 0; i < asked.size(); i++) {
+        receive(asked.get(i), replies.get(i));
+      }
+    }
+  }
 
   private final Directory directory;
   private final ImageLayout layout;
@@ -49,10 +83,11 @@ final class Scout {
   private final LinkSource.Progress progress;
   private final Account memory;
 
-  /** Empty for an entity that the image has no answer for. */
-  private final Map<SplitId, Optional<List<Edge>>> lists = new HashMap<>();
+  /** Those whose lists the traversal has yet to take. */
+  private final Map<String, Stop> stops = new HashMap<>();
 
   private long heldBytes;
+  private int routes;
 
   /** How many more entities the traversal may reach than the last route led to. */
   private int unforeseen;
@@ -72,19 +107,29 @@ final class Scout {
     shell = (query.hasType() ? request.setType(query.getType()) : request).build();
   }
 
-  boolean hasAskedFor(SplitId id) {
-    return lists.containsKey(id);
+  /** For the entities whose links the traversal reads now. Each must then be {@link #take}n. */
+  List<Stop> arriveAt(List<String> ids) {
+    List<Stop> starts = new ArrayList<>(ids.size());
+    for (String id : ids) {
+      Stop stop = stops.computeIfAbsent(id, Stop::new);
+      stop.reached = true;
+      stop.level = 0;
+      starts.add(stop);
+    }
+    return starts;
+  }
+
+  static boolean areAskedFor(List<Stop> some) {
+    return Iterables.all(some, stop -> stop.asked);
   }
 
   /** Hands over an entity's list, if the image has given one, and forgets it. */
-  Optional<List<Edge>> take(SplitId id) {
-    Optional<List<Edge>> list = lists.remove(id);
-    if (list == null) {
-      return Optional.empty();
-    }
-    long bytes = bytesOf(id, list);
-    heldBytes -= bytes;
-    memory.giveBack(bytes);
+  @Nullable List<Hop> take(Stop stop) {
+    List<Hop> list = stop.list;
+    stop.list = null;
+    stops.remove(stop.id);
+    heldBytes -= stop.bytes;
+    memory.giveBack(stop.bytes);
     return list;
   }
 
@@ -92,39 +137,29 @@ final class Scout {
    * The entities whose lists the traversal will probably want, breadth first: the starts, and what
    * the lists in hand lead to from there, until those lists have shown it all that it may reach.
    */
-  List<Stop> route(List<SplitId> starts) {
-    List<Stop> route = new ArrayList<>();
-    starts.forEach(id -> route.add(new Stop(id, 0)));
-    Set<SplitId> passed = new HashSet<>(starts);
+  List<Stop> route(List<Stop> starts) {
+    routes++;
+    List<Stop> route = new ArrayList<>(starts);
     int most = starts.size() + entitiesAhead();
-    int expanded = 0;
-    for (; expanded < route.size() && route.size() < most; expanded++) {
-      int level = route.get(expanded).level() + 1;
-      for (Edge edge :
-          lists.getOrDefault(route.get(expanded).id(), Optional.empty()).orElse(List.of())) {
-        if (level <= progress.levelsLeft()
-            && passed.add(edge.far())
-            && !progress.hasReached(edge.far().text())) {
-          route.add(new Stop(edge.far(), level));
-        }
+    int passed = 0;
+    for (; passed < route.size() && route.size() < most; passed++) {
+      Stop stop = route.get(passed);
+      if (stop.list != null && stop.level < progress.levelsLeft()) {
+        extend(route, stop.list, stop.level + 1);
       }
     }
     unforeseen = Math.max(0, most - route.size());
-    return route.subList(0, Math.max(expanded, starts.size()));
+    return route.subList(0, Math.max(passed, starts.size()));
   }
 
-  /** Calls that are under way, each with the stops that it asks for. */
-  final class Round {
-    private final Queue<Map.Entry<List<Stop>, Promise<PartLists>>> calls = new ArrayDeque<>();
-
-    /** False if it learned nothing. */
-    boolean await() {
-      int before = lists.size();
-      while (!calls.isEmpty()) {
-        Map.Entry<List<Stop>, Promise<PartLists>> call = calls.remove();
-        receive(call.getKey(), call.getValue());
+  private void extend(List<Stop> route, List<Hop> list, int level) {
+    for (Hop hop : list) {
+      Stop far = hop.far();
+      if (!far.reached && far.lastRoute != routes) {
+        far.lastRoute = routes;
+        far.level = level;
+        route.add(far);
       }
-      return lists.size() > before;
     }
   }
 
@@ -132,16 +167,19 @@ final class Scout {
   Round ask(List<Stop> route, Deadline deadline) {
     SortedMap<Integer, List<Stop>> byPart = new TreeMap<>();
     for (Stop stop : route) {
-      if (!hasAskedFor(stop.id())) {
-        byPart.computeIfAbsent(partition.partOf(stop.id()), unused -> new ArrayList<>()).add(stop);
+      if (!stop.asked) {
+        byPart
+            .computeIfAbsent(partition.partOf(SplitId.of(stop.id)), unused -> new ArrayList<>())
+            .add(stop);
       }
     }
     Round round = new Round();
-    Deadline soon = deadline.halfWithin(CALL_MILLIS);
-    // What the fork's own links lead to takes the place of some that was foreseen.
     int ahead = Math.max(unforeseen, entitiesAhead() / DETOURS_SHARE) / Math.max(1, byPart.size());
     byPart.forEach(
-        (part, stops) -> round.calls.add(Map.entry(stops, call(part, stops, ahead, soon))));
+        (part, some) -> {
+          round.asked.add(some);
+          round.replies.add(call(part, some, ahead, deadline.halfWithin(CALL_MILLIS)));
+        });
     return round;
   }
 
@@ -149,53 +187,61 @@ final class Scout {
     return heldBytes > HELD_BYTES_MAX ? 0 : (int) Math.min(progress.idsLeft(), ENTITIES_AHEAD_MAX);
   }
 
-  private Promise<PartLists> call(int part, List<Stop> stops, int entities, Deadline deadline) {
+  private Promise<PartLists> call(int part, List<Stop> some, int entities, Deadline deadline) {
     WalkPart.Builder request =
         shell.toBuilder().setName(ImageCalls.partOf(layout, part)).setEntitiesAhead(entities);
-    for (Stop stop : stops) {
-      long ahead = Math.max(LEVELS_AHEAD_MIN, progress.depth() + stop.level());
-      request.addIds(stop.id().text());
+    for (Stop stop : some) {
+      long ahead = Math.max(LEVELS_AHEAD_MIN, progress.depth() + stop.level);
+      request.addIds(stop.id);
       request.addAhead(
-          Math.clamp(Math.min(ahead, progress.levelsLeft() - stop.level()), 0, ENTITIES_AHEAD_MAX));
+          Math.clamp(Math.min(ahead, progress.levelsLeft() - stop.level), 0, ENTITIES_AHEAD_MAX));
     }
     return directory.walk(layout.getHolders(part), request.build(), deadline);
   }
 
   private void receive(List<Stop> asked, Promise<PartLists> reply) {
-    boolean failed = reply.settle() != null;
-    Set<SplitId> unanswered = new LinkedHashSet<>();
-    asked
-        .subList(0, failed ? asked.size() : reply.await().getAnswered())
-        .forEach(stop -> unanswered.add(stop.id()));
-    if (!failed) {
-      for (Chunk.Reader list = Chunk.readOnly(reply.await().getChunk()).reader(); list.next(); ) {
-        SplitId id = list.id();
-        if (unanswered.remove(id) || !progress.hasReached(id.text())) {
-          hold(id, Optional.of(list.edges()));
-        }
-        Fiber.countRecords(1);
-      }
+    if (reply.settle() != null) {
+      asked.forEach(stop -> stop.asked = true);
+      return;
     }
-    unanswered.forEach(id -> hold(id, Optional.empty()));
+    asked.subList(0, reply.await().getAnswered()).forEach(stop -> stop.asked = true);
+    // A list that was not asked for comes after one that leads to it.
+    for (Chunk.Reader list = Chunk.readOnly(reply.await().getChunk()).reader(); list.next(); ) {
+      if (stops.get(list.id().text()) instanceof Stop stop && stop.list == null) {
+        hold(stop, list.edges());
+      }
+      Fiber.countRecords(1);
+    }
     Fiber.giveWayIfDue();
   }
 
-  private void hold(SplitId id, Optional<List<Edge>> list) {
-    long bytes = bytesOf(id, list);
-    if (!hasAskedFor(id) && heldBytes < 2 * HELD_BYTES_MAX && memory.tryTake(bytes)) {
-      lists.put(id, list);
+  private void hold(Stop stop, List<Edge> edges) {
+    // Each edge will become a record, whose key has the entity's id too.
+    long each = OBJECT_BYTES + (long) Pages.TEXT_GROWTH * stop.id.length();
+    long bytes = each;
+    for (Edge edge : edges) {
+      bytes +=
+          each + (long) Pages.TEXT_GROWTH * (edge.type().length() + edge.far().stem().length());
+    }
+    if (heldBytes < 2 * HELD_BYTES_MAX && memory.tryTake(bytes)) {
+      List<Hop> list = new ArrayList<>(edges.size());
+      edges.forEach(edge -> list.add(new Hop(edge.type(), stopAt(edge.far().text()))));
+      stop.list = list;
+      stop.asked = true;
+      stop.bytes = bytes;
       heldBytes += bytes;
     }
   }
 
-  private static long bytesOf(SplitId id, Optional<List<Edge>> list) {
-    // Each edge will become a record, whose key has the entity's id too.
-    long each = OBJECT_BYTES + (long) Pages.TEXT_GROWTH * id.stem().length();
-    long bytes = each;
-    for (Edge edge : list.orElse(List.of())) {
-      bytes +=
-          each + (long) Pages.TEXT_GROWTH * (edge.type().length() + edge.far().stem().length());
+  private Stop stopAt(String id) {
+    Stop stop = stops.get(id);
+    if (stop == null) {
+      stop = new Stop(id);
+      stop.reached = progress.hasReached(id);
+      if (!stop.reached) {
+        stops.put(id, stop);
+      }
     }
-    return bytes;
+    return stop;
   }
 }

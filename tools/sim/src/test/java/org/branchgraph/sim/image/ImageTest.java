@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Pass;
+import org.branchgraph.api.Traverse;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.image.ImageCalls;
 import org.branchgraph.core.image.ImageLayout;
@@ -104,6 +105,33 @@ class ImageTest {
           ImageLayout repaired = awaitEntities(river, other, 0);
           assertThat(repaired.getImage()).isEqualTo(second.getImage());
           assertThat(entitiesIn(river, repaired)).isEqualTo(River.REACHES + 3);
+        });
+  }
+
+  @Test
+  void aDeepWalkTakesFewRoundTripsOnMainAndFarFromItsFork() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR);
+          SimBranch fork = imagedFork(river);
+          fork.write(river::change);
+          SimBranch nested = fork.fork("nested");
+          int oneWayMillis = 5;
+          world.network().tap((from, to, frame) -> oneWayMillis);
+          Traverse.Builder path =
+              River.whole(true).setStart(River.id(River.REACHES - 1)).setType("feeds");
+          for (SimBranch branch : List.of(river.main, fork, nested)) {
+            SimBranch far = river.cluster.client(river.nodeWithout(fork)).branch(branch);
+            long fewest = Long.MAX_VALUE;
+            // A lane hears of the image only after it has walked.
+            for (int walks = 0; walks < 10; walks++) {
+              long began = world.millis();
+              assertThat(far.weak().traverse(path.clone())).hasSize(79);
+              fewest = Math.min(fewest, (world.millis() - began) / (2 * oneWayMillis));
+            }
+            assertThat(fewest).as("round trips in %s", branch).isLessThan(20);
+          }
         });
   }
 

@@ -144,6 +144,14 @@ final class River {
     return List.copyOf(changed);
   }
 
+  SimNode nodeWithout(SimBranch fork) {
+    List<String> replicas = cluster.shardOf(fork, LAKE).getReplicasList();
+    return cluster.nodes().stream()
+        .filter(node -> !replicas.contains(node.name()))
+        .findAny()
+        .orElseThrow();
+  }
+
   SimNode leaderOf(SimBranch fork) {
     return cluster.leaderOf(cluster.shardOf(fork, LAKE).getId());
   }
