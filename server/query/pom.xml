@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
-      <artifactId>branchgraph-gateway</artifactId>
+      <artifactId>branchgraph-image</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.re2j</groupId>
@@ -26,4 +26,24 @@
       <artifactId>cypher-v25-antlr-parser</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../../api/src/main/proto</importPath>
+            <importPath>${project.basedir}/../cluster/src/main/proto</importPath>
+            <importPath>${project.basedir}/../gateway/src/main/proto</importPath>
+            <importPath>${project.basedir}/../history/src/main/proto</importPath>
+            <importPath>${project.basedir}/../model/src/main/proto</importPath>
+            <importPath>${project.basedir}/../runtime/src/main/proto</importPath>
+            <importPath>${project.basedir}/../shard/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

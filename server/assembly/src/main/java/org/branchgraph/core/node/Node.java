@@ -1,5 +1,8 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.query.push.FragmentService;
+import org.branchgraph.core.query.push.Sites;
+import org.branchgraph.core.query.push.TableCache;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -57,6 +60,7 @@ public final class Node {
   private final HeapBudget heap;
   private final RecentUsers recentUsers = new RecentUsers();
   private final IndexMemory indexMemory;
+private final TableCache tables;
   private final InheritedCache cache;
   private final Images images;
   private final TokenCopy tokenCopy;
@@ -70,7 +74,8 @@ public final class Node {
     heap = host.heap();
     indexMemory = new IndexMemory(heap);
     control = host.lanes().getFirst();
-    exchange = new Exchange(host.network(), host.lanes());
+    tables = new TableCache(heap, control);
+exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
     catalog = new CatalogService(rpc, host.store(), settings.seeds());
     tokenCopy = new TokenCopy(rpc, catalog, host.replication()::mayBeOld);
@@ -102,7 +107,8 @@ public final class Node {
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access, peers);
-    Gateway gateway =
+    Sites sites = new Sites(router, heap.heapBytes());
+Gateway gateway =
         new Gateway(
             rpc,
             access,
@@ -111,14 +117,15 @@ public final class Node {
             cache,
             heap,
             recentUsers,
-            open -> new Cypher(open, router, heap.heapBytes()));
+            open -> new Cypher(open, router, sites, heap.heapBytes()));
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
     images.install(gateway, services.replicas());
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
-    Revocations revocations = new Revocations(access);
+    FragmentService.serve(gateway, services.replicas(), tables);
+Revocations revocations = new Revocations(access);
     catalog.watch(List.of(Table.TOKENS), revocations::forget);
     services
         .replicas()

@@ -106,7 +106,7 @@ public final class Rescues {
     }
   }
 
-  private static Stream<String> namedBy(Plan.Step step) {
+  static Stream<String> namedBy(Plan.Step step) {
     return switch (step) {
       case Plan.UserEdit(Edit edit) ->
           Stream.of(Anchors.of(edit), edit.getLink().getTarget(), edit.getUnlink().getTarget())

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query;
 
+import org.branchgraph.core.query.push.Sites;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +17,13 @@ public final class Cypher implements QueryEngine {
 
   private final Host host;
   private final Router router;
+private final Sites sites;
   private final long heapBytes;
   private final Map<Long, OpenQuery> unfinished = new HashMap<>();
   private long lastCursor;
 
-  public Cypher(Host host, Router router, long heapBytes) {
+  public Cypher(Host host, Router router, Sites sites, long heapBytes) {
+this.sites = sites;
     this.router = router;
     this.heapBytes = heapBytes;
     this.host = host;
@@ -55,7 +58,7 @@ public final class Cypher implements QueryEngine {
               + UNFINISHED_MAX
               + " unfinished results; read or close them, or add a LIMIT");
     }
-    unfinished.put(cursor, new OpenQuery(host, router, heapBytes, editsSeen));
+    unfinished.put(cursor, new OpenQuery(host, router, sites, heapBytes, editsSeen));
     return open(cursor)
         .start(
             request.getQuery(),

@@ -1,5 +1,7 @@
 package org.branchgraph.core.query;
 
+import org.branchgraph.core.query.push.RemoteSnapshot;
+import org.branchgraph.core.query.push.Sites;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -57,6 +59,7 @@ final class OpenQuery {
   private final Environment environment;
   private final Data data;
   private final IndexReader indexReader;
+private final RemoteSnapshot remote;
 
   /** The result of a query that has written, which is made whole before its edits count. */
   private final Deque<Page> ready = new ArrayDeque<>();
@@ -66,7 +69,7 @@ final class OpenQuery {
   private boolean running;
   private boolean exhausted;
 
-  OpenQuery(QueryEngine.Host host, Router router, long heapBytes, int editsSeen) {
+  OpenQuery(QueryEngine.Host host, Router router, Sites sites, long heapBytes, int editsSeen) {
     this.host = host;
     this.editsSeen = editsSeen;
     transaction = host.transaction();
@@ -77,7 +80,8 @@ final class OpenQuery {
             bytes -> QueryError.checking(() -> account.keep(bytes)));
     RandomGenerator random = transaction.deadline().lane().random();
     indexReader = new IndexReader(transaction, router, heapBytes, meter);
-    StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
+    remote = new RemoteSnapshot(transaction, host.reader(), sites, meter);
+StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
     environment =
         new Environment(new EditedGraph(stored, meter, random), meter, random, new Regexes());
     data = new Data(environment.graph(), meter);
@@ -158,7 +162,7 @@ final class OpenQuery {
       Clause clause = Iterables.find(Iterables.concat(statement.query().parts()), Clause::writes);
       throw clause.at().error("this query may only read");
     }
-    return new Planned(new Execution(statement, parameters, indexes, environment), writes);
+    return new Planned(new Execution(statement, parameters, indexes, environment, remote), writes);
   }
 
   /** A worker would report the error as a bug. */
@@ -218,6 +222,7 @@ final class OpenQuery {
   }
 
   void close() {
-    account.close();
+    remote.close();
+account.close();
   }
 }

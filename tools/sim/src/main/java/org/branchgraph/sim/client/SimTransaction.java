@@ -150,7 +150,10 @@ public final class SimTransaction implements Edits {
    * All rows of a query that returns no maps, entities, links or paths. An error leaves it open.
    */
   public List<List<Object>> query(String text) {
-    Query.Builder query = Query.newBuilder().setText(text);
+    return query(Query.newBuilder().setText(text));
+}
+
+public List<List<Object>> query(Query.Builder query) {
     QueryPage page = queryPage(query);
     int columns = page.getColumnsCount();
     List<Datum> data = new ArrayList<>(page.getValuesList());

@@ -56,20 +56,24 @@ public final class BatchReader {
     return pages.subList(0, read);
   }
 
-  /** Lists the entities of a type, or all. */
-  public Scan scan(@Nullable String type) {
-    return new Scan(type);
-  }
+  /** Whether a {@link #scan} for the type would leap over the other entities. */
+public boolean isRare(String type) {
+return TypeSearch.isRare(transaction, Spans.all(), type);
+}
 
-  /** A listing of entities that is under way. */
+/** Lists the entities of a type, or all, within a range of hashes. */
+public Scan scan(@Nullable String type, Span span) {
+return new Scan(type, span);
+}
+
+/** A listing of entities that is under way. */
   public final class Scan {
     private final @Nullable String type;
     private final Deque<String> toRead = new ArrayDeque<>();
-    private @Nullable Span rest = Spans.all();
+    private @Nullable Span rest;
     private @Nullable Boolean rare;
 
-    private Scan(@Nullable String type) {
-      this.type = type;
+    private Scan(@Nullable String type, Span span) { this.type = type; rest = span;
     }
 
     public boolean isDone() {

@@ -130,14 +130,20 @@ public final class StrongSnapshot implements Snapshot {
     return pages;
   }
 
-  /** Counts a search of an index as read, and stops the stamp where it holds for all shards. */
-  public void noteSearch(PropSearch search, Deadline deadline) {
-    if (!fresh) {
+  /** Stops the stamp where it holds for all shards. */
+public void freeze(Deadline deadline) {
+if (!fresh) {
       moveTo(views.latest(layers.branch(), deadline).stamp(), deadline);
       fresh = true;
     }
     frozen = true;
-    searches = searches == null ? new Searches() : searches;
+    }
+
+public void noteAllRead() { read.add(Spans.all()); }
+
+/** Counts a search of an index as read. */
+public void noteSearch(PropSearch search) {
+searches = searches == null ? new Searches() : searches;
     searches.add(search);
   }
 

@@ -32,8 +32,16 @@ public final class Aggregates {
     Object result(Meter meter);
   }
 
-  /**
-   * @param ignoresRepeats whether a value counts the same however often it comes
+  /** One that can begin on other nodes. */
+public interface Mergeable extends Accumulator {
+List<Object> state();
+
+/** Takes in the state of another of its kind. */
+void merge(List<?> state, Memory memory, Meter meter);
+}
+
+/**
+ * @param ignoresRepeats whether a value counts the same however often it comes
    */
   public record Definition(
       Signature signature, boolean ignoresRepeats, Supplier<Accumulator> start) {}
@@ -42,11 +50,11 @@ public final class Aggregates {
 
   static {
     define("count", Type.INTEGER, List.of(ANY), false, Count::new);
-    define("sum", Type.ANY, List.of(NUMBER), false, Sum::new);
+    define("sum", Type.ANY, List.of(NUMBER), false, () -> new Sum(false));
     define("min", Type.ANY, List.of(ANY), true, () -> new Extreme(-1));
     define("max", Type.ANY, List.of(ANY), true, () -> new Extreme(1));
     define("collect", Type.LIST, List.of(ANY), false, Collect::new);
-    define("avg", Type.FLOAT, List.of(NUMBER), false, Mean::new);
+    define("avg", Type.FLOAT, List.of(NUMBER), false, () -> new Sum(true));
     define("stDev", Type.FLOAT, List.of(NUMBER), false, () -> new Deviation(true));
     define("stDevP", Type.FLOAT, List.of(NUMBER), false, () -> new Deviation(false));
     define(
@@ -75,7 +83,15 @@ public final class Aggregates {
     return Invariants.present(ALL.get(call.name()), "an aggregate");
   }
 
-  /** The different aggregates within these expressions. */
+  public static boolean merges(Expr.Call call) {
+return !call.distinct() && of(call).start().get() instanceof Mergeable;
+}
+
+public static boolean ignoresRepeats(Expr.Call call) {
+return call.distinct() || of(call).ignoresRepeats();
+}
+
+/** The different aggregates within these expressions. */
   public static List<Expr.Call> in(List<Expr> exprs) {
     Set<Expr.Call> found = new LinkedHashSet<>();
     for (Expr expr : exprs) {
@@ -84,71 +100,89 @@ public final class Aggregates {
     return List.copyOf(found);
   }
 
-  private static final class Count implements Accumulator {
-    private long count;
+  /** {@code count}. */
+public static final class Count implements Mergeable {
+private long count;
 
-    @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
-      count++;
-    }
+@Override
+public void add(List<Object> arguments, Memory memory, Meter meter) { addOne(); }
 
-    @Override
-    public Object result(Meter meter) {
-      return count;
-    }
-  }
+public void addOne() { count++; }
 
-  /** Exact as long as it meets only integers. */
-  private static final class Sum implements Accumulator {
-    private long whole;
-    private long overflows;
-    private double real;
-    private boolean hasReal;
+@Override
+public List<Object> state() { return List.of(count); }
 
-    @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
-      if (arguments.getFirst() instanceof Long more) {
-        long sum = whole + more;
-        overflows += ((whole ^ sum) & (more ^ sum)) < 0 ? Long.signum(more) : 0;
-        whole = sum;
-      } else {
-        real += (Double) arguments.getFirst();
-        hasReal = true;
-      }
-    }
+@Override
+public void merge(List<?> state, Memory memory, Meter meter) { count += (Long) state.getFirst(); }
 
-    double asReal() {
-      return real + whole + overflows * 0x1p64;
-    }
+@Override
+public Object result(Meter meter) { return count; }
+}
 
-    @Override
-    public Object result(Meter meter) {
-      if (hasReal) {
-        return asReal();
-      } else if (overflows != 0) {
-        throw new QueryError("the result of 'sum' does not fit in 64 bits");
-      }
-      return whole;
-    }
-  }
+/**
+ * {@code sum} and {@code avg}. It is exact for integers. For floats it keeps what rounding has lost, so
+ * that the result hardly ever depends on their order.
+ */
+public static final class Sum implements Mergeable {
+private final boolean averages;
+private long integers;
+private long whole;
+private long overflows;
+private long floats;
+private double real;
+private double lost;
 
-  private static final class Mean implements Accumulator {
-    private final Sum sum = new Sum();
-    private long count;
+private Sum(boolean averages) { this.averages = averages; }
 
-    @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
-      sum.add(arguments, memory, meter);
-      count++;
-    }
+@Override
+public void add(List<Object> arguments, Memory memory, Meter meter) {
+if (arguments.getFirst() instanceof Long more) { addInteger(more); } else { addFloat((Double) arguments.getFirst()); }
+}
 
-    @Override
-    public Object result(Meter meter) {
-      return count == 0 ? NULL : sum.asReal() / count;
-    }
-  }
+public void addInteger(long more) {
+long sum = whole + more;
+overflows += ((whole ^ sum) & (more ^ sum)) < 0 ? Long.signum(more) : 0;
+whole = sum;
+integers++;
+}
 
-  private static final class Deviation implements Accumulator {
+/** Knuth's two-sum. */
+public void addFloat(double more) {
+double sum = real + more;
+double taken = sum - real;
+lost += (real - (sum - taken)) + (more - taken);
+real = sum;
+floats++;
+}
+
+@Override
+public List<Object> state() { return List.of(integers, whole, overflows, floats, real, lost); }
+
+@Override
+public void merge(List<?> state, Memory memory, Meter meter) {
+integers += (Long) state.get(0) - 1;
+addInteger((Long) state.get(1));
+overflows += (Long) state.get(2);
+floats += (Long) state.get(3) - 1;
+addFloat((Double) state.get(4));
+lost += (Double) state.get(5);
+}
+
+@Override
+public Object result(Meter meter) {
+double all = real + (Double.isFinite(lost) ? lost : 0) + whole + overflows * 0x1p64;
+if (averages) {
+return integers + floats == 0 ? NULL : all / (integers + floats);
+} else if (floats > 0) {
+return all;
+} else if (overflows != 0) {
+throw new QueryError("the result of 'sum' does not fit in 64 bits");
+}
+return whole;
+}
+}
+
+private static final class Deviation implements Accumulator {
     private final StatsAccumulator statistics = new StatsAccumulator();
     private final boolean ofSample;
 
@@ -171,14 +205,26 @@ public final class Aggregates {
     }
   }
 
-  private static final class Extreme implements Accumulator {
+  /** {@code min} and {@code max}. */
+public static final class Extreme implements Mergeable {
     private final int sign;
     private Object best = NULL;
     private long bytes;
 
-    Extreme(int sign) {
-      this.sign = sign;
-    }
+    private Extreme(int sign) { this.sign = sign; }
+
+/** Whether it is certain that this number would change nothing. */
+public boolean beats(double number) {
+return best instanceof Number own && sign * own.doubleValue() > sign * number;
+}
+
+@Override
+public List<Object> state() { return List.of(best); }
+
+@Override
+public void merge(List<?> state, Memory memory, Meter meter) {
+if (state.getFirst() != NULL) { add(List.of(state.getFirst()), memory, meter); }
+}
 
     @Override
     public void add(List<Object> arguments, Memory memory, Meter meter) {

@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.graph;
 
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -68,14 +70,22 @@ public final class EditedGraph implements Graph {
   }
 
   @Override
-  public Iterator<Node> scan(@Nullable String type) {
-    Iterator<Node> added = Iterators.filter(newlyTyped.iterator(), node -> hasType(node, type));
-    return shown(
-        Iterators.concat(
-            Iterators.filter(stored.scan(type), node -> !newlyTyped.contains(node)), added));
-  }
+  public Iterator<Node> scan(@Nullable String type, Span span) {
+    Iterator<Node> added = Iterators.filter(newlyTyped.iterator(), node -> hasType(node, type) && Spans.contains(span, Keys.header(node.id())));
+return shown(Iterators.concat(Iterators.filter(stored.scan(type, span), node -> !newlyTyped.contains(node)), added));
+}
 
-  @Override
+/** Those of the nodes that a scan would list. */
+public Iterator<Node> scanAmong(@Nullable String type, List<Node> some) {
+return shown(Iterators.filter(existing(some), node -> type == null || type.equals(existing(node).type())));
+}
+
+/** Whether the query has written nothing so far. */
+public boolean isUnchanged() {
+return nodes.isEmpty() && links.isEmpty();
+}
+
+@Override
   public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
     Set<Node> own = new LinkedHashSet<>(writtenTo(prop).get(value));
     meter.tick(own.size());
@@ -86,15 +96,14 @@ public final class EditedGraph implements Graph {
   }
 
   @Override
-  public Iterator<Node> indexed(@Nullable String type, List<Criterion> criteria, Memory memory) {
-    if (criteria.isEmpty()) {
-      return scan(type);
-    }
+  public @Nullable Iterator<Node> indexed( List<Criterion> criteria, Memory memory) {
+    Iterator<Node> named = stored.indexed(criteria, memory);
+if (named == null) { return null; }
     Set<Node> own = new LinkedHashSet<>(retyped);
     criteria.forEach(criterion -> own.addAll(writtenFor(criterion)));
     meter.tick(own.size());
     Iterator<Node> others =
-        Iterators.filter(stored.indexed(type, criteria, memory), node -> !own.contains(node));
+        Iterators.filter(named, node -> !own.contains(node));
     return shown(Iterators.concat(others, own.iterator()));
   }
 
@@ -174,7 +183,7 @@ public final class EditedGraph implements Graph {
 
   @Override
   public Iterator<Relationship> links(Side side) {
-    if (nodes.isEmpty() && links.isEmpty()) {
+    if (isUnchanged()) {
       return stored.links(side);
     }
     Set<Relationship> own = newLinks.get(side.node());

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.graph;
 
+import org.branchgraph.core.graph.Span;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.Collection;
@@ -52,8 +53,8 @@ public interface Graph {
     Map<String, Object> props();
   }
 
-  /** The nodes of a type, or all. */
-  Iterator<Node> scan(@Nullable String type);
+  /** The nodes of a type, or all, within a range of hashes. */
+Iterator<Node> scan(@Nullable String type, Span span);
 
   /**
    * Each once, at least those nodes of {@link #scan} whose prop equals the value. The caller tests
@@ -62,11 +63,11 @@ public interface Graph {
   Iterator<Node> candidates(@Nullable String type, String prop, Object value);
 
   /**
-   * The same for those that satisfy all the criteria, whose props have indexes.
+   * The same for those that satisfy all the criteria, whose props have indexes. Null if the indexes cannot tell, or name too many.
    *
    * @param memory pays for what is needed until the listing ends
    */
-  Iterator<Node> indexed(@Nullable String type, List<Criterion> criteria, Memory memory);
+  @Nullable Iterator<Node> indexed( List<Criterion> criteria, Memory memory);
 
   /** For {@link #indexed}, where the prop is to equal one of the values. */
   void fetchIndexed(String prop, List<Object> values);

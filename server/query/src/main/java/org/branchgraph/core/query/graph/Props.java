@@ -25,7 +25,11 @@ public final class Props {
 
   private Props() {}
 
-  static Object decode(ByteString encoded, Meter meter) {
+  public static boolean isScalar(Object value) {
+return SCALARS.contains(Kind.of(value));
+}
+
+public static Object decode(ByteString encoded, Meter meter) {
     meter.allocateChars(encoded.size());
     return decode(PackedLists.decode(encoded), meter);
   }
@@ -60,7 +64,7 @@ public final class Props {
     for (Object item :
         value instanceof List<?> list ? list : value == NULL ? List.of() : List.of(value)) {
       meter.tick(1);
-      if (!SCALARS.contains(Kind.of(item))) {
+      if (!isScalar(item)) {
         String what = (value instanceof List ? "a list that holds " : "") + Kind.of(item).noun();
         throw new QueryError(
             "the prop "

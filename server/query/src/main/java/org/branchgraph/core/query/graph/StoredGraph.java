@@ -63,11 +63,11 @@ public final class StoredGraph implements Graph {
   }
 
   @Override
-  public Iterator<Node> scan(@Nullable String type) {
+  public Iterator<Node> scan(@Nullable String type, Span span) {
     if (type != null && !Limits.fitsName(type)) {
       return Collections.emptyIterator();
     }
-    BatchReader.Scan scan = reader.scan(type);
+    BatchReader.Scan scan = reader.scan(type, span);
     return new AbstractIterator<>() {
       private Iterator<Page> entities = Collections.emptyIterator();
 
@@ -94,12 +94,12 @@ public final class StoredGraph implements Graph {
   public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
     Search search = new Search(type, prop);
     if (searched.add(search)) {
-      return scan(type);
+      return scan(type, Spans.all());
     }
     PropTable table = tables.get(search);
     if (table == null) {
       table = new PropTable(meter);
-      for (Iterator<Node> nodes = scan(type); nodes.hasNext(); ) {
+      for (Iterator<Node> nodes = scan(type, Spans.all()); nodes.hasNext(); ) {
         Node node = nodes.next();
         long mark = meter.scratch().bytes();
         table.add(Invariants.present(body(node), "a scanned entity").prop(prop), node);
@@ -111,19 +111,12 @@ public final class StoredGraph implements Graph {
   }
 
   @Override
-  public Iterator<Node> indexed(@Nullable String type, List<Criterion> criteria, Memory memory) {
+  public @Nullable Iterator<Node> indexed( List<Criterion> criteria, Memory memory) {
     List<String> ids = index.find(criteria, memory);
-    if (ids != null) {
-      return existing(Lists.transform(ids, Node::new));
-    }
-    return criteria.stream()
-        .filter(each -> each.relation() == Criterion.Relation.EQUAL)
-        .findFirst()
-        .map(each -> candidates(type, each.prop(), each.value()))
-        .orElseGet(() -> scan(type));
-  }
+    return ids == null ? null : existing(Lists.transform(ids, Node::new));
+}
 
-  @Override
+@Override
   public void fetchIndexed(String prop, List<Object> values) {
     fetchBodies(Lists.transform(index.fetch(prop, values), Node::new));
   }

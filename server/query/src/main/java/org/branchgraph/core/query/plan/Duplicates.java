@@ -31,7 +31,7 @@ final class Duplicates {
             return false;
           } else if (it.distinct() || !aggregates.isEmpty()) {
             return aggregates.stream()
-                .allMatch(call -> call.distinct() || Aggregates.of(call).ignoresRepeats());
+                .allMatch(Aggregates::ignoresRepeats);
           } else if (it.skip() != null || it.limit() != null || Functions.varies(it.where())) {
             return false;
           }

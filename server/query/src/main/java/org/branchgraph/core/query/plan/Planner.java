@@ -270,7 +270,7 @@ public final class Planner {
     pipeline.apply(matched.finish(found), created.finish(found), true);
   }
 
-  static List<Expr> variables(List<String> names) {
+  public static List<Expr> variables(List<String> names) {
     return names.stream().<Expr>map(name -> new Expr.Variable(name, Position.START)).toList();
   }
 }

@@ -1,5 +1,15 @@
 package org.branchgraph.core.query.run;
 
+import java.util.Collections;
+import org.branchgraph.core.query.plan.Leaves;
+import org.branchgraph.core.query.graph.NoGraph;
+import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.query.function.Regexes;
+import java.util.SplittableRandom;
+import org.branchgraph.core.query.plan.Step;
+import java.util.IdentityHashMap;
+
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.function.Environment;
@@ -16,15 +26,40 @@ final class Context {
   private final Environment environment;
   private final Map<String, Object> parameters;
   private final Indexes indexes;
-  private int steps;
+  private final @Nullable Remote remote;
+private final boolean writes;
+private int steps;
 
-  Context(Environment environment, Map<String, Object> parameters, Indexes indexes) {
-    this.indexes = indexes;
-    this.environment = environment;
-    this.parameters = parameters;
-  }
+/** Of each aggregation that is taking its rows. Fragments add their totals to them. */
+final IdentityHashMap<Step.Aggregate, Groups> openGroups = new IdentityHashMap<>();
 
-  Environment environment() {
+Context(Environment environment, Map<String, Object> parameters, Indexes indexes, @Nullable Remote remote, boolean writes) {
+this.indexes = indexes;
+this.environment = environment;
+this.parameters = parameters;
+this.remote = remote;
+this.writes = writes;
+}
+
+/** For a fragment, which has no parameters or subqueries, and nothing random. */
+static Context detached(Meter meter) {
+RandomGenerator unused = new SplittableRandom(0);
+EditedGraph graph = new EditedGraph(new NoGraph(), meter, unused);
+return new Context(new Environment(graph, meter, unused, new Regexes()), Map.of(), new Indexes(Collections.emptySortedMap()), null, false);
+}
+
+Remote remote() { return Invariants.present(remote, "a transaction"); }
+
+boolean writes() { return writes; }
+
+Map<String, Object> parameters() { return parameters; }
+
+/** The leaves in these rows of the variables that are kept. A write could make them outdated. */
+List<Expr> leavesToCarry(Layout layout, List<Expr> kept) {
+return writes ? List.of() : layout.computed().stream().filter(each -> Leaves.subjectOf(each) != null && kept.containsAll(each.children())).toList();
+}
+
+Environment environment() {
     return environment;
   }
 

@@ -23,10 +23,11 @@ public final class Execution {
       Statement statement,
       Map<String, Object> parameters,
       Indexes indexes,
-      Environment environment) {
+      Environment environment, Remote remote) {
     mode = statement.mode();
     plan = Planner.plan(statement.query(), indexes);
-    program = new Program(plan, Layout.EMPTY, new Context(environment, parameters, indexes));
+    var context = new Context(environment, parameters, indexes, remote, statement.query().writes());
+program = new Program(plan, Layout.EMPTY, context);
     meter = environment.meter();
   }
 

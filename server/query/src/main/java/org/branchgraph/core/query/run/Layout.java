@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.Collections;
@@ -98,7 +99,18 @@ final class Layout {
     return names;
   }
 
-  Layout with(String... variables) {
+  /** The expressions other than variables that {@link #find} finds. */
+List<Expr> computed() {
+List<Expr> found = new ArrayList<>();
+for (Column column = last; hasComputed && column != null; column = column.previous()) {
+if (!(column.content() instanceof Expr.Variable) && find(column.content()) == column.slot()) {
+found.add(column.content());
+}
+}
+return found;
+}
+
+Layout with(String... variables) {
     return with(List.of(variables));
   }
 
@@ -110,7 +122,7 @@ final class Layout {
   }
 
   Layout withComputed(List<? extends Expr> exprs) {
-    return new Layout(append(exprs, false), true, firstOfScope);
+    return new Layout(append(exprs, false), hasComputed || !exprs.isEmpty(), firstOfScope);
   }
 
   private @Nullable Column append(List<? extends Expr> contents, boolean rebinds) {

@@ -20,66 +20,8 @@ import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
 
-/** The operators that find nodes, and that follow one link. */
+/** The operators that find nodes by their ids, and that follow one link. */
 record Matching(Context context, Layout input) {
-  Operator scan(Step.Scan scan) {
-    return nodes(scan.node(), Prefetch.NONE, (_, _) -> context.graph().scan(scan.type()));
-  }
-
-  Operator search(Step.Search search) {
-    Formula wanted = context.compile(search.value(), input);
-    return nodes(
-        search.node(),
-        wanted,
-        (row, memory) -> {
-          Object value = wanted.keptIn(memory, row);
-          return value == NULL
-              ? Collections.emptyIterator()
-              : context.graph().candidates(search.type(), search.prop(), value);
-        });
-  }
-
-  Operator indexSeek(Step.IndexSeek seek) {
-    List<Formula> values =
-        context.compile(Lists.transform(seek.bounds(), Step.Bound::value), input);
-    Prefetch ofValues = Prefetch.all(values);
-    return nodes(
-        seek.node(),
-        rows -> {
-          ofValues.forRows(rows);
-          prefetchEqual(seek.bounds().getFirst(), values.getFirst(), rows);
-        },
-        (row, memory) -> {
-          List<Criterion> criteria = new ArrayList<>();
-          for (int i = 0; i < values.size(); i++) {
-            Step.Bound bound = seek.bounds().get(i);
-            unlessWrong(values.get(i), row, memory)
-                .ifPresent(
-                    value -> criteria.add(new Criterion(bound.prop(), bound.relation(), value)));
-          }
-          return context.graph().indexed(seek.type(), criteria, memory);
-        });
-  }
-
-  /** The filter reports the error, if a scan would have come to it. */
-  private static Optional<Object> unlessWrong(Formula value, Object[] row, Memory memory) {
-    try {
-      return Optional.of(value.keptIn(memory, row));
-    } catch (QueryError error) {
-      return Optional.empty();
-    }
-  }
-
-  private void prefetchEqual(Step.Bound bound, Formula value, List<Object[]> rows) {
-    if (rows.size() > 1 && bound.relation() == Criterion.Relation.EQUAL) {
-      Memory memory = context.meter().memory().part();
-      List<Object> values =
-          rows.stream().flatMap(row -> unlessWrong(value, row, memory).stream()).toList();
-      context.graph().fetchIndexed(bound.prop(), values);
-      memory.clear();
-    }
-  }
-
   Operator seek(Step.Seek seek) {
     Formula ids = context.compile(seek.ids(), input);
     Graph graph = context.graph();

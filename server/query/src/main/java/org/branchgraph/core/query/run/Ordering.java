@@ -16,7 +16,7 @@ import org.branchgraph.core.query.value.Meter;
 
 /** The operators that sort rows, and that keep only the first. */
 record Ordering(Context context, Layout input) {
-  private record Entry(Object[] keys, Object[] row, long bytes) {}
+  
 
   Operator order(Step.Order order) {
     List<Formula> keys =
@@ -36,67 +36,32 @@ record Ordering(Context context, Layout input) {
                   : new Buffered(
                       () ->
                           Lists.transform(
-                              sort(rows, keys, comparator(order.keys()), to, memory.part()),
-                              Entry::row));
+                              sort(rows, keys, order.keys(), to, memory.part()),
+                              Ranking.Entry::row));
           return new Slice(sorted, from, to, order.afterWrites());
         });
   }
 
-  private static long count(Formula formula, String keyword) {
+  static long count(Formula formula, String keyword) {
     if (formula.on(new Object[0], Signature.INTEGER, keyword) instanceof Long count && count >= 0) {
       return count;
     }
     throw formula.at().error(keyword + " takes an integer that is not negative");
   }
 
-  private Comparator<Entry> comparator(List<Clause.SortKey> keys) {
-    return (left, right) -> {
-      for (int i = 0; i < keys.size(); i++) {
-        int sign = Comparisons.order(left.keys()[i], right.keys()[i], context.meter());
-        if (sign != 0) {
-          return keys.get(i).descending() ? -sign : sign;
-        }
-      }
-      return 0;
-    };
-  }
+  private List<Ranking.Entry> sort(Rows rows, List<Formula> keys, List<Clause.SortKey> order, long wanted, Memory memory) {
+Ranking ranking = new Ranking(order, keys, wanted, memory, context.meter());
+for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
+Prefetch.all(keys).forRows(batch);
+batch.forEach(ranking::add);
+}
+return ranking.finish();
+}
 
-  /** Stable. It holds about twice as many rows as are wanted, and one batch. */
-  private List<Entry> sort(
-      Rows rows, List<Formula> keys, Comparator<Entry> order, long wanted, Memory memory) {
-    List<Entry> entries = new ArrayList<>();
-    Entry worstKept = null;
-    for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
-      Prefetch.all(keys).forRows(batch);
-      for (Object[] row : batch) {
-        long before = memory.bytes();
-        Object[] values = Formula.keptIn(memory, row, keys);
-        if (worstKept != null && order.compare(new Entry(values, row, 0), worstKept) >= 0) {
-          memory.shrinkTo(before);
-          continue;
-        }
-        // Without a limit no row leaves, so each may share with the one before it.
-        Object[] previous =
-            wanted < Long.MAX_VALUE || entries.isEmpty() ? new Object[0] : entries.getLast().row();
-        memory.add(Meter.ENTRY_BYTES + Buffered.weigh(row, previous, context.meter()));
-        entries.add(new Entry(values, row, memory.bytes() - before));
-      }
-      if (entries.size() / 2 > wanted) {
-        entries.sort(order);
-        while (entries.size() > wanted) {
-          memory.add(-entries.removeLast().bytes());
-        }
-        worstKept = entries.isEmpty() ? null : entries.getLast();
-      }
-    }
-    entries.sort(order);
-    return entries;
-  }
-
-  /** All of its rows have the same ends. */
+/** All of its rows have the same ends. */
   Operator shortest(Step.Shortest shortest) {
     List<Formula> length = List.of(context.compile(shortest.length(), input));
-    Comparator<Entry> order = comparator(List.of(new Clause.SortKey(shortest.length(), false)));
+    List<Clause.SortKey> order = List.of(new Clause.SortKey(shortest.length(), false));
     long wanted = shortest.groups() ? Long.MAX_VALUE : shortest.count();
     return new Operator(
         input,
@@ -106,7 +71,7 @@ record Ordering(Context context, Layout input) {
                 () -> {
                   List<Object[]> kept = new ArrayList<>();
                   Set<Object> lengths = new HashSet<>();
-                  for (Entry entry : sort(rows, length, order, wanted, memory.part())) {
+                  for (Ranking.Entry entry : sort(rows, length, order, wanted, memory.part())) {
                     lengths.add(entry.keys()[0]);
                     if (kept.size() < wanted && lengths.size() <= shortest.count()) {
                       kept.add(entry.row());

@@ -1,5 +1,8 @@
 package org.branchgraph.core.query.run;
 
+import org.branchgraph.core.query.syntax.Expr;
+import com.google.common.primitives.Ints;
+import org.branchgraph.core.query.plan.Planner;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterators;
@@ -44,7 +47,8 @@ final class Program {
     for (Step step : plan.steps()) {
       context.countStep();
       Line line = new Line(step);
-      Operator operator = operator(step, layout, line);
+      List<Step> later = plan.steps().subList(operators.size() + 1, plan.steps().size());
+Operator operator = operator(step, new Plan(later, plan.columns()), layout, line);
       if (layout == argument) {
         onArguments.add(operator.prefetch());
       }
@@ -85,11 +89,11 @@ final class Program {
     return rows;
   }
 
-  private Operator operator(Step step, Layout input, Line line) {
+  private Operator operator(Step step, Plan rest, Layout input, Line line) {
     return switch (step) {
-      case Step.Scan it -> new Matching(context, input).scan(it);
-      case Step.IndexSeek it -> new Matching(context, input).indexSeek(it);
-      case Step.Search it -> new Matching(context, input).search(it);
+      case Step.Scan it -> new Scanning(context, input, it.node(), it.type(), rest).scan();
+      case Step.IndexSeek it -> new Scanning(context, input, it.node(), it.type(), rest).indexSeek(it);
+      case Step.Search it -> new Scanning(context, input, it.node(), it.type(), rest).search(it);
       case Step.Seek it -> new Matching(context, input).seek(it);
       case Step.Expand it -> new Matching(context, input).expand(it);
       case Step.Repeat it -> new Repeating(it, context, input).operator();
@@ -128,9 +132,9 @@ final class Program {
   }
 
   private Operator keep(List<String> variables, Layout input) {
-    int[] slots = input.slots(variables);
-    return new Operator(
-        argument.with(variables), Prefetch.NONE, (rows, first, _) -> narrowed(rows, first, slots));
+    List<Expr> leaves = context.leavesToCarry(input, Planner.variables(variables));
+int[] slots = Ints.concat(input.slots(variables), leaves.stream().mapToInt(input::find).toArray());
+return new Operator(argument.with(variables).withComputed(leaves), Prefetch.NONE, (rows, first, _) -> narrowed(rows, first, slots));
   }
 
   private Rows narrowed(Rows rows, Object[] prefix, int[] slots) {

@@ -1,0 +1,48 @@
+package org.branchgraph.core.query.graph;
+
+import java.util.Collection;
+import java.util.Collections;
+import org.branchgraph.core.query.index.Criterion;
+import java.util.Iterator;
+import java.util.List;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Node;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.query.value.Relationship;
+import org.branchgraph.core.graph.Span;
+/** The graph of expressions that run apart from their transaction. No node ever reaches them. */
+public final class NoGraph implements Graph {
+  @Override
+  public Iterator<Node> scan(@Nullable String type, Span span) {
+    return Collections.emptyIterator();
+  }
+
+  @Override
+  public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
+    return Collections.emptyIterator();
+  }
+
+  @Override
+  public Iterator<Node> indexed(List<Criterion> criteria, Memory memory) {
+    return Collections.emptyIterator();
+  }
+
+  @Override
+  public void fetchIndexed(String prop, List<Object> values) {}
+
+  @Override
+  public void fetchBodies(Collection<Node> nodes) {}
+
+  @Override
+  public Graph.@Nullable Body body(Node node) {
+    return null;
+  }
+
+  @Override
+  public void fetchLinks(Collection<Graph.Side> sides) {}
+
+  @Override
+  public Iterator<Relationship> links(Graph.Side side) {
+    return Collections.emptyIterator();
+  }
+}

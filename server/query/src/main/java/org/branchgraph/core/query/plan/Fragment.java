@@ -1,0 +1,45 @@
+package org.branchgraph.core.query.plan;
+
+import com.google.common.collect.ImmutableSet;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+/**
+ * The part of a plan that looks at one node at a time, and so can run where the nodes are stored.
+ *
+ * @param leaves all that it reads of a node: see {@link Leaves}. The other expressions mention the
+ *     node only within these, and no other variable of the plan.
+ */
+public record Fragment(List<Expr> leaves, List<Expr> conditions, Ending ending) {
+  /** What is sent back of the nodes that pass the conditions. */
+  public sealed interface Ending {}
+
+  /** All of them. */
+  public record Each() implements Ending {}
+
+  /** Those that come first in this order. */
+  public record Top(List<Clause.SortKey> keys, Expr skip, Expr limit) implements Ending {}
+
+  /** One for each different combination of keys. */
+  public record Firsts(List<Expr> keys) implements Ending {}
+
+  /** No nodes, but the unfinished aggregates of each group. */
+  public record Totals(List<Expr> keys, List<Expr.Call> aggregates) implements Ending {}
+
+  public Fragment endingWith(Ending other) {
+    return new Fragment(leaves, conditions, other);
+  }
+
+  /** With one more condition, which reads only this leaf. */
+public Fragment requiring(Expr leaf, Expr condition) {
+return new Fragment(
+Stream.concat(leaves.stream(), Stream.of(leaf)).distinct().toList(),
+Stream.concat(Stream.of(condition), conditions.stream()).toList(), ending);
+}
+
+public Set<String> props() {
+return leaves.stream().flatMap(leaf -> Leaves.propOf(leaf).stream()).collect(ImmutableSet.toImmutableSet());
+}
+}

@@ -1,0 +1,220 @@
+package org.branchgraph.core.query.plan;
+
+import org.branchgraph.core.query.function.Aggregates;
+import java.util.ArrayList;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+import com.google.common.collect.Iterables;
+import org.branchgraph.core.query.syntax.Labels;
+import java.util.LinkedHashMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import org.branchgraph.core.query.syntax.Names;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.query.error.Position;
+import java.util.Set;
+/** Goes along the steps after a scan or walk, for as long as they concern only its node. */
+final class PushdownPlanner {
+  private static final Expr ZERO = new Expr.Literal(0L, Position.START);
+
+  private final String node;
+  private final Expr subject;
+  private final Plan rest;
+  private final List<Expr> conditions = new ArrayList<>();
+  private final List<Expr> otherConditions = new ArrayList<>();
+
+  /** The variables whose values follow from the node's leaves. */
+  private final Map<String, Expr> definitions = new LinkedHashMap<>();
+
+  private Fragment.Ending ending = new Fragment.Each();
+  private Step.@Nullable Aggregate totals;
+  private boolean countsOnce;
+
+  PushdownPlanner(String node, @Nullable String type, Plan rest) {
+    this.node = node;
+    this.rest = rest;
+    subject = new Expr.Variable(node, Position.START);
+    if (type != null) {
+      conditions.add(new Expr.HasLabels(subject, new Labels.Named(type), Position.START));
+    }
+  }
+
+  Pushdown plan() {
+    for (Step step : rest.steps()) {
+      if (!take(step)) {
+        break;
+      }
+    }
+    List<Expr> read = new ArrayList<>(conditions);
+    boolean needsNodes = !gatherUntilDropped(read) || read.stream().anyMatch(this::usesWholeNode);
+    return new Pushdown(
+        new Fragment(Leaves.of(node, read), conditions.stream().distinct().toList(), ending),
+        totals,
+        totals != null && countsOnce,
+        needsNodes,
+        stopsEarly(),
+        otherConditions);
+  }
+
+  /** Says whether the next step may be taken too. */
+  private boolean take(Step step) {
+    switch (step) {
+      case Step.Filter it -> Conditions.conjuncts(it.condition()).forEach(this::require);
+      case Step.Keep it -> definitions.keySet().retainAll(it.variables());
+      case Step.Compute it when !rebinds(it) -> it.items().forEach(this::define);
+      case Step.Distinct it when it.keys().equals(List.of(subject)) -> countsOnce = true;
+      default -> {
+        if (otherConditions.isEmpty()) {
+          endWith(step);
+        }
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean rebinds(Step.Compute step) {
+    return step.items().stream().anyMatch(item -> item.name().equals(node));
+  }
+
+  private void require(Expr condition) {
+    if (isKnown(condition)) {
+      conditions.add(standalone(condition));
+    } else {
+      otherConditions.add(condition);
+    }
+  }
+
+  private void define(Clause.Item item) {
+    definitions.remove(item.name());
+    if (Leaves.determine(item.value(), node, Set.of())) {
+      definitions.put(item.name(), item.value());
+    }
+  }
+
+  private void endWith(Step step) {
+    switch (step) {
+      case Step.Distinct it -> endWithFirsts(it.keys());
+      case Step.Aggregate it -> endWithGroups(it);
+      case Step.Order(List<Clause.SortKey> keys, Expr skip, Expr limit, boolean _)
+          when limit != null && !keys.isEmpty() && areKnown(expressionsOf(step)) ->
+          ending =
+              new Fragment.Top(
+                  keys.stream()
+                      .map(key -> new Clause.SortKey(standalone(key.value()), key.descending()))
+                      .toList(),
+                  skip == null ? ZERO : skip,
+                  limit);
+      default -> {}
+    }
+    if (ending instanceof Fragment.Top top && !areKnown(List.of(top.skip(), top.limit()))) {
+      ending = new Fragment.Each();
+    }
+  }
+
+  private void endWithFirsts(List<Expr> keys) {
+    if (areKnown(keys)) {
+      ending = new Fragment.Firsts(standalone(keys));
+    }
+  }
+
+  private void endWithGroups(Step.Aggregate step) {
+    List<Expr.Call> calls =
+        step.aggregates().stream()
+            .map(call -> countsNodes(call) ? Expr.call("count", call.at(), Expr.TRUE) : call)
+            .toList();
+    if (areKnown(step.keys())
+        && calls.stream().allMatch(call -> Aggregates.merges(call) && areKnown(call.arguments()))) {
+      totals = step;
+      countsOnce |= step.aggregates().stream().anyMatch(Expr.Call::distinct);
+      ending =
+          new Fragment.Totals(
+              standalone(step.keys()),
+              calls.stream()
+                  .map(it -> new Expr.Call(it.name(), false, standalone(it.arguments()), it.at()))
+                  .toList());
+    } else if (step.aggregates().stream().allMatch(Aggregates::ignoresRepeats)) {
+      List<Expr> all = new ArrayList<>(step.keys());
+      step.aggregates().forEach(call -> all.addAll(call.arguments()));
+      endWithFirsts(all);
+    }
+  }
+
+  private boolean countsNodes(Expr expr) {
+    return expr instanceof Expr.Call call
+        && call.name().equals("count")
+        && call.arguments().equals(List.of(subject));
+  }
+
+  private boolean isKnown(Expr expr) {
+    return Leaves.determine(expr, node, definitions.keySet());
+  }
+
+  private boolean areKnown(List<Expr> exprs) {
+    return exprs.stream().allMatch(this::isKnown);
+  }
+
+  private List<Expr> standalone(List<Expr> exprs) {
+    return exprs.stream().map(this::standalone).toList();
+  }
+
+  /** With the definitions of its variables. */
+  private Expr standalone(Expr expr) {
+    Expr whole = expr;
+    for (String name : Names.in(expr).elementSet()) {
+      if (definitions.get(name) instanceof Expr value) {
+        whole = expr instanceof Expr.Variable ? value : new Expr.Let(name, value, whole, expr.at());
+      }
+    }
+    return whole;
+  }
+
+  /** Adds the expressions of the steps that see the node, and says whether those were all. */
+  private boolean gatherUntilDropped(List<Expr> read) {
+    for (Step step : rest.steps()) {
+      read.addAll(expressionsOf(step));
+      switch (step) {
+        case Step.Filter _, Step.Order _ -> {}
+        case Step.Compute it when !rebinds(it) -> {}
+        case Step.Keep it when it.variables().contains(node) -> {}
+        case Step.Distinct it when it.keys().contains(subject) -> {}
+        default -> {
+          return step instanceof Step.Keep
+              || step instanceof Step.Distinct
+              || step instanceof Step.Aggregate;
+        }
+      }
+    }
+    return !rest.columns().contains(node);
+  }
+
+  private List<Expr> expressionsOf(Step step) {
+    return switch (step) {
+      case Step.Filter it -> List.of(it.condition());
+      case Step.Compute it -> Lists.transform(it.items(), Clause.Item::value);
+      case Step.Order it -> Lists.transform(it.keys(), Clause.SortKey::value);
+      case Step.Distinct it -> it.keys().stream().filter(key -> !key.equals(subject)).toList();
+      case Step.Aggregate it -> Lists.newArrayList(Iterables.concat(it.keys(), it.aggregates()));
+      default -> List.of();
+    };
+  }
+
+  private boolean usesWholeNode(Expr expr) {
+    if (node.equals(Leaves.subjectOf(expr)) || countsNodes(expr)) {
+      return false;
+    }
+    return expr.equals(subject) || Iterables.any(expr.children(), this::usesWholeNode);
+  }
+
+  private boolean stopsEarly() {
+    for (Step step : rest.steps()) {
+      if (step instanceof Step.Order order) {
+        return order.keys().isEmpty();
+      } else if (step instanceof Step.Aggregate) {
+        return false;
+      }
+    }
+    return false;
+  }
+}

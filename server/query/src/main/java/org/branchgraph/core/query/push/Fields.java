@@ -1,0 +1,29 @@
+package org.branchgraph.core.query.push;
+
+import java.util.function.Function;
+import java.util.Iterator;
+import java.util.List;
+/** The items of a decoded list, taken one after another. */
+final class Fields {
+  private final Iterator<?> items;
+
+  Fields(Object list) {
+    items = ((List<?>) list).iterator();
+  }
+
+  Object next() {
+    return items.next();
+  }
+
+  String text() {
+    return (String) next();
+  }
+
+  boolean flag() {
+    return (Boolean) next();
+  }
+
+  <T> List<T> list(Function<Object, T> decode) {
+    return ((List<?>) next()).stream().map(decode).toList();
+  }
+}

@@ -1,0 +1,84 @@
+package org.branchgraph.core.query.push;
+
+import com.google.protobuf.ByteString;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.run.Findings;
+import org.branchgraph.core.query.plan.Fragment;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.graph.Pages;
+/** Writes and reads fragments, and what they find. */
+final class FragmentCodec {
+  private FragmentCodec() {}
+
+  static ByteString encode(Fragment fragment, Map<String, Object> parameters, Meter meter) {
+    ExprCodec exprs = new ExprCodec(parameters);
+    List<?> ending =
+        switch (fragment.ending()) {
+          case Fragment.Each _ -> List.of("each");
+          case Fragment.Firsts it -> List.of("firsts", exprs.pack(it.keys()));
+          case Fragment.Totals it ->
+              List.of("totals", exprs.pack(it.keys()), exprs.pack(it.aggregates()));
+          case Fragment.Top it ->
+              List.of(
+                  "top",
+                  Lists.transform(
+                      it.keys(), key -> List.of(exprs.pack(key.value()), key.descending())),
+                  exprs.pack(it.skip()),
+                  exprs.pack(it.limit()));
+        };
+    return ValueCodec.encode(
+        List.of(exprs.pack(fragment.leaves()), exprs.pack(fragment.conditions()), ending), meter);
+  }
+
+  static ByteString encode(Findings findings, Meter meter) {
+    return ValueCodec.encode(
+        List.of(findings.rows(), findings.undecided(), findings.groups()), meter);
+  }
+
+  static Fragment fragment(ByteString encoded, Meter meter) {
+    Fields it = paidFor(encoded, meter.memory(), meter);
+    return new Fragment(
+        ExprCodec.unpackAll(it.next()), ExprCodec.unpackAll(it.next()), ending(it.next()));
+  }
+
+  private static Fragment.Ending ending(Object packed) {
+    Fields it = new Fields(packed);
+    return switch (it.text()) {
+      case "each" -> new Fragment.Each();
+      case "firsts" -> new Fragment.Firsts(ExprCodec.unpackAll(it.next()));
+      case "totals" ->
+          new Fragment.Totals(
+              ExprCodec.unpackAll(it.next()), it.list(call -> (Expr.Call) ExprCodec.unpack(call)));
+      case "top" ->
+          new Fragment.Top(
+              it.list(FragmentCodec::sortKey),
+              ExprCodec.unpack(it.next()),
+              ExprCodec.unpack(it.next()));
+      default -> throw new IllegalArgumentException("no ending");
+    };
+  }
+
+  private static Clause.SortKey sortKey(Object packed) {
+    Fields it = new Fields(packed);
+    return new Clause.SortKey(ExprCodec.unpack(it.next()), it.flag());
+  }
+
+  static Findings findings(ByteString encoded, Memory memory, Meter meter) {
+    Fields it = paidFor(encoded, memory, meter);
+    return new Findings(
+        it.list(row -> (List<?>) row),
+        it.list(String.class::cast),
+        it.list(group -> (List<?>) group));
+  }
+
+  private static Fields paidFor(ByteString encoded, Memory memory, Meter meter) {
+    Object decoded = ValueCodec.decode(encoded, meter);
+    memory.add((long) Pages.DECODED_GROWTH * encoded.size());
+    return new Fields(decoded);
+  }
+}

@@ -1,0 +1,154 @@
+package org.branchgraph.core.query.push;
+
+import org.branchgraph.core.transaction.read.BatchReader;
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.runtime.Invariants;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Meter;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.query.run.Remote;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.view.View;
+/** One query's way to run fragments on its transaction's snapshot. */
+public final class RemoteSnapshot implements Remote, AutoCloseable {
+  /** Each is asked for its changes by itself, where an ordinary read has filters and a cache. */
+  private static final int LAYERS_MAX = 32;
+
+  private static final int EDITS_MAX = 2048;
+  private static final int LEAVES_MAX = 32;
+  private static final int FRAGMENT_BYTES_MAX = 256 << 10;
+  private static final int CALLS_AT_ONCE = 64;
+
+  /** An ordinary read may still succeed where a shard does not answer, at an older stamp. */
+  static final long PATIENCE_MILLIS = 2000;
+
+  private final Transaction transaction;
+  private final BatchReader reader;
+  private final Sites sites;
+  private final Meter meter;
+  private @Nullable View view;
+  private @Nullable FragmentRequest shell;
+  private boolean failed;
+  private boolean closed;
+
+  public RemoteSnapshot(Transaction transaction, BatchReader reader, Sites sites, Meter meter) {
+    this.transaction = transaction;
+    this.reader = reader;
+    this.sites = sites;
+    this.meter = meter;
+  }
+
+  @Override
+  public @Nullable Iterator<Piece> scan(Scan scan, Memory memory) {
+    if (scan.type() instanceof String type
+        && sites.isRare(transaction.branch().getId(), type, () -> reader.isRare(type))) {
+      return null;
+    }
+    FragmentRequest.Builder request = request(scan.fragment(), scan.parameters());
+    if (request == null || !relyOnView()) {
+      return null;
+    }
+    request.setOnlyIfFew(scan.onlyIfFew());
+    return new RemoteScan(sites, request.build(), scan.stopsEarly(), this::deadline, memory, meter);
+  }
+
+  /** Of the client's latest request. */
+  private Deadline deadline() {
+    Deadline latest = transaction.deadline();
+    return latest.abandonedWhen(() -> closed || latest.abandoned().getAsBoolean());
+  }
+
+  private boolean relyOnView() {
+    return transaction.countAsRead(Invariants.present(view, "a view"));
+  }
+
+  /** Null if the fragment cannot run elsewhere. */
+  private FragmentRequest.@Nullable Builder request(
+      Fragment fragment, Map<String, Object> parameters) {
+    if (failed || fragment.leaves().size() > LEAVES_MAX) {
+      return null;
+    }
+    ByteString encoded = FragmentCodec.encode(fragment, parameters, meter);
+    if (encoded.size() > FRAGMENT_BYTES_MAX) {
+      return null;
+    } else if (view == null || view.stamp() != transaction.snapshot()) {
+      shell = describeSnapshot();
+      failed = shell == null;
+    }
+    return shell == null ? null : shell.toBuilder().setFragment(encoded);
+  }
+
+  private @Nullable FragmentRequest describeSnapshot() {
+    List<String> edited = transaction.editedEntities(EDITS_MAX);
+    if (edited == null) {
+      return null;
+    }
+    view = transaction.wholeView();
+    if (view.layers().size() > LAYERS_MAX) {
+      return null;
+    }
+    try {
+      return FragmentRequest.newBuilder()
+          .setView(withLastWrite(ViewNames.of(view, sites.router.map())))
+          .addAllEdited(edited)
+          .setRescues(transaction.holdsWhatItReads())
+          .setRoom(sites.room)
+          .build();
+    } catch (Failure failure) {
+      if (!failure.isTransient() && failure.kind() != Failure.Kind.EXPIRED) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  private ViewName withLastWrite(ViewName name) {
+    ViewLayer top = name.getLayers(0);
+    if (top.getPinned() || top.getSettledAt() != 0) {
+      return name;
+    }
+    Router router = sites.router;
+    Deadline whole = transaction.deadline();
+    Deadline patience = whole.within(Math.min(PATIENCE_MILLIS, whole.millisLeft() / 4));
+    List<Long> stamps =
+        router.routed(
+            patience,
+            map ->
+                Parallel.map(
+                    router.lane(),
+                    map.shardsOf(top.getId()),
+                    CALLS_AT_ONCE,
+                    shard -> sameSince(shard, top, patience)));
+    return name.toBuilder()
+        .setLayers(0, top.toBuilder().setSameSince(Collections.max(stamps)))
+        .build();
+  }
+
+  private long sameSince(Shard shard, ViewLayer layer, Deadline patience) {
+    LastWriteRequest request =
+        LastWriteRequest.newBuilder()
+            .setLayer(layer.getId())
+            .setStamp(layer.getStamp())
+            .setSpan(ViewNames.rangeOf(shard, layer.getId()).span().toMessage())
+            .build();
+    return sites
+        .router
+        .replicaCall(shard.getId(), LastWrites.ASK, request, patience, Router.Patience.IMPATIENT)
+        .getSameSince();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

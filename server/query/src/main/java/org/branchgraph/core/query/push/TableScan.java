@@ -1,0 +1,108 @@
+package org.branchgraph.core.query.push;
+
+import java.util.BitSet;
+import org.branchgraph.core.query.run.Findings;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.graph.Keys;
+import java.util.List;
+import com.google.common.primitives.Longs;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.run.TableRun;
+/** A worker's pass over one table and its patch, in stripes of hashes so that it can stop. */
+final class TableScan {
+  /** See {@code FragmentRequest.only_if_few}. */
+  private static final int FEW_ONE_IN = 4;
+
+  private static final int FEW_MIN = 64;
+
+  private final FragmentRequest request;
+  private final Tables.Patched source;
+  private final Job job;
+  private final TableRun run;
+  private final int[] batch = new int[TableRun.BATCH_ROWS];
+  private long rowsSeen;
+
+  TableScan(FragmentRequest request, Fragment fragment, Tables.Patched source, Job job) {
+    this.request = request;
+    this.source = source;
+    this.job = job;
+    run = new TableRun(fragment, job.meter);
+  }
+
+  FragmentReply answer() {
+    HashRange held = source.table().range;
+    Side base = new Side(source.table().rows, source.patch().hidden());
+    Side patch = new Side(source.patch().rows(), new BitSet());
+    long end = Math.min(request.getTo(), held.to());
+    long next = request.getFrom();
+    long bytesMax = job.meter.memory().bytes() + request.getRoom();
+    for (boolean full = false; next < end && !full; ) {
+      next = Longs.min(end, base.stripeEnd(), patch.stripeEnd());
+      base.addBelow(next);
+      patch.addBelow(next);
+      full = job.meter.memory().bytes() > bytesMax || job.hasRunLong();
+    }
+    HashRange covered = new HashRange(request.getFrom(), next);
+    request.getEditedList().asByteStringList().stream()
+        .filter(id -> covered.has(Table.hashOf(id)))
+        .forEach(id -> run.leaveUndecided(id.toStringUtf8()));
+    Findings findings = run.finish(true);
+    int toRead = findings.undecided().size() + (request.getOnlyIfFew() ? findings.rows().size() : 0);
+    if (toRead > FEW_MIN + rowsSeen / FEW_ONE_IN) {
+      return FragmentService.DECLINED;
+    }
+    return FragmentReply.newBuilder()
+        .setFindings(FragmentCodec.encode(findings, job.meter))
+        .setNext(next)
+        .setTableFrom(next < held.to() ? held.from() : held.to())
+        .build();
+  }
+
+  /** One of the two tables. */
+  private final class Side {
+    private final Table table;
+    private final TableRun.Input input;
+    private final BitSet hidden;
+    private int row;
+
+    Side(Table table, BitSet changed) {
+      this.table = table;
+      hidden = request.getEditedCount() == 0 ? changed : (BitSet) changed.clone();
+      table.rowsOf(request.getEditedList()).forEach(hidden::set);
+      BitSet reserved = new BitSet();
+      // Whether a scan lists the root depends on its links.
+      table.rowsOf(List.of(Keys.ROOT)).forEach(reserved::set);
+      if (request.getRescues()) {
+        table.flagged().forEach(reserved::set);
+      }
+      input = run.new Input(table, reserved);
+      row = table.firstFrom(request.getFrom());
+    }
+
+    long stripeEnd() {
+      int last = row + batch.length - 1;
+      return last < table.size() ? table.hash(last) + 1 : Spans.HASHES;
+    }
+
+    void addBelow(long hash) {
+      for (int end = table.firstFrom(hash); row < end; ) {
+        int first = row;
+        row = Math.min(end, first + batch.length);
+        rowsSeen += row - first;
+        input.add(batch, listShown(first, hidden.get(first, row)));
+      }
+    }
+
+    private int listShown(int first, BitSet gaps) {
+      gaps.set(row - first);
+      int count = 0;
+      for (int at = first; at < row; at++) {
+        for (int gap = first + gaps.nextSetBit(at - first); at < gap; at++) {
+          batch[count++] = at;
+        }
+      }
+      return count;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.branchgraph.core.query.push;
+
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.query.value.Kind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Null;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+/** Writes values for another node, and reads them. They hold no nodes, links or paths. */
+final class ValueCodec {
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  private ValueCodec() {}
+
+  static ByteString encode(Object value, Meter meter) {
+    ByteString.Output bytes = ByteString.newOutput();
+    long mark = meter.scratch().bytes();
+    try {
+      CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+      write(value, output, meter);
+      output.flush();
+      return bytes.toByteString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      meter.scratch().shrinkTo(mark);
+    }
+  }
+
+  private static void write(Object value, CodedOutputStream output, Meter meter)
+      throws IOException {
+    int before = output.getTotalBytesWritten();
+    output.writeUInt32NoTag(KINDS.indexOf(Kind.of(value)));
+    Iterable<?> parts = List.of();
+    switch (value) {
+      case Boolean flag -> output.writeBoolNoTag(flag);
+      case Long integer -> output.writeSInt64NoTag(integer);
+      case Double real -> output.writeDoubleNoTag(real);
+      case String text -> output.writeStringNoTag(text);
+      case ByteString data -> output.writeBytesNoTag(data);
+      case List<?> list -> {
+        output.writeUInt32NoTag(list.size());
+        parts = list;
+      }
+      case Map<?, ?> map -> {
+        output.writeUInt32NoTag(map.size());
+        parts = map.entrySet().stream().flatMap(it -> Stream.of(it.getKey(), it.getValue())).toList();
+      }
+      default -> Invariants.check(value == Null.NULL, "only plain data is sent");
+    }
+    meter.allocate(output.getTotalBytesWritten() - before);
+    for (Object part : parts) {
+      write(part, output, meter);
+    }
+  }
+
+  /** The caller pays for the result. */
+  static Object decode(ByteString bytes, Meter meter) {
+    try {
+      return read(bytes.newCodedInput(), meter);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Object read(CodedInputStream input, Meter meter) throws IOException {
+    meter.tick(1);
+    return switch (KINDS.get(input.readUInt32())) {
+      case BOOLEAN -> input.readBool();
+      case INTEGER -> input.readSInt64();
+      case FLOAT -> input.readDouble();
+      case STRING -> input.readString();
+      case BYTES -> input.readBytes();
+      case LIST -> {
+        Object[] items = new Object[input.readUInt32()];
+        for (int i = 0; i < items.length; i++) {
+          items[i] = read(input, meter);
+        }
+        yield Arrays.asList(items);
+      }
+      case MAP -> {
+        Map<Object, Object> map = new LinkedHashMap<>();
+        for (int left = input.readUInt32(); left > 0; left--) {
+          map.put(read(input, meter), read(input, meter));
+        }
+        yield map;
+      }
+      case NULL -> Null.NULL;
+      case NODE, RELATIONSHIP, PATH -> throw new IOException("only plain data is sent");
+    };
+  }
+}

@@ -1,0 +1,107 @@
+package org.branchgraph.core.query.run;
+
+import java.util.ArrayList;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.runtime.Invariants;
+import java.util.Iterator;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Node;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.Pushdown;
+/** The gateway's side of one fragment: it turns what was found elsewhere into rows and totals. */
+final class Pushed {
+  private final Pushdown plan;
+  private final Context context;
+
+  /** None in a query that writes, where their values could become outdated. */
+  private final List<Expr> carried;
+
+  private final List<Formula> formulas;
+
+  Pushed(String node, @Nullable String type, Plan rest, Context context) {
+    this.context = context;
+    plan = Pushdown.of(node, type, rest);
+    carried = context.writes() ? List.of() : plan.fragment().leaves();
+    formulas = context.compile(carried, Layout.EMPTY.with(node));
+  }
+
+  Pushdown plan() {
+    return plan;
+  }
+
+  /** What becomes of one row, given the fragment to run for it. */
+  interface Expansion {
+    Iterator<Object[]> of(Object[] row, Fragment fragment, Memory whileListed, Memory batch);
+  }
+
+  /** Its rows have the leaves after the columns of this layout. */
+  Operator operator(Layout layout, Prefetch prefetch, Expansion expansion) {
+    return new Operator(
+        layout.withComputed(carried),
+        prefetch,
+        (input, _, memory) -> {
+          Lookahead rows = new Lookahead(input);
+          return new FlatMap(
+              plan.needsSoleRun() ? rows : input,
+              prefetch,
+              (row, whileListed, batch) ->
+                  expansion.of(
+                      row,
+                      plan.needsSoleRun() && rows.seen > 1
+                          ? plan.fragment().endingWith(new Fragment.Each())
+                          : plan.fragment(),
+                      whileListed,
+                      batch),
+              memory,
+              context.meter());
+        });
+  }
+
+  /** Knows of a second row before it gives the first. */
+  private static final class Lookahead implements Rows {
+    private final Rows input;
+    private long seen;
+
+    Lookahead(Rows input) {
+      this.input = input;
+    }
+
+    @Override
+    public List<Object[]> next() {
+      List<Object[]> batch = new ArrayList<>(seen == 1 ? List.of() : input.next());
+      if (seen == 0 && batch.size() == 1) {
+        batch.addAll(input.next());
+      }
+      seen += batch.size();
+      return batch;
+    }
+  }
+
+  void mergeTotals(Findings findings) {
+    if (plan.totals() != null) {
+      Groups groups = Invariants.present(context.openGroups.get(plan.totals()), "an aggregation");
+findings.groups().forEach(groups::merge);
+    }
+  }
+
+  /** The leaves in one of {@link Findings#rows}. */
+  Object[] leavesIn(List<?> found, Memory batch) {
+    List<?> values = found.subList(1, 1 + carried.size());
+    batch.add(context.meter().weigh(values));
+    return values.toArray();
+  }
+
+  /** Reads the node, unless its id is enough. */
+  Object[] leavesOf(Node node, Memory batch) {
+    return Formula.keptIn(batch, new Object[] {node}, formulas);
+  }
+
+  /** For {@link #leavesOf}. */
+  void prefetch(List<Node> nodes) {
+    Prefetch.all(formulas).forRows(Lists.transform(nodes, node -> new Object[] {node}));
+  }
+}

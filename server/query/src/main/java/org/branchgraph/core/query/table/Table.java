@@ -1,0 +1,96 @@
+package org.branchgraph.core.query.table;
+
+import java.util.BitSet;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.stream.IntStream;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.graph.Keys;
+import java.util.Map;
+import java.util.Set;
+/** Some entities in the order of their hashes, with their types and some of their props. */
+public final class Table {
+  private final int[] hashes;
+  private final Texts ids;
+  private final Column types;
+  private final Map<String, Column> columns;
+  private final BitSet flagged;
+
+  Table(int[] hashes, Texts ids, Column types, Map<String, Column> columns, BitSet flagged) {
+    this.hashes = hashes;
+    this.ids = ids;
+    this.types = types;
+    this.columns = columns;
+    this.flagged = flagged;
+  }
+
+  public static long hashOf(ByteString id) {
+    return Keys.hashAt(Keys.wideHash(id.toByteArray(), 0, id.size()));
+  }
+
+  public int size() {
+    return hashes.length;
+  }
+
+  public long hash(int row) {
+    return Integer.toUnsignedLong(hashes[row]);
+  }
+
+  public ByteString id(int row) {
+    return ids.get(row);
+  }
+
+  public Column types() {
+    return types;
+  }
+
+  public Set<String> props() {
+    return columns.keySet();
+  }
+
+  public Column column(String prop) {
+    return Invariants.present(columns.get(prop), "a column");
+  }
+
+  /** At least the rows that the collector has flagged. */
+  public IntStream flagged() {
+    return flagged.stream();
+  }
+
+  /** The first row with this hash or a higher one, or else the size. */
+  public int firstFrom(long hash) {
+    int low = 0;
+    for (int high = hashes.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (hash(middle) < hash) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Negative if it has no such entity. */
+  public int rowOf(ByteString id) {
+    long hash = hashOf(id);
+    for (int row = firstFrom(hash); row < size() && hash(row) == hash; row++) {
+      if (id(row).equals(id)) {
+        return row;
+      }
+    }
+    return -1;
+  }
+
+  /** Of those that it has. */
+public IntStream rowsOf(Collection<String> wanted) {
+return wanted.stream().mapToInt(id -> rowOf(ByteString.copyFromUtf8(id))).filter(row -> row >= 0);
+}
+
+public long bytes() {
+    return (Integer.BYTES + 1L) * size()
+        + ids.bytes()
+        + types.bytes()
+        + columns.values().stream().mapToLong(Column::bytes).sum();
+  }
+}

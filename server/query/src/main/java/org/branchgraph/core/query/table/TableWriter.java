@@ -1,0 +1,107 @@
+package org.branchgraph.core.query.table;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import org.branchgraph.core.graph.Condemned;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.branchgraph.core.graph.Keys;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.graph.PackedHeader;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
+import java.util.stream.Stream;
+import org.branchgraph.api.Value;
+/** Makes a table of records that come in the order of their keys. One thread uses it at a time. */
+public final class TableWriter {
+  private final List<String> props;
+  private final IntArrayList hashes = new IntArrayList();
+  private final Texts ids = new Texts();
+  private final ColumnWriter types = new ColumnWriter();
+  private final List<ColumnWriter> columns;
+  private final BitSet flagged = new BitSet();
+
+  /** Of the last entity, whose records may go on in the next page. */
+  private @Nullable ByteString header;
+
+  private final ByteString[] values;
+
+  public TableWriter(Collection<String> props) {
+    this.props = List.copyOf(props);
+    columns = Stream.generate(ColumnWriter::new).limit(props.size()).toList();
+    values = new ByteString[props.size()];
+  }
+
+  /** It passes over links and tombstones. */
+  public void add(Page page) {
+    for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      Part part = record.part();
+      if (!record.isLive()) {
+        continue;
+      } else if (part == Part.HEADER) {
+        begin(record);
+      } else if (part == Part.PROP && isOfLastEntity(record)) {
+        set(Keys.rest(record.key()).getFirst(), record.value());
+      } else if (part == Part.CONDEMNED && isOfLastEntity(record)) {
+        flagged.set(size() - 1, record.value().equals(Condemned.FLAGGED));
+      }
+    }
+  }
+
+  private boolean isOfLastEntity(PageCursor record) {
+    return header != null && Keys.sameEntity(header, record.key());
+  }
+
+  private void begin(PageCursor record) {
+    endEntity();
+    ByteString key = record.key();
+    header = key;
+    hashes.add((int) record.hash());
+    ids.add(key.substring(Keys.HASH_BYTES + Short.BYTES, Keys.partOffset(key)));
+    PackedHeader created = Records.packedHeader(record.value());
+    types.add(Value.newBuilder().setText(created.getType()).build().toByteString());
+    Arrays.fill(values, ByteString.EMPTY);
+    created.getPropsList().forEach(prop -> set(prop.getName(), prop.getValue()));
+  }
+
+  private void set(String prop, ByteString value) {
+    int column = props.indexOf(prop);
+    if (column >= 0) {
+      values[column] = value;
+    }
+  }
+
+  private void endEntity() {
+    for (int i = 0; header != null && i < values.length; i++) {
+      columns.get(i).add(values[i]);
+    }
+    header = null;
+  }
+
+  public int size() {
+    return hashes.size();
+  }
+
+  /** About what the table would take. */
+  public long bytes() {
+    return (long) Integer.BYTES * size()
+        + ids.bytes()
+        + types.bytes()
+        + columns.stream().mapToLong(ColumnWriter::bytes).sum();
+  }
+
+  public Table build() {
+    endEntity();
+    Map<String, Column> built = new LinkedHashMap<>();
+    for (int i = 0; i < props.size(); i++) {
+      built.put(props.get(i), columns.get(i).build());
+    }
+    return new Table(hashes.toIntArray(), ids.trimmed(), types.build(), built, flagged);
+  }
+}

@@ -1,0 +1,43 @@
+package org.branchgraph.core.query.table;
+
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.google.protobuf.UnsafeByteOperations;
+/** Short byte strings in one array. It is filled by one thread, and then only read. */
+final class Texts {
+  private byte[] bytes = new byte[0];
+  private final IntArrayList ends = IntArrayList.of(0);
+
+  void add(ByteString text) {
+    int start = ends.getInt(size());
+    if (start + text.size() > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.addExact(start + text.size(), start / 2));
+    }
+    text.copyTo(bytes, start);
+    ends.add(start + text.size());
+  }
+
+  int size() {
+    return ends.size() - 1;
+  }
+
+  ByteString get(int index) {
+    int start = ends.getInt(index);
+    return UnsafeByteOperations.unsafeWrap(bytes, start, ends.getInt(index + 1) - start);
+  }
+
+  boolean equals(int index, byte[] other) {
+return Arrays.equals(bytes, ends.getInt(index), ends.getInt(index + 1), other, 0, other.length);
+}
+
+Texts trimmed() {
+    bytes = Arrays.copyOf(bytes, ends.getInt(size()));
+    ends.trim();
+    return this;
+  }
+
+  long bytes() {
+    return bytes.length + (long) Integer.BYTES * ends.size();
+  }
+}

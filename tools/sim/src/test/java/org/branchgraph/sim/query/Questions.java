@@ -1,0 +1,154 @@
+package org.branchgraph.sim.query;
+
+import java.math.MathContext;
+import java.math.BigDecimal;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.api.Datum;
+import org.branchgraph.api.ErrorCode;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.branchgraph.sim.client.SimTransaction;
+import com.google.common.collect.TreeMultiset;
+import org.branchgraph.sim.world.World;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.branchgraph.api.Query;
+
+/**
+ * Asks random questions twice: of the graph, and of a list of maps that the model supplies. The
+ * second way reads nothing, and so has no fragments, tables or images.
+ */
+record Questions(World world, SimTransaction tx, ModelGraph model) {
+  private static final Map<String, List<String>> GRAMMAR =
+      Map.of(
+          "NUM",
+          List.of("n.flow", "n.flow", "n.whole", "n.real", "n.huge", "n.absent"),
+          "PROP",
+          List.of("<NUM>", "<NUM>", "<NUM>", "n.text", "n.mixed"),
+          "VALUE",
+          List.of("0", "1", "1.0", "-3.5", "'a'", "''", "null", "0.0/0", "1.0/0", "9007199254740993"),
+          "OP",
+          List.of("=", "<>", "<", "<=", ">", ">="),
+          "TEST",
+          List.of(
+              "<PROP> <OP> <VALUE>",
+              "<PROP> <OP> <VALUE>",
+              "<VALUE> <OP> <PROP>",
+              "<PROP> <OP> <PROP>",
+              "<PROP> IS NULL",
+              "<PROP> IN [<VALUE>, <VALUE>, <VALUE>]",
+              "n.`~id` ENDS WITH '1'",
+              "NOT (<TEST>)",
+              "(<TEST> OR <TEST>)",
+              "<TEST> AND <TEST>",
+              "any(x IN [<PROP>, <PROP>] WHERE x <OP> <VALUE>)"),
+          "TERM",
+          List.of(
+              "<PROP>",
+              "<PROP>",
+              "<PROP>",
+              "<PROP>",
+              "<NUM> * 2 + <NUM>",
+              "CASE WHEN <TEST> THEN <PROP> ELSE <VALUE> END",
+              "reduce(s = 0, x IN [y IN [n.flow, n.whole] WHERE y > 0 | {a: y}.a] | s + x)"),
+          "TOTAL",
+          List.of(
+              "count(*)",
+              "count(n)",
+              "count(DISTINCT n)",
+              "count(<TERM>)",
+              "sum(<NUM>)",
+              "sum(<TERM>)",
+              "avg(<NUM>)",
+              "min(<TERM>)",
+              "max(<TERM>)"),
+          "END",
+          List.of(
+              "RETURN n.`~id`, <TERM>",
+              "RETURN <TOTAL>, 1 * count(*), [<TOTAL>]",
+              "RETURN <TERM> AS a, <TOTAL> AS b, <TOTAL> AS c",
+              "RETURN <TERM> AS a, <PROP> AS b, <TOTAL> AS c",
+              "RETURN <PROP> AS a, count(DISTINCT <TERM>), max(<PROP>)",
+              "RETURN percentileDisc(n.flow, 0.5), size(collect(<PROP>))",
+              "RETURN DISTINCT <TERM> AS a, <PROP> AS b",
+              "RETURN n.`~id` AS id, <TERM> AS a ORDER BY a DESC, id LIMIT 5",
+              "RETURN n.`~id` AS id ORDER BY <PROP>, id SKIP 2 LIMIT 3",
+              "WITH n, <PROP> AS a WHERE a <OP> <VALUE> RETURN a, <TOTAL>",
+              "WITH <PROP> AS n RETURN count(n)",
+              "WITH DISTINCT n WHERE <TEST> RETURN <TOTAL>"));
+
+  private static final Pattern SYMBOL = Pattern.compile("<([A-Z]+)>");
+  private static final MathContext DIGITS = new MathContext(12);
+
+  void askOfAScan() {
+    String type = world.pick(List.of("Reach", "Reach", "Lake", ""));
+    String before = world.chance(0.15) ? "UNWIND [1, 2] AS twice " : "";
+    compare(
+        before,
+        "MATCH (n" + (type.isEmpty() ? "" : ":" + type) + ") ",
+        model.entities.values().stream()
+            .filter(entity -> type.isEmpty() || type.equals(entity.get("~type")))
+            .toList());
+  }
+
+  /** The clause must give {@code n} just these values. */
+  void compare(String before, String match, List<Map<String, Object>> nodes) {
+    String rest = expand((world.chance(0.6) ? "WHERE <TEST> " : "") + "<END>");
+    Query.Builder plain =
+        Query.newBuilder()
+            .setText(before + "UNWIND $nodes AS n WITH n " + rest)
+            .addParameterNames("nodes");
+    encode(nodes, plain);
+    String asked = before + match + rest;
+    assertThat(answer(Query.newBuilder().setText(asked))).as(asked).isEqualTo(answer(plain));
+  }
+
+  private String expand(String text) {
+    return SYMBOL
+        .matcher(text)
+        .replaceAll(found -> expand(world.pick(GRAMMAR.getOrDefault(found.group(1), List.of()))));
+  }
+
+  private Object answer(Query.Builder query) {
+    try {
+      List<String> rows = Lists.transform(tx.query(query), Questions::canonical);
+      return query.getText().contains("ORDER BY") ? rows : TreeMultiset.create(rows);
+    } catch (ClientError error) {
+      if (error.code() != ErrorCode.INVALID_ARGUMENT) {
+        throw error;
+      }
+      assertThat(error).hasMessageFindingMatch("64 bits|takes");
+      return "an error";
+    }
+  }
+
+  /** A group of 1 and 1.0 may go by either, and a sum's last digits may depend on its order. */
+  private static String canonical(Object value) {
+    return switch (value) {
+      case List<?> list -> Lists.transform(list, Questions::canonical).toString();
+      case Double real when Double.isFinite(real) ->
+          new BigDecimal(real).round(DIGITS).stripTrailingZeros().toPlainString();
+      case String text -> "'" + text + "'";
+      default -> value.toString();
+    };
+  }
+
+  private static void encode(Object value, Query.Builder query) {
+    Datum.Builder datum = query.addParametersBuilder();
+    switch (value) {
+      case Long whole -> datum.setInteger(whole);
+      case Double real -> datum.setReal(real);
+      case Boolean flag -> datum.setFlag(flag);
+      case List<?> list -> {
+        datum.setList(list.size());
+        list.forEach(item -> encode(item, query));
+      }
+      case Map<?, ?> map -> {
+        map.keySet().forEach(key -> datum.getMapBuilder().addKeys((String) key));
+        map.values().forEach(item -> encode(item, query));
+      }
+      default -> datum.setText((String) value);
+    }
+  }
+}
