@@ -38,6 +38,7 @@
             <importPath>${project.basedir}/../cluster/src/main/proto</importPath>
             <importPath>${project.basedir}/../gateway/src/main/proto</importPath>
             <importPath>${project.basedir}/../history/src/main/proto</importPath>
+            <importPath>${project.basedir}/../image/src/main/proto</importPath>
             <importPath>${project.basedir}/../model/src/main/proto</importPath>
             <importPath>${project.basedir}/../runtime/src/main/proto</importPath>
             <importPath>${project.basedir}/../shard/src/main/proto</importPath>

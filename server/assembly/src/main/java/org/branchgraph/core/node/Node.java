@@ -107,7 +107,7 @@ exchange = new Exchange(host.network(), host.lanes());
     membership.vitals().watch(lane.failingJobs());
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access, peers);
-    Sites sites = new Sites(router, heap.heapBytes());
+    Sites sites = new Sites(rpc, router, () -> images.readerOn(lane), heap.heapBytes());
 Gateway gateway =
         new Gateway(
             rpc,
@@ -124,7 +124,7 @@ Gateway gateway =
     services.registerOnEveryLane();
     images.install(gateway, services.replicas());
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
-    FragmentService.serve(gateway, services.replicas(), tables);
+    FragmentService.serve(gateway, services.replicas(), images.readerOn(lane), tables);
 Revocations revocations = new Revocations(access);
     catalog.watch(List.of(Table.TOKENS), revocations::forget);
     services

@@ -364,6 +364,11 @@ public @Nullable List<String> editedEntities(int editsMax) {
 return steps.size() > editsMax ? null : steps.stream().flatMap(Rescues::namedBy).distinct().toList();
 }
 
+/** Whether its edits leave all entities and links in place. */
+public boolean editsOnlyProps() {
+return steps.stream().allMatch(step -> step instanceof Plan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
+}
+
 /** The live records of the edits that its reads see. */
   public Page ownRecords() {
     return steps.isEmpty()

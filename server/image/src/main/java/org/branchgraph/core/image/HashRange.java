@@ -1,12 +1,13 @@
 package org.branchgraph.core.image;
 
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 
 /** The hashes from one, inclusive, to another, exclusive. */
 public record HashRange(long from, long to) {
-  static final HashRange ALL = new HashRange(0, Spans.HASHES);
+  public static final HashRange ALL = new HashRange(0, Spans.HASHES);
 
   /** An image of entities is cut into equal ranges. */
   public static HashRange ofPart(int part, int parts) {
@@ -19,16 +20,24 @@ public record HashRange(long from, long to) {
     return (int) (hash * parts / Spans.HASHES);
   }
 
-  static HashRange ofShard(Shard shard, int layer) {
+  public static HashRange ofShard(Shard shard, int layer) {
     long first = Keys.firstPosition(layer);
     return ALL.intersection(new HashRange(shard.getFrom() - first, shard.getTo() - first));
   }
 
-  HashRange intersection(HashRange other) {
+  public HashRange intersection(HashRange other) {
     return new HashRange(Math.max(from, other.from), Math.min(to, other.to));
   }
 
-  boolean isEmpty() {
+  public Span span() {
+return Spans.hashes(from, to);
+}
+
+public boolean has(long hash) {
+return from <= hash && hash < to;
+}
+
+public boolean isEmpty() {
     return from >= to;
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query;
 
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.query.push.Sites;
 import java.util.HashMap;
 import java.util.List;
@@ -44,9 +45,11 @@ this.sites = sites;
       boolean ran = unfinished.containsKey(cursor) && open(cursor).isRunning();
       close(cursor);
       return QueryPage.newBuilder()
-          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran))
-          .build();
-    }
+          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran)) .build(); } catch (Failure failure) {
+// Whichever read was under way when the time ran out would blame its replicas.
+boolean late = failure.kind() == Failure.Kind.UNAVAILABLE && host.transaction().deadline().millisLeft() < Deadline.LONGEST_PAUSE_MILLIS;
+throw late ? failure.kind().because("the query did not finish within its timeout; narrow it, or allow it more time (its last step: " + failure.getMessage() + ")") : failure;
+}
   }
 
   private QueryPage.Builder page(Request request, long cursor, int editsSeen) {

@@ -125,9 +125,12 @@ StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, 
     QueryPage.Builder first = compiled.writes() ? write() : next();
     if (first.getEdits() == 0) {
       // Also a query that reads nothing has a stamp.
-      transaction.fixSnapshot();
-    }
-    return first.addAllColumns(compiled.execution().columns());
+      transaction.fixSnapshot(); }
+if (alone && !compiled.writes() && !isDone()) {
+// A client can run the query again only until it has shown some rows.
+transaction.holdStill();
+}
+return first.addAllColumns(compiled.execution().columns());
   }
 
   private Compiled compile(org.branchgraph.api.Query request) {

@@ -72,7 +72,8 @@ final class ModelGraph {
       if (!entities.containsKey(id) || world.chance(0.15)) {
         put(tx, id);
       } else if (world.chance(0.04)) {
-        tx.delete(id);
+        edges.stream().filter(edge -> edge.target().equals(id)).forEach(edge -> tx.unlink(edge.source(), edge.type(), id, edge.key()));
+tx.delete(id);
         entities.remove(id);
         edges.removeIf(edge -> edge.source().equals(id) || edge.target().equals(id));
       } else if (world.chance(0.2) && entities.containsKey(other)) {
@@ -99,7 +100,8 @@ final class ModelGraph {
     String type = world.pick(TYPES);
     tx.put(id, type, props, ByteString.EMPTY);
     tx.keep(id);
-    props.putAll(Map.of("~id", id, "~type", type));
+    entities.getOrDefault(id, Map.of()).forEach(props::putIfAbsent);
+props.putAll(Map.of("~id", id, "~type", type));
     entities.put(id, props);
   }
 

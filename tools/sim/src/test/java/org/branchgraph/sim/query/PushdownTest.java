@@ -78,6 +78,7 @@ class PushdownTest {
       Questions questions = new Questions(world, tx, model);
       for (int i = 0; i < 3; i++) {
         questions.askOfAScan();
+new RandomWalk(questions).ask();
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.query;
 
+import com.google.common.collect.Multiset;
 import java.math.MathContext;
 import java.math.BigDecimal;
 import org.branchgraph.sim.client.ClientError;
@@ -14,6 +15,7 @@ import com.google.common.collect.TreeMultiset;
 import org.branchgraph.sim.world.World;
 import static org.assertj.core.api.Assertions.assertThat;
 import org.branchgraph.api.Query;
+import com.google.common.collect.Multisets;
 
 /**
  * Asks random questions twice: of the graph, and of a list of maps that the model supplies. The
@@ -42,7 +44,7 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
               "NOT (<TEST>)",
               "(<TEST> OR <TEST>)",
               "<TEST> AND <TEST>",
-              "any(x IN [<PROP>, <PROP>] WHERE x <OP> <VALUE>)"),
+              "any(u IN [<PROP>, <PROP>] WHERE u <OP> <VALUE>)"),
           "TERM",
           List.of(
               "<PROP>",
@@ -51,7 +53,7 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
               "<PROP>",
               "<NUM> * 2 + <NUM>",
               "CASE WHEN <TEST> THEN <PROP> ELSE <VALUE> END",
-              "reduce(s = 0, x IN [y IN [n.flow, n.whole] WHERE y > 0 | {a: y}.a] | s + x)"),
+              "reduce(s = 0, u IN [v IN [n.flow, n.whole] WHERE v > 0 | {a: v}.a] | s + u)"),
           "TOTAL",
           List.of(
               "count(*)",
@@ -101,7 +103,16 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
             .addParameterNames("nodes");
     encode(nodes, plain);
     String asked = before + match + rest;
-    assertThat(answer(Query.newBuilder().setText(asked))).as(asked).isEqualTo(answer(plain));
+    List<String> actual = answer(Query.newBuilder().setText(asked));
+List<String> expected = answer(plain);
+assertThat(surplus(actual, expected)).as(asked).isEqualTo(surplus(expected, actual));
+if (rest.contains("ORDER BY")) {
+assertThat(actual).as(asked).isEqualTo(expected);
+}
+}
+
+private static Multiset<String> surplus(List<String> rows, List<String> others) {
+return Multisets.difference(TreeMultiset.create(rows), TreeMultiset.create(others));
   }
 
   private String expand(String text) {
@@ -110,16 +121,15 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
         .replaceAll(found -> expand(world.pick(GRAMMAR.getOrDefault(found.group(1), List.of()))));
   }
 
-  private Object answer(Query.Builder query) {
+  private List<String> answer(Query.Builder query) {
     try {
-      List<String> rows = Lists.transform(tx.query(query), Questions::canonical);
-      return query.getText().contains("ORDER BY") ? rows : TreeMultiset.create(rows);
-    } catch (ClientError error) {
+      return Lists.transform(tx.query(query), Questions::canonical);
+} catch (ClientError error) {
       if (error.code() != ErrorCode.INVALID_ARGUMENT) {
         throw error;
       }
       assertThat(error).hasMessageFindingMatch("64 bits|takes");
-      return "an error";
+      return List.of("an error");
     }
   }
 

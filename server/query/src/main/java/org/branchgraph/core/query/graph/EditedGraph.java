@@ -80,6 +80,9 @@ public Iterator<Node> scanAmong(@Nullable String type, List<Node> some) {
 return shown(Iterators.filter(existing(some), node -> type == null || type.equals(existing(node).type())));
 }
 
+/** Without the query's writes. */
+public Graph stored() { return stored; }
+
 /** Whether the query has written nothing so far. */
 public boolean isUnchanged() {
 return nodes.isEmpty() && links.isEmpty();

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.index;
 
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -10,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The definitions of indexes at one version of the catalog, by name. */
 public record Indexes(SortedMap<String, IndexRow> rows) {
-  public static Indexes in(CatalogView catalog) {
+  public static final Indexes NONE = new Indexes(Collections.emptySortedMap());
+
+public static Indexes in(CatalogView catalog) {
     return new Indexes(catalog.rows(IndexService.INDEXES, ""));
   }
 

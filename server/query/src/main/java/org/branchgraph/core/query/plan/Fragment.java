@@ -13,7 +13,9 @@ import java.util.stream.Stream;
  *     node only within these, and no other variable of the plan.
  */
 public record Fragment(List<Expr> leaves, List<Expr> conditions, Ending ending) {
-  /** What is sent back of the nodes that pass the conditions. */
+  static final Fragment EMPTY = new Fragment(List.of(), List.of(), new Each());
+
+/** What is sent back of the nodes that pass the conditions. */
   public sealed interface Ending {}
 
   /** All of them. */
@@ -32,10 +34,10 @@ public record Fragment(List<Expr> leaves, List<Expr> conditions, Ending ending) 
     return new Fragment(leaves, conditions, other);
   }
 
-  /** With one more condition, which reads only this leaf. */
-public Fragment requiring(Expr leaf, Expr condition) {
+  /** With one more condition on the node. */
+public Fragment requiring(String node, Expr condition) {
 return new Fragment(
-Stream.concat(leaves.stream(), Stream.of(leaf)).distinct().toList(),
+Stream.concat(leaves.stream(), Leaves.of(node, List.of(condition)).stream()).distinct().toList(),
 Stream.concat(Stream.of(condition), conditions.stream()).toList(), ending);
 }
 

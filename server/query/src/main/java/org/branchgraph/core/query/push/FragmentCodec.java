@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.query.syntax.Direction;
+import org.branchgraph.core.query.plan.Route;
 import com.google.protobuf.ByteString;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
@@ -35,12 +37,29 @@ final class FragmentCodec {
         List.of(exprs.pack(fragment.leaves()), exprs.pack(fragment.conditions()), ending), meter);
   }
 
-  static ByteString encode(Findings findings, Meter meter) {
+  static ByteString encode(Route route, Map<String, Object> parameters, Meter meter) {
+return ValueCodec.encode(List.of(route.direction().name(), route.types(), (long) route.min(), (long) route.max(), route.onlyInATree(), route.needsPaths(),
+encode(route.leaving(), parameters, meter), encode(route.entering(), parameters, meter),
+Lists.transform(route.atTheEnd(), it -> List.of(it.direction().name(), it.types(), it.wanted()))), meter);
+}
+
+static ByteString encode(Findings findings, Meter meter) {
     return ValueCodec.encode(
         List.of(findings.rows(), findings.undecided(), findings.groups()), meter);
   }
 
-  static Fragment fragment(ByteString encoded, Meter meter) {
+  static Route route(ByteString encoded, Meter meter) {
+Fields it = paidFor(encoded, meter.memory(), meter);
+return new Route(Direction.valueOf(it.text()), it.list(String.class::cast), Math.toIntExact((Long) it.next()), Math.toIntExact((Long) it.next()), it.flag(), it.flag(),
+fragment((ByteString) it.next(), meter), fragment((ByteString) it.next(), meter), it.list(FragmentCodec::linkTest));
+}
+
+private static Route.LinkTest linkTest(Object packed) {
+Fields it = new Fields(packed);
+return new Route.LinkTest(Direction.valueOf(it.text()), it.list(String.class::cast), it.flag());
+}
+
+static Fragment fragment(ByteString encoded, Meter meter) {
     Fields it = paidFor(encoded, meter.memory(), meter);
     return new Fragment(
         ExprCodec.unpackAll(it.next()), ExprCodec.unpackAll(it.next()), ending(it.next()));

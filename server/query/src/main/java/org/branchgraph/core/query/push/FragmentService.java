@@ -1,5 +1,11 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.image.HashRange;
+import org.branchgraph.core.image.ImageReader;
+import com.google.common.collect.ImmutableSet;
+import org.branchgraph.core.query.plan.Route;
+import java.util.Set;
+import com.google.common.collect.Sets;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.transaction.Gateway;
 import java.util.HashMap;
@@ -21,7 +27,9 @@ public final class FragmentService {
   static final FragmentReply DECLINED =
       FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.DECLINED).build();
 
-  private static final FragmentReply WORKING =
+  static final FragmentReply FAILED = FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.FAILED).build();
+
+private static final FragmentReply WORKING =
       FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.WORKING).build();
 
   /** Well within a caller's patience for one try. */
@@ -31,15 +39,15 @@ public final class FragmentService {
 
   private final Lane lane;
   private final HeapBudget heap;
-  private final TableCache cache;
+  private final TableCache cache; private final ImageReader images;
   private final LastWrites lastWrites;
   private final Workers workers;
   private final Tables tables;
   private final Map<FragmentRequest, Job> jobs = new HashMap<>();
   private boolean tidies;
 
-  private FragmentService(Gateway gateway, Replicas replicas, TableCache cache) {
-    this.cache = cache;
+  private FragmentService(Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
+    this.cache = cache; this.images = images;
     lane = gateway.lane();
     heap = gateway.heap();
     lastWrites = new LastWrites(replicas);
@@ -48,12 +56,12 @@ public final class FragmentService {
         new ViewScanner(
             gateway.reader(),
             (spec, span, deadline) -> Delta.read(gateway, spec, span, deadline),
-            gateway.catalog());
+            gateway.catalog(), workers);
     tables = new Tables(cache, scanner, workers);
   }
 
-  public static void serve(Gateway gateway, Replicas replicas, TableCache cache) {
-    FragmentService service = new FragmentService(gateway, replicas, cache);
+  public static void serve(Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
+    FragmentService service = new FragmentService(gateway, replicas, images, cache);
     gateway.rpc().serve(RUN, (_, request) -> service.poll(request));
     gateway.rpc().serve(LastWrites.ASK, service::lastWrite);
   }
@@ -73,7 +81,7 @@ public final class FragmentService {
       return WORKING;
     }
     jobs.remove(request, job);
-    return job.reply.failure() == null ? job.reply.await() : DECLINED;
+    return job.reply.failure() == null ? job.reply.await() : FAILED;
   }
 
   private Job start(FragmentRequest request) {
@@ -85,12 +93,24 @@ public final class FragmentService {
 
   private FragmentReply run(FragmentRequest request, Job job) {
     Fragment fragment = FragmentCodec.fragment(request.getFragment(), job.meter);
-    HashRange range = new HashRange(request.getTableFrom(), request.getTo());
-    Tables.Patched source = tables.ofShards(request.getView(), range, fragment.props(), job.deadline);
-    return evaluate(() -> new TableScan(request, fragment, source, job).answer());
-  }
+    if (request.hasWalk()) {
+Route route = FragmentCodec.route(request.getWalk().getRoute(), job.meter);
+Set<String> props = Sets.union(fragment.props(), Sets.union(route.leaving().props(), route.entering().props()));
+Tables.Patched source = tables.find(HashRange.ALL, need(request, props, job));
+return evaluate(() -> new TableWalk(request, route, source, job.meter).answer(fragment));
+}
+HashRange range = new HashRange(request.getTableFrom(), request.getTo());
+Tables.Patched source = tables.find(range, need(request, fragment.props(), job));
+return evaluate(() -> new TableScan(request, fragment, source, job).answer());
+}
 
-  private FragmentReply evaluate(Supplier<FragmentReply> work) {
+private Need need(FragmentRequest request, Set<String> props, Job job) {
+ImagePart part = request.getImage();
+HeldImage image = request.hasImage() ? new HeldImage(ViewNames.farthestAt(request.getView(), part.getStamp()), part.getTo(), () -> images.entityPart(part.getName())) : null;
+return new Need(request.getView(), ImmutableSet.copyOf(props), request.hasWalk(), image, job.deadline);
+}
+
+private FragmentReply evaluate(Supplier<FragmentReply> work) {
     return workers.compute(
         () -> {
           try {

@@ -1,15 +1,16 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.image.HashRange;
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.query.table.Table;
 /** All entities of a view in a range of hashes. */
-final class KeptTable {
+final  class KeptTable {
   final ViewName view;
   final HashRange range;
   final Table rows;
 
   /** How many entities have been read into patches only because its own layer has changed. */
-  final AtomicLong drift = new AtomicLong();
+  private final AtomicLong drift = new AtomicLong();
 
   KeptTable(ViewName view, HashRange range, Table rows) {
     this.view = view;
@@ -17,7 +18,12 @@ final class KeptTable {
     this.rows = rows;
   }
 
-  /** Tables with equal names have the same rows in the same order. */
+  /** Counts such reads, and says whether a new table would have cost less by now. */
+boolean isWornOutBy(int reads) {
+return reads > 0 && drift.addAndGet(reads) > rows.size();
+}
+
+/** Tables with equal names have the same rows in the same order. */
   record Name(ViewName view, HashRange range) {}
 
   Name name() {

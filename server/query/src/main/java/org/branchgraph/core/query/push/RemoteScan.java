@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.image.HashRange;
+import java.util.List;
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
@@ -25,14 +27,17 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
   /** Findings take no more than this share of their room once they are encoded. */
   private static final int ENCODED_SHARE = 2;
 
-  private final Lane lane;
+  /** With fewer entities in the farthest layer, an image would save little. */
+private static final int IMAGE_ROWS_MIN = 4096;
+
+private final Sites sites; private final Lane lane;
   private final FragmentRequest shell;
   private final Supplier<Deadline> caller;
   private final Meter meter;
   private final Memory ahead;
   private final Memory current;
   private final Deque<Visit> visits = new ArrayDeque<>();
-  private int atOnce;
+  private int atOnce; private long baseRows;
 
   RemoteScan(
       Sites sites,
@@ -41,7 +46,7 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
       Supplier<Deadline> caller,
       Memory memory,
       Meter meter) {
-    this.shell = shell;
+    this.sites = sites; this.shell = shell;
     this.caller = caller;
     this.meter = meter;
     lane = sites.router.lane();
@@ -49,7 +54,7 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
     current = memory.part();
     atOnce = stopsEarly ? 1 : SITES_AT_ONCE;
     sites
-        .shardsOf(shell.getView(), new HashRange(0, Spans.HASHES))
+        .forScan(shell)
         .forEach(site -> visits.add(new Visit(site)));
   }
 
@@ -63,10 +68,11 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
       if (piece != null) {
         return piece;
       }
-      visits.remove();
+      visits.remove().successors().reversed().forEach(site -> visits.addFirst(new Visit(site)));
       atOnce = Math.min(SITES_AT_ONCE, atOnce + 1);
     }
     ahead.clear();
+if (baseRows >= IMAGE_ROWS_MIN) { sites.wantImage(shell); }
     return endOfData();
   }
 
@@ -76,7 +82,7 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
     private final FragmentRequest.Builder rest;
     private final Deque<ByteString> findings = new ArrayDeque<>();
     private @Nullable Promise<Done> asking;
-    private boolean declined;
+    private boolean declined; private boolean failed;
 
     Visit(Sites.Site site) {
       this.site = site;
@@ -103,16 +109,21 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
           && bytes < shell.getRoom() / AHEAD_SHARE
           && !Sites.hasLeft(deadline)) {
         FragmentReply reply = site.ask(rest.build(), deadline);
-        declined = reply.getOutcome() == FragmentReply.Outcome.DECLINED;
+        failed = reply.getOutcome() == FragmentReply.Outcome.FAILED;
+declined = failed || reply.getOutcome() == FragmentReply.Outcome.DECLINED;
         if (reply.getOutcome() == FragmentReply.Outcome.ANSWERED) {
-          findings.add(reply.getFindings());
-          bytes += reply.getFindings().size();
+          findings.addAll(reply.getFindingsList()); bytes += reply.getSerializedSize(); baseRows += reply.getBaseRows();
           rest.setFrom(reply.getNext()).setTableFrom(reply.getTableFrom());
         }
       }
     }
 
-    /** Null at the end. */
+    /** For after its end: the shards that take over from a holder that has failed. */
+List<Sites.Site> successors() {
+return hasRest() ? sites.shardsOf(shell.getView(), new HashRange(rest.getFrom(), rest.getTo())) : List.of();
+}
+
+/** Null at the end. */
     Remote.@Nullable Piece next() {
       while (findings.isEmpty() && hasRest() && !declined) {
         begin().await();
@@ -123,7 +134,7 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
       }
       if (!findings.isEmpty()) {
         return new Remote.Answered(FragmentCodec.findings(findings.remove(), current, meter));
-      } else if (!hasRest()) {
+      } else if (!hasRest() || (failed && site.isHolder())) {
         return null;
       }
       Span left = Spans.hashes(rest.getFrom(), rest.getTo());

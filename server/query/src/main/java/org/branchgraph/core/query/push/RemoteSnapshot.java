@@ -1,5 +1,8 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.image.HashRange;
+import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.transaction.read.BatchReader;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
@@ -55,7 +58,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
       return null;
     }
     FragmentRequest.Builder request = request(scan.fragment(), scan.parameters());
-    if (request == null || !relyOnView()) {
+    if (request == null || !relyOn(request)) {
       return null;
     }
     request.setOnlyIfFew(scan.onlyIfFew());
@@ -63,16 +66,42 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
   }
 
   /** Of the client's latest request. */
-  private Deadline deadline() {
+  Deadline deadline() {
     Deadline latest = transaction.deadline();
     return latest.abandonedWhen(() -> closed || latest.abandoned().getAsBoolean());
   }
 
-  private boolean relyOnView() {
-    return transaction.countAsRead(Invariants.present(view, "a view"));
-  }
+  /** Has the answer to the request count as read. False if the snapshot has left its view since. */
+boolean relyOn(FragmentRequestOrBuilder request) {
+return view != null && shell != null && shell.getView().equals(request.getView()) && transaction.countAsRead(view);
+}
 
-  /** Null if the fragment cannot run elsewhere. */
+@Override
+public Race race(Walk walk, Memory memory) {
+return new WalkRace(this, sites, walk, memory, meter);
+}
+
+/** Whether what the transaction reads may fail its commit. */
+boolean mayConflict() {
+return transaction.isStrong() && transaction.holdsWhatItReads();
+}
+
+/** Null if the walk cannot run elsewhere. */
+@Nullable FragmentRequest request(Walk walk) {
+FragmentRequest.Builder request = request(walk.fragment(), walk.parameters());
+Route route = walk.route();
+ByteString encoded = FragmentCodec.encode(route, walk.parameters(), meter);
+// An edited node can be left undecided only where nothing else depends on it.
+boolean testsOnTheWay = route.hasConditionsOnSteps() || (route.needsPaths() && !walk.fragment().conditions().isEmpty());
+if (request == null || encoded.size() > FRAGMENT_BYTES_MAX || (testsOnTheWay && request.getEditedCount() > 0)) {
+return null;
+}
+WalkTerms.Builder terms = request.getWalkBuilder().setRoute(encoded).setStart(walk.start().id());
+if (walk.target() instanceof Node target) { terms.setTarget(target.id()); }
+return request.build();
+}
+
+/** Null if the fragment cannot run elsewhere. */
   private FragmentRequest.@Nullable Builder request(
       Fragment fragment, Map<String, Object> parameters) {
     if (failed || fragment.leaves().size() > LEAVES_MAX) {
@@ -100,7 +129,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
     try {
       return FragmentRequest.newBuilder()
           .setView(withLastWrite(ViewNames.of(view, sites.router.map())))
-          .addAllEdited(edited)
+          .addAllEdited(edited).setEditedLinks(!transaction.editsOnlyProps())
           .setRescues(transaction.holdsWhatItReads())
           .setRoom(sites.room)
           .build();
@@ -139,7 +168,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
         LastWriteRequest.newBuilder()
             .setLayer(layer.getId())
             .setStamp(layer.getStamp())
-            .setSpan(ViewNames.rangeOf(shard, layer.getId()).span().toMessage())
+            .setSpan(HashRange.ofShard(shard, layer.getId()).span().toMessage())
             .build();
     return sites
         .router

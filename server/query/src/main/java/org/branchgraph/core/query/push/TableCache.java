@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.runtime.Failure;
+import java.util.concurrent.TimeUnit;
 import org.branchgraph.core.runtime.Account;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -15,7 +17,11 @@ import java.util.SequencedMap;
 public final class TableCache {
   private static final int HEAP_SHARE = 6;
 
-  private static final class Entry {
+  private static final long INFEASIBLE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+private record Infeasible(long untilNanos) {}
+
+private static final class Entry {
     final Object value;
     final long bytes;
     final Account account;
@@ -72,7 +78,19 @@ public final class TableCache {
     dropOldestWhile(_ -> bytes > heap.heapBytes() / HEAP_SHARE);
   }
 
-  void forgetUnusedSince(long nanos) {
+  /** Notes that nobody should try to make this entry for a while, and says so. */
+Failure infeasible(Object key) {
+put(key, new Infeasible(lane.nanos() + INFEASIBLE_NANOS), 0);
+return Failure.Kind.UNAVAILABLE.because("the graph does not fit a table");
+}
+
+void requireFeasible(Object key) {
+if (get(key) instanceof Infeasible(long untilNanos) && lane.nanos() < untilNanos) {
+throw Failure.Kind.UNAVAILABLE.because("the graph did not fit a table");
+}
+}
+
+void forgetUnusedSince(long nanos) {
     dropOldestWhile(entry -> entry.usedNanos < nanos);
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.image.HashRange;
 import java.util.BitSet;
 import org.branchgraph.core.query.run.Findings;
 import org.branchgraph.core.query.plan.Fragment;
@@ -53,7 +54,7 @@ final class TableScan {
       return FragmentService.DECLINED;
     }
     return FragmentReply.newBuilder()
-        .setFindings(FragmentCodec.encode(findings, job.meter))
+        .setBaseRows(source.table().view.getLayersCount() == 1 ? source.table().rows.size() : 0).addFindings(FragmentCodec.encode(findings, job.meter))
         .setNext(next)
         .setTableFrom(next < held.to() ? held.from() : held.to())
         .build();

@@ -2,7 +2,7 @@ package org.branchgraph.core.query.push;
 
 import org.branchgraph.core.runtime.Account;
 import com.google.protobuf.ByteString;
-import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.graph.Keys;
 import java.util.List;
 import com.google.common.collect.Lists;
@@ -16,14 +16,15 @@ import com.google.common.collect.Sets;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.query.table.TableWriter;
+import org.branchgraph.core.query.table.Wiring;
 /**
  * Finds or makes the table and the patch that together show a view. A table is made of the farthest
  * layer, so that all forks share it, unless the nearer ones have changed too much for a patch.
  */
 final class Tables {
-  private static final int ROWS_MAX = 1 << 17;
+  private static final int ROWS_MAX = 1 << 18;
 
-  /** A table takes up to this share of what one entry of the cache may. */
+  /** Unless it must be whole, a table takes up to this share of what an entry of the cache may. */
   private static final int BYTES_SHARE = 8;
 
   /** A scan passes over about so many entities in the time that it takes to read one by its id. */
@@ -34,9 +35,17 @@ final class Tables {
   /** A table that is made again for a further prop keeps its others, up to so many. */
   private static final int PROPS_KEPT_MAX = 16;
 
-  record Patched(KeptTable table, Patch patch) {}
+  /**
+   * @param links present if the table is whole
+   */
+  record Patched(KeptTable table, Patch patch, @Nullable Wiring links) {}
 
-  private record TableKey(ViewName anyStamp, long from) {}
+  /** An image lacks the collector's flags, so its tables are kept apart. */
+  private record TableKey(ViewName anyStamp, long from, boolean whole, boolean ofImage) {
+    static TableKey of(ViewName view, HashRange range, Need need) {
+      return new TableKey(ViewNames.atAnyStamp(view), range.from(), need.whole(), need.image() != null);
+    }
+  }
 
   private record PatchKey(ViewName anyStamp, KeptTable.Name table, Set<String> props) {}
 
@@ -45,157 +54,147 @@ final class Tables {
   private final TableCache cache;
   private final ViewScanner scanner;
   private final Workers workers;
+  private final Wirings wirings;
   private final SharedWork shared = new SharedWork();
 
   Tables(TableCache cache, ViewScanner scanner, Workers workers) {
     this.cache = cache;
     this.scanner = scanner;
     this.workers = workers;
+    wirings = new Wirings(cache, scanner, workers);
   }
 
   /** For the first part of the range. */
-  Patched ofShards(ViewName view, HashRange range, Set<String> props, Deadline deadline) {
-    int depth = 0;
-    while (depth < view.getLayersCount() - 1 && kept(ViewNames.below(view, depth), range) == null) {
-      depth++;
+  Patched find(HashRange range, Need need) {
+    ViewName view = need.view();
+    while (view.getLayersCount() > 1 && kept(view, range, need) == null) {
+      view = ViewNames.below(view, 1);
     }
-    KeptTable table = table(ViewNames.below(view, depth), range, props, null, deadline);
-    while (true) {
-      Attempt attempt = patch(table, view, props, deadline);
-      if (attempt.patch() != null) {
-        return new Patched(table, attempt.patch());
+    for (KeptTable table = table(view, false, range, need); ; ) {
+      Attempt<Patched> attempt = layOver(table, need);
+      if (attempt.result() instanceof Patched patched) {
+        return patched;
       }
-      ViewName nearer = ViewNames.below(view, attempt.depthOfExcess());
-      table = table(nearer, table.range, props, nearer.getLayers(0), deadline);
+      table = table(ViewNames.below(need.view(), attempt.depthOfExcess()), true, table.range, need);
     }
   }
 
-  private @Nullable KeptTable kept(ViewName view, HashRange range) {
-    return cache.get(new TableKey(ViewNames.atAnyStamp(view), range.from()))
-                instanceof KeptTable table
+  private Attempt<Patched> layOver(KeptTable table, Need need) {
+    PatchKey key = new PatchKey(ViewNames.atAnyStamp(need.view()), table.name(), need.props());
+    Attempt<Patch> rows = shared.inTurn(key, () -> patch(key, table, need));
+    if (!(rows.result() instanceof Patch patch)) {
+      return Attempt.tooManyAt(rows.depthOfExcess());
+    } else if (!need.whole()) {
+      return Attempt.of(new Patched(table, patch, null));
+    }
+    Attempt<Wiring> links = wirings.of(table, need);
+    return links.result() == null
+        ? Attempt.tooManyAt(links.depthOfExcess())
+        : Attempt.of(new Patched(table, patch, links.result()));
+  }
+
+  private @Nullable KeptTable kept(ViewName view, HashRange range, Need need) {
+    return cache.get(TableKey.of(view, range, need)) instanceof KeptTable table
             && table.range.to() <= range.to()
         ? table
         : null;
   }
 
   /**
-   * @param state of its nearest layer; absent if any will do
+   * @param exactly if not, the view's nearest layer may be at another stamp
    */
-  private KeptTable table(
-      ViewName view,
-      HashRange range,
-      Set<String> props,
-      @Nullable ViewLayer state,
-      Deadline deadline) {
-    TableKey key = new TableKey(ViewNames.atAnyStamp(view), range.from());
+  private KeptTable table(ViewName view, boolean exactly, HashRange range, Need need) {
+    TableKey key = TableKey.of(view, range, need);
     return shared.inTurn(
         key,
         () -> {
-          KeptTable old = kept(view, range);
+          KeptTable old = kept(view, range, need);
           if (old != null
-              && old.rows.props().containsAll(props)
-              && (state == null || ViewNames.areSame(state, old.view.getLayers(0)))) {
+              && old.rows.props().containsAll(need.props())
+              && (ViewNames.areSame(view.getLayers(0), old.view.getLayers(0)) || !exactly)
+              && scanner.isRetained(old.view)) {
             return old;
           }
-          KeptTable made = scan(view, range, withThoseOf(old, props), deadline);
+          cache.requireFeasible(key);
+          ViewName state = exactly ? view : cheapestState(view, old, need.image());
+          KeptTable made = scan(state, range, withThoseOf(old, need.props()), key, need);
           cache.put(key, made, made.rows.bytes());
           return made;
         });
   }
 
-  static Set<String> withThoseOf(@Nullable KeptTable old, Set<String> props) {
+  /** At the old table's stamp its patches and links stay good, and an image spares the shards. */
+  private ViewName cheapestState(ViewName view, @Nullable KeptTable old, @Nullable HeldImage image) {
+    ViewName other =
+        old != null ? old.view : image != null && view.getLayersCount() == 1 ? image.view() : view;
+    return scanner.isRetained(other) ? other : view;
+  }
+
+  private static Set<String> withThoseOf(@Nullable KeptTable old, Set<String> props) {
     Set<String> all = old == null ? props : Sets.union(old.rows.props(), props);
     return all.size() > PROPS_KEPT_MAX ? props : all;
   }
 
-  private KeptTable scan(ViewName view, HashRange range, Set<String> props, Deadline deadline) {
+  private KeptTable scan(ViewName view, HashRange range, Set<String> props, TableKey key, Need need) {
     TableWriter writer = new TableWriter(props);
     long to = range.to();
-    try (Account memory = deadline.account().forRequest()) {
-      for (ByteString next = range.span().getFrom(); !next.isEmpty() && Keys.hash(next) < to; ) {
-        if (writer.size() >= ROWS_MAX || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE) {
-          to = Keys.hash(next) + 1;
+    try (Account memory = need.deadline().account().forRequest()) {
+      for (Span rest = range.span(); rest != null; ) {
+        if (need.whole() && writer.bytes() > cache.entryBytesMax()) {
+          throw cache.infeasible(key);
+        } else if (!need.whole()
+            && (writer.size() >= ROWS_MAX || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE)) {
+          to = rest.hash() + 1;
+          rest = rest.endingAt(Spans.hashes(0, to).getTo());
         }
-        Span rest = Spans.hashes(0, to).startingAt(next);
-        Page page = scanner.read(view, List.of(rest), deadline).getFirst();
-        write(writer, List.of(page), memory, deadline);
-        next = pastLinks(page.getResume());
+        Page page = scanner.firstPage(view, rest, need);
+        write(writer, List.of(page), memory, need);
+        rest = ViewScanner.restAfter(rest, page, Part.CONDEMNED);
       }
       scanner.requireRetained(view);
       return new KeptTable(view, new HashRange(range.from(), to), workers.compute(writer::build));
     }
   }
 
-  private static ByteString pastLinks(ByteString resume) {
-    return Keys.isRecord(resume) && Keys.part(resume).compareTo(Part.CONDEMNED) > 0
-        ? Spans.pastEntity(resume)
-        : resume;
-  }
-
-  private void write(TableWriter writer, List<Page> pages, Account memory, Deadline deadline) {
+  private void write(TableWriter writer, List<Page> pages, Account memory, Need need) {
     workers.run(() -> pages.forEach(writer::add));
-    memory.cover(2 * writer.bytes(), deadline);
+    memory.cover(2 * writer.bytes(), need.deadline());
   }
 
-  /**
-   * @param depthOfExcess without a patch, the layer at which the changes became too many
-   */
-  record Attempt(@Nullable Patch patch, int depthOfExcess) {}
-
-  /** The table's layers must be the view's farthest, with any stamp in the nearest of them. */
-  Attempt patch(KeptTable table, ViewName view, Set<String> props, Deadline deadline) {
-    PatchKey key = new PatchKey(ViewNames.atAnyStamp(view), table.name(), props);
-    return shared.inTurn(
-        key,
-        () -> {
-          if (cache.get(key) instanceof KeptPatch(ViewLayer top, Patch patch)
-              && ViewNames.areSame(top, view.getLayers(0))) {
-            return new Attempt(patch, 0);
-          }
-          try (Account memory = deadline.account().forRequest()) {
-            int most = Math.max(PATCH_ROWS_MIN, table.rows.size() / ROWS_PER_READ);
-            var changed = new ChangedEntities(record -> shows(record, props), most, memory);
-            int excess = noteChanges(table, view, changed, deadline);
-            if (excess >= 0) {
-              return new Attempt(null, excess);
-            }
-            Patch patch = read(table, view, changed.ids(), props, deadline);
-            cache.put(key, new KeptPatch(view.getLayers(0), patch), patch.bytes());
-            return new Attempt(patch, 0);
-          }
-        });
-  }
-
-  private static boolean shows(PageCursor record, Set<String> props) {
-    return switch (record.part()) {
-      case HEADER, CONDEMNED -> true;
-      case PROP -> props.contains(Keys.rest(record.key()).getFirst());
-      default -> false;
-    };
-  }
-
-  /** Returns the depth of the layer at which they became too many, or else -1. */
-  int noteChanges(KeptTable table, ViewName view, ChangedEntities changed, Deadline deadline) {
-    Span span = table.range.span();
-    int depth = view.getLayersCount() - table.view.getLayersCount();
-    if (!scanner.noteBetween(table.view.getLayers(0), view.getLayers(depth), span, changed, deadline)
-        || (changed.size() > 0
-            && table.drift.addAndGet(changed.size()) > PATCH_ROWS_MIN + table.rows.size())) {
-      return depth;
+  private Attempt<Patch> patch(PatchKey key, KeptTable table, Need need) {
+    ViewLayer top = need.view().getLayers(0);
+    if (cache.get(key) instanceof KeptPatch kept && ViewNames.areSame(kept.top(), top)) {
+      return Attempt.of(kept.patch());
     }
-    do {
-      depth--;
-    } while (depth >= 0 && scanner.noteWritten(view.getLayers(depth), span, changed, deadline));
-    return depth;
+    try (Account memory = need.deadline().account().forRequest()) {
+      int most = Math.max(PATCH_ROWS_MIN, table.rows.size() / ROWS_PER_READ);
+      ChangedKeys changed = new ChangedKeys(record -> entityOf(record, need.props()), most, memory);
+      int excess = scanner.noteChanges(table, need, changed);
+      if (excess >= 0) {
+        return Attempt.tooManyAt(excess);
+      }
+      Patch patch = read(table, changed.keys(), need);
+      cache.put(key, new KeptPatch(top, patch), patch.bytes());
+      return Attempt.of(patch);
+    }
   }
 
-  private Patch read(
-      KeptTable table, ViewName view, List<String> ids, Set<String> props, Deadline deadline) {
-    TableWriter writer = new TableWriter(props);
-    List<Span> spans = Lists.transform(ids, id -> Spans.entity(id, Part.HEADER, Part.CONDEMNED));
-    try (Account memory = deadline.account().forRequest()) {
-      scanner.readWhole(view, spans, deadline, pages -> write(writer, pages, memory, deadline));
-      scanner.requireRetained(view);
+  private static @Nullable ByteString entityOf(PageCursor record, Set<String> props) {
+    boolean shows =
+        switch (record.part()) {
+          case HEADER, CONDEMNED -> true;
+          case PROP -> props.contains(Keys.rest(record.key()).getFirst());
+          default -> false;
+        };
+    return shows ? Keys.header(Keys.entity(record.key())) : null;
+  }
+
+  private Patch read(KeptTable table, List<ByteString> headers, Need need) {
+    TableWriter writer = new TableWriter(need.props());
+    List<Span> spans = Lists.transform(headers, key -> Spans.upTo(key, Part.CONDEMNED));
+    try (Account memory = need.deadline().account().forRequest()) {
+      scanner.readWhole(need, spans, pages -> write(writer, pages, memory, need));
+      List<String> ids = Lists.transform(headers, Keys::entity);
       return workers.compute(() -> Patch.of(table.rows, ids, writer.build()));
     }
   }

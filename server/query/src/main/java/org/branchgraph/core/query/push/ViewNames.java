@@ -50,7 +50,13 @@ final class ViewNames {
     return view.toBuilder().clearLayers().addAllLayers(layers.subList(depth, layers.size())).build();
   }
 
-  /** The same for all stamps of the nearest layer. */
+  /** Its farthest layer alone, at a stamp that the caller must check to be retained. */
+static ViewName farthestAt(ViewName view, long stamp) {
+ViewLayer.Builder layer = view.getLayersList().getLast().toBuilder();
+return view.toBuilder().clearLayers().addLayers(layer.setStamp(stamp).setSameSince(stamp).setPinned(true)).build();
+}
+
+/** The same for all stamps of the nearest layer. */
   static ViewName atAnyStamp(ViewName view) {
     ViewLayer.Builder top = view.getLayers(0).toBuilder();
     return view.toBuilder().setLayers(0, top.clearStamp().clearSameSince().clearPinned()).build();
@@ -82,10 +88,4 @@ final class ViewNames {
             .anyMatch(fork -> !BranchReader.mayBeErased(fork, catalog));
   }
 
-  /** The part of a layer that one of its shards has. */
-  static HashRange rangeOf(Shard shard, int layer) {
-    long first = Keys.firstPosition(layer);
-    return new HashRange(
-        Math.max(shard.getFrom() - first, 0), Math.min(shard.getTo() - first, Spans.HASHES));
   }
-}

@@ -1,5 +1,9 @@
 package org.branchgraph.core.query.push;
 
+import com.google.protobuf.ByteString;
+import org.branchgraph.core.graph.Keys;
+import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.graph.Part;
 import java.util.ArrayList;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
@@ -23,23 +27,45 @@ final class ViewScanner {
     Page read(ScanSpec spec, Span span, Deadline deadline);
   }
 
-  /** A lane looks through these pages itself. */
-  private static final int CHANGES_PER_PAGE = 4096;
+  
 
   private static final int ENTITIES_PER_READ = 1024;
 
   private final ViewReader reader;
   private final Changes changes;
   private final Catalog catalog;
+private final Workers workers;
 
-  ViewScanner(ViewReader reader, Changes changes, Catalog catalog) {
+  ViewScanner(ViewReader reader, Changes changes, Catalog catalog, Workers workers) {
+this.workers = workers;
     this.reader = reader;
     this.changes = changes;
     this.catalog = catalog;
   }
 
-  /** With tombstones, and with the collector's records of all layers. */
-  List<Page> read(ViewName view, List<Span> spans, Deadline deadline) {
+  /** From the image, as far as that has the view and the span. */
+Page firstPage(ViewName view, Span span, Need need) {
+Span unimaged = span;
+if (need.image() instanceof HeldImage image && image.view().equals(view) && span.hash() < image.to()) {
+need.deadline().giveWay("reading an image");
+long gap = image.firstGap(span);
+if (gap > span.hash()) {
+return workers.compute(() -> image.firstPage(span, gap));
+}
+unimaged = span.endingAt(Spans.hashes(gap, gap + 1).getTo());
+}
+Page page = read(view, List.of(unimaged), need.deadline()).getFirst();
+return page.isLast() && !unimaged.getTo().equals(span.getTo()) ? page.resumingAt(unimaged.getTo()) : page;
+}
+
+/** What is left of the span. It leaps over the rest of an entity that is past the last part. */
+static @Nullable Span restAfter(Span span, Page page, Part last) {
+ByteString resume = page.getResume();
+return Keys.isRecord(resume) && Keys.part(resume).compareTo(last) > 0 ? span.startingAt(Spans.pastEntity(resume)) : Spans.after(span, page);
+}
+
+/** With tombstones, and with the collector's records of all layers. */
+private List<Page> read(ViewName view, List<Span> spans, Deadline deadline) {
     deadline.giveWay("reading a table");
     return reader.fold(ViewNames.view(view), ViewScanner::spec, spans, Pages::overlay, deadline);
   }
@@ -51,7 +77,7 @@ final class ViewScanner {
   }
 
   /** Hands over all pages of the spans, in their order, a few at a time. */
-  void readWhole(ViewName view, List<Span> spans, Deadline deadline, Consumer<List<Page>> taker) {
+  void readWhole(Need need, List<Span> spans, Consumer<List<Page>> taker) {
     for (List<Span> some : Lists.partition(spans, ENTITIES_PER_READ)) {
       List<Page> pages = new ArrayList<>();
       SpanReader each =
@@ -59,14 +85,14 @@ final class ViewScanner {
               some,
               wanted -> {
                 handOver(pages, taker);
-                return read(view, wanted, deadline);
+                return read(need.view(), wanted, need.deadline());
               });
       while (each.hasNext()) {
         each.next((_, page) -> pages.add(page));
       }
-      handOver(pages, taker);
-    }
-  }
+      handOver(pages, taker); }
+requireRetained(need.view());
+}
 
   private static void handOver(List<Page> pages, Consumer<List<Page>> taker) {
     if (!pages.isEmpty()) {
@@ -77,20 +103,37 @@ final class ViewScanner {
 
   /** For after reading. Replicas check that themselves for a stamp that is not pinned. */
   void requireRetained(ViewName view) {
-    ViewLayer top = view.getLayers(0);
-    if (top.getPinned() && !ViewNames.isRetained(top, catalog.view())) {
-      throw Failure.Kind.EXPIRED.because("the stamp is not kept any more");
+    if (view.getLayers(0).getPinned() && !isRetained(view)) {throw Failure.Kind.EXPIRED.because("the stamp is not kept any more");
     }
   }
 
-  /** Notes the entities that a layer has written at all. False if they are too many. */
-  boolean noteWritten(ViewLayer layer, Span span, ChangedEntities changed, Deadline deadline) {
+  boolean isRetained(ViewName view) {
+return ViewNames.isRetained(view.getLayers(0), catalog.view());
+}
+
+/**
+ * Notes all that the view may have other than the table, whose layers are its farthest. Returns the depth of the layer at
+ * which that became too much, or else -1.
+ */
+int noteChanges(KeptTable table, Need need, ChangedKeys changed) {
+Span span = table.range.span();
+List<ViewLayer> layers = need.view().getLayersList();
+int depth = layers.size() - table.view.getLayersCount();
+if (!noteBetween(table.view.getLayers(0), layers.get(depth), span, changed, need.deadline()) || table.isWornOutBy(changed.size())) {
+return depth;
+}
+do { depth--; } while (depth >= 0 && noteWritten(layers.get(depth), span, changed, need.deadline()));
+return depth;
+}
+
+/** Notes what a layer has written at all. False if that is too much. */
+private boolean noteWritten(ViewLayer layer, Span span, ChangedKeys changed, Deadline deadline) {
     return note(spec(ViewNames.layer(layer)).toBuilder(), span, changed, deadline);
   }
 
-  /** The same for those that differ between two of its states. False also if nobody can tell. */
-  boolean noteBetween(
-      ViewLayer one, ViewLayer other, Span span, ChangedEntities changed, Deadline deadline) {
+  /** The same for what differs between two of its states. False also if nobody can tell. */
+  private boolean noteBetween(
+      ViewLayer one, ViewLayer other, Span span, ChangedKeys changed, Deadline deadline) {
     if (ViewNames.areSame(one, other)) {
       return true;
     }
@@ -107,11 +150,11 @@ final class ViewScanner {
   }
 
   private boolean note(
-      ScanSpec.Builder spec, Span span, ChangedEntities changed, Deadline deadline) {
-    ScanSpec limited = spec.setLimit(CHANGES_PER_PAGE).build();
+      ScanSpec.Builder spec, Span span, ChangedKeys changed, Deadline deadline) {
+    
     for (Span rest = span; rest != null; ) {
-      Page page = changes.read(limited, rest, deadline);
-      if (!changed.add(page)) {
+      Page page = changes.read(spec.build(), rest, deadline);
+      if (page.getCount() > 0 && !workers.compute(() -> changed.add(page))) {
         return false;
       }
       rest = Spans.after(rest, page);

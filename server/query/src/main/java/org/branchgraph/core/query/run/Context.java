@@ -30,6 +30,9 @@ final class Context {
 private final boolean writes;
 private int steps;
 
+/** While an {@code EXISTS} is being compiled, which wants only one row. */
+boolean wantsOneRow;
+
 /** Of each aggregation that is taking its rows. Fragments add their totals to them. */
 final IdentityHashMap<Step.Aggregate, Groups> openGroups = new IdentityHashMap<>();
 
@@ -45,7 +48,7 @@ this.writes = writes;
 static Context detached(Meter meter) {
 RandomGenerator unused = new SplittableRandom(0);
 EditedGraph graph = new EditedGraph(new NoGraph(), meter, unused);
-return new Context(new Environment(graph, meter, unused, new Regexes()), Map.of(), new Indexes(Collections.emptySortedMap()), null, false);
+return new Context(new Environment(graph, meter, unused, new Regexes()), Map.of(), Indexes.NONE, null, false);
 }
 
 Remote remote() { return Invariants.present(remote, "a transaction"); }

@@ -208,12 +208,14 @@ final class ExpressionCompiler {
   }
 
   private Evaluator subquery(Expr.Subquery subquery) {
-    Program program =
-        new Program(
+    boolean outer = context.wantsOneRow;
+context.wantsOneRow = subquery.use() == Expr.Use.EXISTS || subquery.use() == Expr.Use.PATTERN;
+Program program = new Program(
             Planner.plan(subquery, layout.variables(), context.indexes()),
             layout.onlyVariables(),
             context);
-    subqueries.add(program.prefetch());
+    context.wantsOneRow = outer;
+subqueries.add(program.prefetch());
     return row -> {
       Memory memory = meter.memory().part();
       Iterator<Object[]> rows = program.open(row, memory).iterator();

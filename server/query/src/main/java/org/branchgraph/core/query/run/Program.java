@@ -96,7 +96,7 @@ Operator operator = operator(step, new Plan(later, plan.columns()), layout, line
       case Step.Search it -> new Scanning(context, input, it.node(), it.type(), rest).search(it);
       case Step.Seek it -> new Matching(context, input).seek(it);
       case Step.Expand it -> new Matching(context, input).expand(it);
-      case Step.Repeat it -> new Repeating(it, context, input).operator();
+      case Step.Repeat it -> new Repeating(it, rest, context, input).operator();
       case Step.Shortest it -> new Ordering(context, input).shortest(it);
       case Step.Order it -> new Ordering(context, input).order(it);
       case Step.Aggregate it -> new Grouping(context, input, argument).aggregate(it);

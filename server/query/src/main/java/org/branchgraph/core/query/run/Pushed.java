@@ -14,7 +14,7 @@ import org.branchgraph.core.query.plan.Plan;
 import org.branchgraph.core.query.plan.Pushdown;
 /** The gateway's side of one fragment: it turns what was found elsewhere into rows and totals. */
 final class Pushed {
-  private final Pushdown plan;
+  private final String node; private final Pushdown plan;
   private final Context context;
 
   /** None in a query that writes, where their values could become outdated. */
@@ -23,7 +23,7 @@ final class Pushed {
   private final List<Formula> formulas;
 
   Pushed(String node, @Nullable String type, Plan rest, Context context) {
-    this.context = context;
+    this.node = node; this.context = context;
     plan = Pushdown.of(node, type, rest);
     carried = context.writes() ? List.of() : plan.fragment().leaves();
     formulas = context.compile(carried, Layout.EMPTY.with(node));
@@ -38,14 +38,14 @@ final class Pushed {
     Iterator<Object[]> of(Object[] row, Fragment fragment, Memory whileListed, Memory batch);
   }
 
-  /** Its rows have the leaves after the columns of this layout. */
+  /** Its rows have the leaves after the columns of this layout. It reads them for those that come without. */
   Operator operator(Layout layout, Prefetch prefetch, Expansion expansion) {
     return new Operator(
         layout.withComputed(carried),
         prefetch,
         (input, _, memory) -> {
           Lookahead rows = new Lookahead(input);
-          return new FlatMap(
+          Rows found = new FlatMap(
               plan.needsSoleRun() ? rows : input,
               prefetch,
               (row, whileListed, batch) ->
@@ -56,10 +56,19 @@ final class Pushed {
                           : plan.fragment(),
                       whileListed,
                       batch),
-              memory,
-              context.meter());
-        });
-  }
+              memory, context.meter());
+return carried.isEmpty() ? found : completed(found, layout, memory);
+});
+}
+
+private Rows completed(Rows rows, Layout layout, Memory memory) {
+int slot = layout.slot(node);
+Prefetch ofNodes = Prefetch.all(formulas);
+return new FlatMap(rows,
+all -> ofNodes.forRows(all.stream().filter(row -> row.length == layout.width()).map(row -> new Object[] {row[slot]}).toList()),
+(row, _, batch) -> FlatMap.one(row.length > layout.width() ? row : Rows.append(row, Formula.keptIn(batch, new Object[] {row[slot]}, formulas))),
+memory, context.meter());
+}
 
   /** Knows of a second row before it gives the first. */
   private static final class Lookahead implements Rows {
@@ -95,13 +104,4 @@ findings.groups().forEach(groups::merge);
     return values.toArray();
   }
 
-  /** Reads the node, unless its id is enough. */
-  Object[] leavesOf(Node node, Memory batch) {
-    return Formula.keptIn(batch, new Object[] {node}, formulas);
   }
-
-  /** For {@link #leavesOf}. */
-  void prefetch(List<Node> nodes) {
-    Prefetch.all(formulas).forRows(Lists.transform(nodes, node -> new Object[] {node}));
-  }
-}

@@ -33,7 +33,7 @@ final class Scanning {
   private final String node;
   private final @Nullable String type;
   private final Pushed pushed;
-  private int searches;
+  private final boolean stopsEarly; private int searches;
 
   /**
    * @param rest the steps that follow
@@ -44,6 +44,7 @@ final class Scanning {
     this.node = node;
     this.type = type;
     pushed = new Pushed(node, type, rest, context);
+stopsEarly = pushed.plan().stopsEarly() || context.wantsOneRow;
   }
 
   Operator scan() {
@@ -130,7 +131,7 @@ final class Scanning {
       if (++searches <= PUSHED_SEARCHES_MAX && Props.isScalar(value)) {
         Position at = Position.START;
         Expr leaf = new Expr.Property(new Expr.Variable(node, at), prop, at);
-        found = push(fragment.requiring(leaf, Expr.call("=", at, leaf, new Expr.Literal(value, at))));
+        found = push(fragment.requiring(node, Expr.call("=", at, leaf, new Expr.Literal(value, at))));
       }
       return found != null ? found : rowsOf(graph.candidates(type, prop, value));
     }
@@ -155,7 +156,7 @@ final class Scanning {
       boolean takesAll =
           work.ending() instanceof Fragment.Each
               && work.conditions().size() == (type == null ? 0 : 1);
-      boolean stopsEarly = pushed.plan().stopsEarly();
+      
       if (!graph.isUnchanged() || (takesAll && (onlyIfFew || stopsEarly))) {
         return null;
       }
@@ -179,7 +180,7 @@ final class Scanning {
     }
 
     private Iterator<Object[]> rowsOf(Iterator<Node> nodes) {
-      return Iterators.transform(nodes, each -> rowOf(each, pushed.leavesOf(each, batch)));
+      return Iterators.transform(nodes, each -> rowOf(each, new Object[0]));
     }
 
     private Object[] rowOf(Node found, Object[] leaves) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import java.util.Collections;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -11,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Lengthens the trails that a repetition has for one row, many at a time. */
 final class Stepper {
-  private final List<Hops> hops;
+  /** What a round of reads costs, in links. */
+private static final int ROUND_COST = 8;
+
+private final List<Hops> hops;
   private final @Nullable Formula condition;
   private final Object[] row;
   private final Set<Object> taken;
+
+/** It hears of all work. Once it has an answer, no trail goes on. */
+Remote.@Nullable Race race;
 
   /**
    * @param condition on the row, followed by the nodes and then the links of one segment
@@ -29,6 +36,7 @@ final class Stepper {
 
   /** Each trail with each link that may follow it, in batches. They may repeat a link. */
   Iterator<List<Trail>> onward(List<Trail> trails) {
+if (isOvertakenAfter(ROUND_COST)) { return Collections.emptyIterator(); }
     hops.getFirst()
         .graph()
         .fetchLinks(
@@ -45,7 +53,12 @@ final class Stepper {
         trail::then);
   }
 
-  private static Iterator<List<Trail>> batches(Iterator<Trail> trails) {
+  private boolean isOvertakenAfter(int links) {
+if (race != null) { race.spend(links); }
+return race != null && race.answer() != null;
+}
+
+private Iterator<List<Trail>> batches(Iterator<Trail> trails) {
     return new AbstractIterator<>() {
       @Override
       protected @Nullable List<Trail> computeNext() {
@@ -57,7 +70,7 @@ final class Stepper {
           batch.add(trails.next());
           bytes += batch.getLast().link().storedProps().size();
         }
-        return batch.isEmpty() ? endOfData() : batch;
+        return batch.isEmpty() || isOvertakenAfter(batch.size()) ? endOfData() : batch;
       }
     };
   }

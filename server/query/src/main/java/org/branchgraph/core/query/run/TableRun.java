@@ -109,6 +109,8 @@ return expr instanceof Expr.Call call && Sieve.COMPARISONS.contains(call.name())
 ? new Expr.Call(call.name(), false, call.arguments().stream().map(this::withLiterals).toList(), call.at()) : expr;
 }
 
+public boolean hasUndecided() { return !undecided.isEmpty(); }
+
 public void leaveUndecided(String id) {
     meter.memory().add(meter.weigh(id));
     undecided.add(id);

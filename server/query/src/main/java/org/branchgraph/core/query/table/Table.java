@@ -1,6 +1,8 @@
 package org.branchgraph.core.query.table;
 
+import org.branchgraph.core.graph.Spans;
 import java.util.BitSet;
+import java.util.function.IntToLongFunction;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.stream.IntStream;
@@ -59,19 +61,33 @@ public final class Table {
 
   /** The first row with this hash or a higher one, or else the size. */
   public int firstFrom(long hash) {
-    int low = 0;
-    for (int high = hashes.length; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (hash(middle) < hash) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
+return firstFrom(hash, hashes.length, this::hash);
+}
 
-  /** Negative if it has no such entity. */
+/** The same among any ascending hashes. They are spread evenly, so it starts from a guess. */
+public static int firstFrom(long hash, int count, IntToLongFunction hashAt) {
+int low = (int) (hash * count / Spans.HASHES);
+int high = low;
+for (int step = 16; low > 0 && hashAt.applyAsLong(low - 1) >= hash; step *= 4) {
+high = low;
+low = Math.max(0, low - step);
+}
+for (int step = 16; high < count && hashAt.applyAsLong(high) < hash; step *= 4) {
+low = high;
+high = Math.min(count, high + step);
+}
+while (low < high) {
+int middle = (low + high) >>> 1;
+if (hashAt.applyAsLong(middle) < hash) { low = middle + 1; } else { high = middle; }
+}
+return low;
+}
+
+static ByteString idIn(ByteString key) {
+return key.substring(Keys.HASH_BYTES + Short.BYTES, Keys.partOffset(key));
+}
+
+/** Negative if it has no such entity. */
   public int rowOf(ByteString id) {
     long hash = hashOf(id);
     for (int row = firstFrom(hash); row < size() && hash(row) == hash; row++) {

@@ -63,7 +63,7 @@ public final class TableWriter {
     ByteString key = record.key();
     header = key;
     hashes.add((int) record.hash());
-    ids.add(key.substring(Keys.HASH_BYTES + Short.BYTES, Keys.partOffset(key)));
+    ids.add(Table.idIn(key));
     PackedHeader created = Records.packedHeader(record.value());
     types.add(Value.newBuilder().setText(created.getType()).build().toByteString());
     Arrays.fill(values, ByteString.EMPTY);

@@ -91,7 +91,7 @@ public final class Meter {
       case String text -> bytes += OBJECT_BYTES + (long) Character.BYTES * text.length();
       case ByteString data -> bytes += OBJECT_BYTES + data.size();
       case Node node -> bytes += weigh(node.id(), 0);
-      case Relationship link -> bytes += weigh(link);
+      case Relationship link -> bytes += link.bytes();
       case Path path -> bytes += weigh(path.links(), 0);
       case IntegerRange _ -> {}
       case List<?> list -> {
@@ -107,15 +107,6 @@ public final class Meter {
       default -> {}
     }
     return bytes;
-  }
-
-  /** One of its ends is nearly always shared with what it was reached from. */
-  private static long weigh(Relationship link) {
-    long chars =
-        Math.max(link.source().id().length(), link.target().id().length())
-            + link.type().length()
-            + link.key().length();
-    return 5 * OBJECT_BYTES + Character.BYTES * chars + link.storedProps().size();
   }
 
   public static void requireDepth(int depth) {

@@ -2,49 +2,101 @@ package org.branchgraph.core.query.value;
 
 import com.google.protobuf.ByteString;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.branchgraph.api.Link;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+/** A link. Two are equal if they have the same name. */
+public final class Relationship {
+  private final Node source;
+  private final String type;
+  private final Node target;
+  private String key;
+  private ByteString storedProps;
 
-/**
- * A link. Two are equal if they have the same name.
- *
- * @param storedProps encoded, and without the query's own changes
- */
-public record Relationship(
-    Node source, String type, Node target, String key, ByteString storedProps) {
+  /** Present while the key and the props have not been read. */
+  private @Nullable Supplier<Relationship> whole;
+
+  public Relationship(Node source, String type, Node target, String key, ByteString storedProps) {
+    this.source = source;
+    this.type = type;
+    this.target = target;
+    this.key = key;
+    this.storedProps = storedProps;
+  }
+
+  /** One that is read only if its key or props are asked for. */
+  public Relationship(Node source, String type, Node target, Supplier<Relationship> whole) {
+    this(source, type, target, "", ByteString.EMPTY);
+    this.whole = whole;
+  }
+
+  public Node source() {
+    return source;
+  }
+
+  public String type() {
+    return type;
+  }
+
+  public Node target() {
+    return target;
+  }
+
+  public String key() {
+    read();
+    return key;
+  }
+
+  /** Encoded, and without the query's own changes. */
+  public ByteString storedProps() {
+    read();
+    return storedProps;
+  }
+
+  private void read() {
+    if (whole != null) {
+      Relationship link = whole.get();
+      key = link.key;
+      storedProps = link.storedProps;
+      whole = null;
+    }
+  }
+
   public Node otherEnd(Node end) {
     return end.equals(source) ? target : source;
   }
 
   /** The link without its props. */
   public Link.Builder name() {
-    return Link.newBuilder()
-        .setSource(source.id())
-        .setType(type)
-        .setTarget(target.id())
-        .setKey(key);
+    return Link.newBuilder().setSource(source.id()).setType(type).setTarget(target.id()).setKey(key());
   }
 
   /** Its four names as a JSON array, which no other link shares. */
   public String elementId() {
-    return Stream.of(source.id(), type, target.id(), key)
+    return Stream.of(source.id(), type, target.id(), key())
         .map(name -> '"' + name.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
         .collect(Collectors.joining(",", "[", "]"));
+  }
+
+  /** One of its ends is nearly always shared with what it was reached from. */
+  long bytes() {
+    long chars = Math.max(source.id().length(), target.id().length()) + type.length() + key.length();
+    return 5 * Meter.OBJECT_BYTES + Character.BYTES * chars + storedProps.size();
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Relationship link
-        && key.equals(link.key)
         && source.equals(link.source)
         && target.equals(link.target)
-        && type.equals(link.type);
+        && type.equals(link.type)
+        && key().equals(link.key());
   }
 
   @Override
   public int hashCode() {
     return ((source.hashCode() * 1_000_003 + target.hashCode()) * 31 + type.hashCode()) * 31
-        + key.hashCode();
+        + key().hashCode();
   }
 }

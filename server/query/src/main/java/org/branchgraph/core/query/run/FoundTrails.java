@@ -1,0 +1,68 @@
+package org.branchgraph.core.query.run;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import org.branchgraph.core.query.graph.Graph;
+import java.util.HashMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.Relationship;
+/**
+ * The trails of a walk that ran elsewhere. That knows no keys or props of links, so those are read
+ * here, in batches, if the query ever looks at them.
+ */
+final class FoundTrails {
+  private final Graph graph;
+  private final Memory memory;
+  private final Meter meter;
+  private final List<Graph.Side> sides = new ArrayList<>();
+  private final BitSet batchesFetched = new BitSet();
+  private final Map<Node, Trail> byEnd = new HashMap<>();
+
+  /**
+   * @param graph without the query's own writes
+   * @param steps see {@link Remote.Walked}
+   */
+  FoundTrails(Node start, List<?> steps, Graph graph, Memory memory, Meter meter) {
+    this.graph = graph;
+    this.memory = meter.memory();
+    this.meter = meter;
+    List<Trail> trails = Lists.newArrayList(new Trail(start));
+    for (Object each : steps) {
+      List<?> step = (List<?>) each;
+      Trail before = trails.get(Math.toIntExact((Long) step.get(0)));
+      Node end = new Node((String) step.get(1));
+      String type = (String) step.get(2);
+      boolean incoming = (Boolean) step.get(3);
+      int index = sides.size();
+      sides.add(new Graph.Side(before.end, incoming, type, end));
+      trails.add(
+          before.then(
+              new Relationship(
+                  incoming ? end : before.end, type, incoming ? before.end : end, () -> read(index))));
+      memory.add(2 * Meter.ENTRY_BYTES + trails.getLast().weigh(meter));
+    }
+    trails.forEach(trail -> byEnd.put(trail.end, trail));
+  }
+
+  /** Without steps, it has only its end. */
+  Trail to(Node end) {
+    return byEnd.get(end) instanceof Trail trail ? trail : new Trail(end);
+  }
+
+  /** Of parallel links, any will do. */
+  private Relationship read(int index) {
+    int batch = index / Rows.BATCH_ROWS_MAX;
+    if (!batchesFetched.get(batch)) {
+      batchesFetched.set(batch);
+      graph.fetchLinks(Lists.partition(sides, Rows.BATCH_ROWS_MAX).get(batch));
+    }
+    Relationship link = graph.links(sides.get(index)).next();
+    memory.add(meter.weigh(link));
+    return link;
+  }
+}
