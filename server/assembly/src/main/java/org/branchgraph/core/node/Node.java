@@ -1,8 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.query.push.FragmentService;
-import org.branchgraph.core.query.push.Sites;
-import org.branchgraph.core.query.push.TableCache;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -34,6 +31,9 @@ import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.query.Cypher;
+import org.branchgraph.core.query.push.FragmentService;
+import org.branchgraph.core.query.push.Sites;
+import org.branchgraph.core.query.push.TableCache;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
@@ -60,7 +60,7 @@ public final class Node {
   private final HeapBudget heap;
   private final RecentUsers recentUsers = new RecentUsers();
   private final IndexMemory indexMemory;
-private final TableCache tables;
+  private final TableCache tables;
   private final InheritedCache cache;
   private final Images images;
   private final TokenCopy tokenCopy;
@@ -75,7 +75,7 @@ private final TableCache tables;
     indexMemory = new IndexMemory(heap);
     control = host.lanes().getFirst();
     tables = new TableCache(heap, control);
-exchange = new Exchange(host.network(), host.lanes());
+    exchange = new Exchange(host.network(), host.lanes());
     Rpc rpc = exchange.endpointFor(Exchange.CONTROL_SLOT);
     catalog = new CatalogService(rpc, host.store(), settings.seeds());
     tokenCopy = new TokenCopy(rpc, catalog, host.replication()::mayBeOld);
@@ -108,7 +108,7 @@ exchange = new Exchange(host.network(), host.lanes());
     Catalog access = catalog.on(lane);
     Router router = new Router(rpc, access, peers);
     Sites sites = new Sites(rpc, router, () -> images.readerOn(lane), heap.heapBytes());
-Gateway gateway =
+    Gateway gateway =
         new Gateway(
             rpc,
             access,
@@ -117,7 +117,7 @@ Gateway gateway =
             cache,
             heap,
             recentUsers,
-            open -> new Cypher(open, router, sites, heap.heapBytes()));
+            Cypher.factory(router, sites, heap.heapBytes()));
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
@@ -125,7 +125,7 @@ Gateway gateway =
     images.install(gateway, services.replicas());
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
     FragmentService.serve(gateway, services.replicas(), images.readerOn(lane), tables);
-Revocations revocations = new Revocations(access);
+    Revocations revocations = new Revocations(access);
     catalog.watch(List.of(Table.TOKENS), revocations::forget);
     services
         .replicas()

@@ -328,48 +328,60 @@ public final class Transaction extends Bag.Member {
    */
   public <T> Optional<T> search(PropSearch search, Function<View, Optional<T>> ask) {
     View view = wholeView();
-if (snapshot instanceof StrongSnapshot strong) { strong.noteSearch(search); }
-Optional<T> found = ask.apply(view);
-if (snapshot instanceof FixedSnapshot fixed) { fixed.views().requireStillKept(fixed.branch(), view); }
-found.ifPresent(unused -> pinSnapshot());
+    if (snapshot instanceof StrongSnapshot strong) {
+      strong.noteSearch(search);
+    }
+    Optional<T> found = ask.apply(view);
+    if (snapshot instanceof FixedSnapshot fixed) {
+      fixed.views().requireStillKept(fixed.branch(), view);
+    }
+    found.ifPresent(unused -> pinSnapshot());
     return found;
   }
 
   /** The snapshot's layers, for a reader that goes to all of their shards by a way of its own. */
-public View wholeView() {
-holdStill();
-snapshots.views().checkMirrors(branch(), snapshot(), deadline());
-return snapshot instanceof FixedSnapshot fixed ? fixed.view() : View.of(layers.catalog().view(), branch(), snapshot());
-}
+  public View wholeView() {
+    holdStill();
+    snapshots.views().checkMirrors(branch(), snapshot(), deadline());
+    return snapshot instanceof FixedSnapshot fixed
+        ? fixed.view()
+        : View.of(layers.catalog().view(), branch(), snapshot());
+  }
 
-/** From now on, no read of a strong snapshot meets a conflict. */
-public void holdStill() {
-fixSnapshot();
-if (snapshot instanceof StrongSnapshot strong) { strong.freeze(deadline()); }
-}
+  /** From now on, no read of a strong snapshot meets a conflict. */
+  public void holdStill() {
+    fixSnapshot();
+    if (snapshot instanceof StrongSnapshot strong) {
+      strong.freeze(deadline());
+    }
+  }
 
-/** Has all of a {@link #wholeView} count as read. False if the snapshot has left it since. */
-public boolean countAsRead(View view) {
-if (view.stamp() != snapshot()) {
-return false;
-} else if (snapshot instanceof StrongSnapshot strong) {
-strong.noteAllRead();
-}
-pinSnapshot();
-return true;
-}
+  /** Has all of a {@link #wholeView} count as read. False if the snapshot has left it since. */
+  public boolean countAsRead(View view) {
+    if (view.stamp() != snapshot()) {
+      return false;
+    } else if (snapshot instanceof StrongSnapshot strong) {
+      strong.noteAllRead();
+    }
+    pinSnapshot();
+    return true;
+  }
 
-/** The entities that its edits name. Null if it has more than so many edits. */
-public @Nullable List<String> editedEntities(int editsMax) {
-return steps.size() > editsMax ? null : steps.stream().flatMap(Rescues::namedBy).distinct().toList();
-}
+  /** The entities that its edits name. Null if it has more than so many edits. */
+  public @Nullable List<String> editedEntities(int editsMax) {
+    return steps.size() > editsMax
+        ? null
+        : steps.stream().flatMap(Rescues::namedBy).distinct().toList();
+  }
 
-/** Whether its edits leave all entities and links in place. */
-public boolean editsOnlyProps() {
-return steps.stream().allMatch(step -> step instanceof Plan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
-}
+  /** Whether its edits leave all entities and links in place. */
+  public boolean editsOnlyProps() {
+    return steps.stream()
+        .allMatch(
+            step -> step instanceof Plan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
+  }
 
-/** The live records of the edits that its reads see. */
+  /** The live records of the edits that its reads see. */
   public Page ownRecords() {
     return steps.isEmpty()
         ? Pages.EMPTY

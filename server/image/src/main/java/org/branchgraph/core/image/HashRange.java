@@ -1,8 +1,8 @@
 package org.branchgraph.core.image;
 
-import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 
 /** The hashes from one, inclusive, to another, exclusive. */
@@ -30,14 +30,14 @@ public record HashRange(long from, long to) {
   }
 
   public Span span() {
-return Spans.hashes(from, to);
-}
+    return Spans.hashes(from, to);
+  }
 
-public boolean has(long hash) {
-return from <= hash && hash < to;
-}
+  public boolean has(long hash) {
+    return from <= hash && hash < to;
+  }
 
-public boolean isEmpty() {
+  public boolean isEmpty() {
     return from >= to;
   }
 }

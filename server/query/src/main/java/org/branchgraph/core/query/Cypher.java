@@ -1,13 +1,13 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.query.push.Sites;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.push.Sites;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.session.QueryEngine;
@@ -18,13 +18,21 @@ public final class Cypher implements QueryEngine {
 
   private final Host host;
   private final Router router;
-private final Sites sites;
+  private final Sites sites;
+  private final Plans plans;
   private final long heapBytes;
   private final Map<Long, OpenQuery> unfinished = new HashMap<>();
   private long lastCursor;
 
-  public Cypher(Host host, Router router, Sites sites, long heapBytes) {
-this.sites = sites;
+  /** For all transactions of one lane. */
+  public static QueryEngine.Factory factory(Router router, Sites sites, long heapBytes) {
+    Plans plans = new Plans();
+    return host -> new Cypher(host, router, sites, plans, heapBytes);
+  }
+
+  private Cypher(Host host, Router router, Sites sites, Plans plans, long heapBytes) {
+    this.plans = plans;
+    this.sites = sites;
     this.router = router;
     this.heapBytes = heapBytes;
     this.host = host;
@@ -45,11 +53,22 @@ this.sites = sites;
       boolean ran = unfinished.containsKey(cursor) && open(cursor).isRunning();
       close(cursor);
       return QueryPage.newBuilder()
-          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran)) .build(); } catch (Failure failure) {
-// Whichever read was under way when the time ran out would blame its replicas.
-boolean late = failure.kind() == Failure.Kind.UNAVAILABLE && host.transaction().deadline().millisLeft() < Deadline.LONGEST_PAUSE_MILLIS;
-throw late ? failure.kind().because("the query did not finish within its timeout; narrow it, or allow it more time (its last step: " + failure.getMessage() + ")") : failure;
-}
+          .setProblem(error.toProblem().toBuilder().setWhileRunning(ran))
+          .build();
+    } catch (Failure failure) {
+      // Whichever read was under way when the time ran out would blame its replicas.
+      boolean late =
+          failure.kind() == Failure.Kind.UNAVAILABLE
+              && host.transaction().deadline().millisLeft() < Deadline.LONGEST_PAUSE_MILLIS;
+      throw late
+          ? failure
+              .kind()
+              .because(
+                  "the query did not finish within its timeout; narrow it, or allow it more time (its last step: "
+                      + failure.getMessage()
+                      + ")")
+          : failure;
+    }
   }
 
   private QueryPage.Builder page(Request request, long cursor, int editsSeen) {
@@ -61,7 +80,7 @@ throw late ? failure.kind().because("the query did not finish within its timeout
               + UNFINISHED_MAX
               + " unfinished results; read or close them, or add a LIMIT");
     }
-    unfinished.put(cursor, new OpenQuery(host, router, sites, heapBytes, editsSeen));
+    unfinished.put(cursor, new OpenQuery(host, router, sites, plans, heapBytes, editsSeen));
     return open(cursor)
         .start(
             request.getQuery(),

@@ -1,7 +1,5 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.core.query.push.RemoteSnapshot;
-import org.branchgraph.core.query.push.Sites;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -9,6 +7,8 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.branchgraph.api.Anchors;
@@ -25,6 +25,9 @@ import org.branchgraph.core.query.index.IndexCommands;
 import org.branchgraph.core.query.index.IndexReader;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.parse.QueryParser;
+import org.branchgraph.core.query.plan.Planner;
+import org.branchgraph.core.query.push.RemoteSnapshot;
+import org.branchgraph.core.query.push.Sites;
 import org.branchgraph.core.query.run.Execution;
 import org.branchgraph.core.query.run.Rows;
 import org.branchgraph.core.query.syntax.Clause;
@@ -45,7 +48,8 @@ final class OpenQuery {
 
   private sealed interface Compiled {}
 
-  private record Planned(Execution execution, boolean writes) implements Compiled {}
+  private record Planned(Plans.Checked checked, Execution execution, boolean writes)
+      implements Compiled {}
 
   private record OnIndexes(IndexCommand command) implements Compiled {}
 
@@ -53,13 +57,14 @@ final class OpenQuery {
 
   private final QueryEngine.Host host;
   private final Transaction transaction;
+  private final Plans plans;
   private final int editsSeen;
   private final Account account;
   private final Meter meter;
   private final Environment environment;
   private final Data data;
   private final IndexReader indexReader;
-private final RemoteSnapshot remote;
+  private final RemoteSnapshot remote;
 
   /** The result of a query that has written, which is made whole before its edits count. */
   private final Deque<Page> ready = new ArrayDeque<>();
@@ -69,8 +74,15 @@ private final RemoteSnapshot remote;
   private boolean running;
   private boolean exhausted;
 
-  OpenQuery(QueryEngine.Host host, Router router, Sites sites, long heapBytes, int editsSeen) {
+  OpenQuery(
+      QueryEngine.Host host,
+      Router router,
+      Sites sites,
+      Plans plans,
+      long heapBytes,
+      int editsSeen) {
     this.host = host;
+    this.plans = plans;
     this.editsSeen = editsSeen;
     transaction = host.transaction();
     account = host.account().forRequest();
@@ -81,7 +93,7 @@ private final RemoteSnapshot remote;
     RandomGenerator random = transaction.deadline().lane().random();
     indexReader = new IndexReader(transaction, router, heapBytes, meter);
     remote = new RemoteSnapshot(transaction, host.reader(), sites, meter);
-StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
+    StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
     environment =
         new Environment(new EditedGraph(stored, meter, random), meter, random, new Regexes());
     data = new Data(environment.graph(), meter);
@@ -125,26 +137,42 @@ StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, 
     QueryPage.Builder first = compiled.writes() ? write() : next();
     if (first.getEdits() == 0) {
       // Also a query that reads nothing has a stamp.
-      transaction.fixSnapshot(); }
-if (alone && !compiled.writes() && !isDone()) {
-// A client can run the query again only until it has shown some rows.
-transaction.holdStill();
-}
-return first.addAllColumns(compiled.execution().columns());
+      transaction.fixSnapshot();
+    }
+    if (alone && !compiled.writes() && !isDone()) {
+      // A client can run the query again only until it has shown some rows.
+      transaction.holdStill();
+    }
+    return first.addAllColumns(compiled.execution().columns());
   }
 
   private Compiled compile(org.branchgraph.api.Query request) {
     long bytes = QueryParser.bytesFor(request.getText());
-    QueryError.checking(() -> transaction.work().take(bytes));
     Map<String, Object> parameters = data.parameters(request);
     Indexes indexes = Indexes.in(transaction.layers().catalog().view());
-    Supplier<Compiled> work =
+    var key = new Plans.Key(request.getText(), Set.copyOf(parameters.keySet()), indexes);
+    Function<Plans.Checked, Compiled> build =
+        checked -> build(checked, parameters, indexes, request.getReadOnly());
+    Supplier<Compiled> fromText =
         () ->
             switch (QueryParser.parse(request.getText())) {
-              case Statement statement ->
-                  plan(statement, parameters, indexes, request.getReadOnly());
+              case Statement statement -> build.apply(plan(statement, key));
               case IndexCommand command -> new OnIndexes(command);
             };
+    Compiled compiled =
+        plans.get(key) instanceof Plans.Checked known
+            ? build.apply(known)
+            : onWorker(fromText, bytes);
+    if (compiled instanceof Planned planned) {
+      plans.put(key, planned.checked());
+    }
+    // The tree and the operators are a small part of what parsing takes.
+    meter.memory().add(bytes / 8);
+    return compiled;
+  }
+
+  private Compiled onWorker(Supplier<Compiled> work, long bytes) {
+    QueryError.checking(() -> transaction.work().take(bytes));
     Deadline deadline = transaction.deadline();
     Object outcome =
         deadline.lane().offload(() -> attempt(work)).await(deadline, "the query to be planned");
@@ -152,20 +180,27 @@ return first.addAllColumns(compiled.execution().columns());
     if (outcome instanceof QueryError error) {
       throw error;
     }
-    // The tree and the operators are a small part of what parsing took.
-    meter.memory().add(bytes / 8);
+
     return (Compiled) outcome;
   }
 
-  private Planned plan(
-      Statement statement, Map<String, Object> parameters, Indexes indexes, boolean readOnly) {
-    new QueryChecker(parameters.keySet()).check(statement.query());
+  private static Plans.Checked plan(Statement statement, Plans.Key key) {
+    new QueryChecker(key.parameters()).check(statement.query());
+    return new Plans.Checked(statement, Planner.plan(statement.query(), key.indexes()));
+  }
+
+  private Planned build(
+      Plans.Checked checked, Map<String, Object> parameters, Indexes indexes, boolean readOnly) {
+    Statement statement = checked.statement();
     boolean writes = statement.query().writes() && statement.mode() != Statement.Mode.EXPLAIN;
     if (writes && readOnly) {
       Clause clause = Iterables.find(Iterables.concat(statement.query().parts()), Clause::writes);
       throw clause.at().error("this query may only read");
     }
-    return new Planned(new Execution(statement, parameters, indexes, environment, remote), writes);
+    return new Planned(
+        checked,
+        new Execution(statement, checked.plan(), parameters, indexes, environment, remote),
+        writes);
   }
 
   /** A worker would report the error as a bug. */
@@ -226,6 +261,6 @@ return first.addAllColumns(compiled.execution().columns());
 
   void close() {
     remote.close();
-account.close();
+    account.close();
   }
 }

@@ -151,9 +151,9 @@ public final class SimTransaction implements Edits {
    */
   public List<List<Object>> query(String text) {
     return query(Query.newBuilder().setText(text));
-}
+  }
 
-public List<List<Object>> query(Query.Builder query) {
+  public List<List<Object>> query(Query.Builder query) {
     QueryPage page = queryPage(query);
     int columns = page.getColumnsCount();
     List<Datum> data = new ArrayList<>(page.getValuesList());

@@ -1,16 +1,17 @@
 package org.branchgraph.sim.query;
 
-import com.google.protobuf.ByteString;
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.sim.client.Props;
 import java.util.Set;
-import org.branchgraph.sim.client.SimTransaction;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.branchgraph.sim.client.Props;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
+
 /** What a branch should hold, with random edits that change both it and a transaction. */
 final class ModelGraph {
   /** A prop of one kind of number takes other ways through a fragment than one of mixed kinds. */
@@ -60,7 +61,9 @@ final class ModelGraph {
     for (int i = 0; i < size; i++) {
       put(tx, "n" + i);
       if (i > 0) {
-        link(tx, new Edge("n" + i, "flows", "n" + Math.max(0, i - 1 - world.random().nextInt(4)), "k"));
+        link(
+            tx,
+            new Edge("n" + i, "flows", "n" + Math.max(0, i - 1 - world.random().nextInt(4)), "k"));
       }
     }
   }
@@ -72,8 +75,10 @@ final class ModelGraph {
       if (!entities.containsKey(id) || world.chance(0.15)) {
         put(tx, id);
       } else if (world.chance(0.04)) {
-        edges.stream().filter(edge -> edge.target().equals(id)).forEach(edge -> tx.unlink(edge.source(), edge.type(), id, edge.key()));
-tx.delete(id);
+        edges.stream()
+            .filter(edge -> edge.target().equals(id))
+            .forEach(edge -> tx.unlink(edge.source(), edge.type(), id, edge.key()));
+        tx.delete(id);
         entities.remove(id);
         edges.removeIf(edge -> edge.source().equals(id) || edge.target().equals(id));
       } else if (world.chance(0.2) && entities.containsKey(other)) {
@@ -96,19 +101,22 @@ tx.delete(id);
   private void put(SimTransaction tx, String id) {
     Map<String, Object> props = new TreeMap<>(Map.of("flow", anyFlow()));
     VALUES.forEach(
-        (prop, values) -> props.compute(prop, (_, _) -> world.chance(0.8) ? world.pick(values) : null));
+        (prop, values) ->
+            props.compute(prop, (_, _) -> world.chance(0.8) ? world.pick(values) : null));
     String type = world.pick(TYPES);
     tx.put(id, type, props, ByteString.EMPTY);
     tx.keep(id);
     entities.getOrDefault(id, Map.of()).forEach(props::putIfAbsent);
-props.putAll(Map.of("~id", id, "~type", type));
+    props.putAll(Map.of("~id", id, "~type", type));
     entities.put(id, props);
   }
 
   private void set(SimTransaction tx, String id) {
     String prop = world.pick(List.copyOf(VALUES.keySet()));
-    Object value = world.chance(0.2) ? Props.NONE : world.pick(VALUES.getOrDefault(prop, List.of()));
-    Map<String, Object> change = world.chance(0.3) ? Map.of("flow", anyFlow()) : Map.of(prop, value);
+    Object value =
+        world.chance(0.2) ? Props.NONE : world.pick(VALUES.getOrDefault(prop, List.of()));
+    Map<String, Object> change =
+        world.chance(0.3) ? Map.of("flow", anyFlow()) : Map.of(prop, value);
     tx.set(id, change);
     Map<String, Object> props = new TreeMap<>(entities.getOrDefault(id, Map.of()));
     props.putAll(change);

@@ -1,24 +1,25 @@
 package org.branchgraph.sim.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.branchgraph.sim.client.ClientError;
 import java.util.EnumSet;
-import org.branchgraph.api.ErrorCode;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
-import java.util.Set;
-import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import org.branchgraph.sim.world.World;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** Random queries on random graphs agree with a plain evaluation on a model, wherever they run. */
 class PushdownTest {
@@ -78,7 +79,7 @@ class PushdownTest {
       Questions questions = new Questions(world, tx, model);
       for (int i = 0; i < 3; i++) {
         questions.askOfAScan();
-new RandomWalk(questions).ask();
+        new RandomWalk(questions).ask();
       }
     }
   }
@@ -127,7 +128,11 @@ new RandomWalk(questions).ask();
             } catch (ClientError error) {
               assertThat(error.code())
                   .as("%s", error)
-                  .isIn(ErrorCode.UNAVAILABLE, ErrorCode.CONFLICT, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.EXPIRED);
+                  .isIn(
+                      ErrorCode.UNAVAILABLE,
+                      ErrorCode.CONFLICT,
+                      ErrorCode.OUTCOME_UNKNOWN,
+                      ErrorCode.EXPIRED);
             }
             world.sleep(1000);
           }

@@ -1,21 +1,22 @@
 package org.branchgraph.sim.query;
 
-import com.google.common.collect.Multiset;
-import java.math.MathContext;
-import java.math.BigDecimal;
-import org.branchgraph.sim.client.ClientError;
-import org.branchgraph.api.Datum;
-import org.branchgraph.api.ErrorCode;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.TreeMultiset;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.branchgraph.sim.client.SimTransaction;
-import com.google.common.collect.TreeMultiset;
-import org.branchgraph.sim.world.World;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.branchgraph.api.Datum;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Query;
-import com.google.common.collect.Multisets;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.World;
 
 /**
  * Asks random questions twice: of the graph, and of a list of maps that the model supplies. The
@@ -29,7 +30,8 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
           "PROP",
           List.of("<NUM>", "<NUM>", "<NUM>", "n.text", "n.mixed"),
           "VALUE",
-          List.of("0", "1", "1.0", "-3.5", "'a'", "''", "null", "0.0/0", "1.0/0", "9007199254740993"),
+          List.of(
+              "0", "1", "1.0", "-3.5", "'a'", "''", "null", "0.0/0", "1.0/0", "9007199254740993"),
           "OP",
           List.of("=", "<>", "<", "<=", ">", ">="),
           "TEST",
@@ -104,15 +106,15 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
     encode(nodes, plain);
     String asked = before + match + rest;
     List<String> actual = answer(Query.newBuilder().setText(asked));
-List<String> expected = answer(plain);
-assertThat(surplus(actual, expected)).as(asked).isEqualTo(surplus(expected, actual));
-if (rest.contains("ORDER BY")) {
-assertThat(actual).as(asked).isEqualTo(expected);
-}
-}
+    List<String> expected = answer(plain);
+    assertThat(surplus(actual, expected)).as(asked).isEqualTo(surplus(expected, actual));
+    if (rest.contains("ORDER BY")) {
+      assertThat(actual).as(asked).isEqualTo(expected);
+    }
+  }
 
-private static Multiset<String> surplus(List<String> rows, List<String> others) {
-return Multisets.difference(TreeMultiset.create(rows), TreeMultiset.create(others));
+  private static Multiset<String> surplus(List<String> rows, List<String> others) {
+    return Multisets.difference(TreeMultiset.create(rows), TreeMultiset.create(others));
   }
 
   private String expand(String text) {
@@ -124,7 +126,7 @@ return Multisets.difference(TreeMultiset.create(rows), TreeMultiset.create(other
   private List<String> answer(Query.Builder query) {
     try {
       return Lists.transform(tx.query(query), Questions::canonical);
-} catch (ClientError error) {
+    } catch (ClientError error) {
       if (error.code() != ErrorCode.INVALID_ARGUMENT) {
         throw error;
       }

@@ -1,22 +1,23 @@
 package org.branchgraph.sim.query;
 
-import java.util.ArrayDeque;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.ArrayListMultimap;
-import java.util.stream.Collectors;
-import java.util.Deque;
-import java.util.HashSet;
 import com.google.common.collect.Iterables;
-import java.util.LinkedHashMap;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import com.google.common.collect.Sets;
-import org.branchgraph.sim.world.World;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.branchgraph.sim.query.ModelGraph.Edge;
+import org.branchgraph.sim.world.World;
+import org.jspecify.annotations.Nullable;
 
 /** One random repetition, asked in one of several ways, and a plain search of the model for it. */
 final class RandomWalk {
@@ -125,9 +126,11 @@ final class RandomWalk {
       case 0 -> askForAShortestPath();
       case 1 -> askForOutlets();
       case 2 ->
-          questions.compare("", "UNWIND [1, 2] AS k MATCH " + pattern("n") + " WITH DISTINCT n ", nodes);
+          questions.compare(
+              "", "UNWIND [1, 2] AS k MATCH " + pattern("n") + " WITH DISTINCT n ", nodes);
       default ->
-          questions.compare("", "MATCH " + pattern("n") + (metTwice ? " WITH DISTINCT n " : " "), nodes);
+          questions.compare(
+              "", "MATCH " + pattern("n") + (metTwice ? " WITH DISTINCT n " : " "), nodes);
     }
   }
 

@@ -57,23 +57,25 @@ public final class BatchReader {
   }
 
   /** Whether a {@link #scan} for the type would leap over the other entities. */
-public boolean isRare(String type) {
-return TypeSearch.isRare(transaction, Spans.all(), type);
-}
+  public boolean isRare(String type) {
+    return TypeSearch.isRare(transaction, Spans.all(), type);
+  }
 
-/** Lists the entities of a type, or all, within a range of hashes. */
-public Scan scan(@Nullable String type, Span span) {
-return new Scan(type, span);
-}
+  /** Lists the entities of a type, or all, within a range of hashes. */
+  public Scan scan(@Nullable String type, Span span) {
+    return new Scan(type, span);
+  }
 
-/** A listing of entities that is under way. */
+  /** A listing of entities that is under way. */
   public final class Scan {
     private final @Nullable String type;
     private final Deque<String> toRead = new ArrayDeque<>();
     private @Nullable Span rest;
     private @Nullable Boolean rare;
 
-    private Scan(@Nullable String type, Span span) { this.type = type; rest = span;
+    private Scan(@Nullable String type, Span span) {
+      this.type = type;
+      rest = span;
     }
 
     public boolean isDone() {

@@ -131,19 +131,21 @@ public final class StrongSnapshot implements Snapshot {
   }
 
   /** Stops the stamp where it holds for all shards. */
-public void freeze(Deadline deadline) {
-if (!fresh) {
+  public void freeze(Deadline deadline) {
+    if (!fresh) {
       moveTo(views.latest(layers.branch(), deadline).stamp(), deadline);
       fresh = true;
     }
     frozen = true;
-    }
+  }
 
-public void noteAllRead() { read.add(Spans.all()); }
+  public void noteAllRead() {
+    read.add(Spans.all());
+  }
 
-/** Counts a search of an index as read. */
-public void noteSearch(PropSearch search) {
-searches = searches == null ? new Searches() : searches;
+  /** Counts a search of an index as read. */
+  public void noteSearch(PropSearch search) {
+    searches = searches == null ? new Searches() : searches;
     searches.add(search);
   }
 

@@ -33,15 +33,15 @@ public final class Aggregates {
   }
 
   /** One that can begin on other nodes. */
-public interface Mergeable extends Accumulator {
-List<Object> state();
+  public interface Mergeable extends Accumulator {
+    List<Object> state();
 
-/** Takes in the state of another of its kind. */
-void merge(List<?> state, Memory memory, Meter meter);
-}
+    /** Takes in the state of another of its kind. */
+    void merge(List<?> state, Memory memory, Meter meter);
+  }
 
-/**
- * @param ignoresRepeats whether a value counts the same however often it comes
+  /**
+   * @param ignoresRepeats whether a value counts the same however often it comes
    */
   public record Definition(
       Signature signature, boolean ignoresRepeats, Supplier<Accumulator> start) {}
@@ -84,14 +84,14 @@ void merge(List<?> state, Memory memory, Meter meter);
   }
 
   public static boolean merges(Expr.Call call) {
-return !call.distinct() && of(call).start().get() instanceof Mergeable;
-}
+    return !call.distinct() && of(call).start().get() instanceof Mergeable;
+  }
 
-public static boolean ignoresRepeats(Expr.Call call) {
-return call.distinct() || of(call).ignoresRepeats();
-}
+  public static boolean ignoresRepeats(Expr.Call call) {
+    return call.distinct() || of(call).ignoresRepeats();
+  }
 
-/** The different aggregates within these expressions. */
+  /** The different aggregates within these expressions. */
   public static List<Expr.Call> in(List<Expr> exprs) {
     Set<Expr.Call> found = new LinkedHashSet<>();
     for (Expr expr : exprs) {
@@ -101,88 +101,110 @@ return call.distinct() || of(call).ignoresRepeats();
   }
 
   /** {@code count}. */
-public static final class Count implements Mergeable {
-private long count;
+  public static final class Count implements Mergeable {
+    private long count;
 
-@Override
-public void add(List<Object> arguments, Memory memory, Meter meter) { addOne(); }
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      addOne();
+    }
 
-public void addOne() { count++; }
+    public void addOne() {
+      count++;
+    }
 
-@Override
-public List<Object> state() { return List.of(count); }
+    @Override
+    public List<Object> state() {
+      return List.of(count);
+    }
 
-@Override
-public void merge(List<?> state, Memory memory, Meter meter) { count += (Long) state.getFirst(); }
+    @Override
+    public void merge(List<?> state, Memory memory, Meter meter) {
+      count += (Long) state.getFirst();
+    }
 
-@Override
-public Object result(Meter meter) { return count; }
-}
+    @Override
+    public Object result(Meter meter) {
+      return count;
+    }
+  }
 
-/**
- * {@code sum} and {@code avg}. It is exact for integers. For floats it keeps what rounding has lost, so
- * that the result hardly ever depends on their order.
- */
-public static final class Sum implements Mergeable {
-private final boolean averages;
-private long integers;
-private long whole;
-private long overflows;
-private long floats;
-private double real;
-private double lost;
+  /**
+   * {@code sum} and {@code avg}. It is exact for integers. For floats it keeps what rounding has
+   * lost, so that the result hardly ever depends on their order.
+   */
+  public static final class Sum implements Mergeable {
+    private final boolean averages;
+    private long integers;
+    private long whole;
+    private long overflows;
+    private long floats;
+    private double real;
+    private double lost;
 
-private Sum(boolean averages) { this.averages = averages; }
+    private Sum(boolean averages) {
+      this.averages = averages;
+    }
 
-@Override
-public void add(List<Object> arguments, Memory memory, Meter meter) {
-if (arguments.getFirst() instanceof Long more) { addInteger(more); } else { addFloat((Double) arguments.getFirst()); }
-}
+    @Override
+    public void add(List<Object> arguments, Memory memory, Meter meter) {
+      if (arguments.getFirst() instanceof Long more) {
+        addInteger(more);
+      } else {
+        addFloat((Double) arguments.getFirst());
+      }
+    }
 
-public void addInteger(long more) {
-long sum = whole + more;
-overflows += ((whole ^ sum) & (more ^ sum)) < 0 ? Long.signum(more) : 0;
-whole = sum;
-integers++;
-}
+    public void addInteger(long more) {
+      long sum = whole + more;
+      overflows += ((whole ^ sum) & (more ^ sum)) < 0 ? Long.signum(more) : 0;
+      whole = sum;
+      integers++;
+    }
 
-/** Knuth's two-sum. */
-public void addFloat(double more) {
-double sum = real + more;
-double taken = sum - real;
-lost += (real - (sum - taken)) + (more - taken);
-real = sum;
-floats++;
-}
+    public void addFloat(double more) {
+      lost += roundingError(real, more);
+      real += more;
+      floats++;
+    }
 
-@Override
-public List<Object> state() { return List.of(integers, whole, overflows, floats, real, lost); }
+    /** Knuth's two-sum. */
+    private static double roundingError(double one, double other) {
+      double sum = one + other;
+      double taken = sum - one;
+      return (one - (sum - taken)) + (other - taken);
+    }
 
-@Override
-public void merge(List<?> state, Memory memory, Meter meter) {
-integers += (Long) state.get(0) - 1;
-addInteger((Long) state.get(1));
-overflows += (Long) state.get(2);
-floats += (Long) state.get(3) - 1;
-addFloat((Double) state.get(4));
-lost += (Double) state.get(5);
-}
+    @Override
+    public List<Object> state() {
+      return List.of(integers, whole, overflows, floats, real, lost);
+    }
 
-@Override
-public Object result(Meter meter) {
-double all = real + (Double.isFinite(lost) ? lost : 0) + whole + overflows * 0x1p64;
-if (averages) {
-return integers + floats == 0 ? NULL : all / (integers + floats);
-} else if (floats > 0) {
-return all;
-} else if (overflows != 0) {
-throw new QueryError("the result of 'sum' does not fit in 64 bits");
-}
-return whole;
-}
-}
+    @Override
+    public void merge(List<?> state, Memory memory, Meter meter) {
+      integers += (Long) state.get(0) - 1;
+      addInteger((Long) state.get(1));
+      overflows += (Long) state.get(2);
+      floats += (Long) state.get(3) - 1;
+      addFloat((Double) state.get(4));
+      lost += (Double) state.get(5);
+    }
 
-private static final class Deviation implements Accumulator {
+    @Override
+    public Object result(Meter meter) {
+      double all = real + (Double.isFinite(lost) ? lost : 0) + whole + overflows * 0x1p64;
+      if (averages) {
+        return integers + floats == 0 ? NULL : all / (integers + floats);
+      } else if (floats > 0) {
+        return all;
+      } else if (overflows != 0) {
+        throw new QueryError("the result of 'sum' does not fit in 64 bits");
+      }
+      return whole;
+    }
+  }
+
+  private static final class Deviation implements Accumulator {
     private final StatsAccumulator statistics = new StatsAccumulator();
     private final boolean ofSample;
 
@@ -206,25 +228,31 @@ private static final class Deviation implements Accumulator {
   }
 
   /** {@code min} and {@code max}. */
-public static final class Extreme implements Mergeable {
+  public static final class Extreme implements Mergeable {
     private final int sign;
     private Object best = NULL;
     private long bytes;
 
-    private Extreme(int sign) { this.sign = sign; }
+    private Extreme(int sign) {
+      this.sign = sign;
+    }
 
-/** Whether it is certain that this number would change nothing. */
-public boolean beats(double number) {
-return best instanceof Number own && sign * own.doubleValue() > sign * number;
-}
+    /** Whether it is certain that this number would change nothing. */
+    public boolean beats(double number) {
+      return best instanceof Number own && sign * own.doubleValue() > sign * number;
+    }
 
-@Override
-public List<Object> state() { return List.of(best); }
+    @Override
+    public List<Object> state() {
+      return List.of(best);
+    }
 
-@Override
-public void merge(List<?> state, Memory memory, Meter meter) {
-if (state.getFirst() != NULL) { add(List.of(state.getFirst()), memory, meter); }
-}
+    @Override
+    public void merge(List<?> state, Memory memory, Meter meter) {
+      if (state.getFirst() != NULL) {
+        add(List.of(state.getFirst()), memory, meter);
+      }
+    }
 
     @Override
     public void add(List<Object> arguments, Memory memory, Meter meter) {

@@ -1,7 +1,5 @@
 package org.branchgraph.core.query.graph;
 
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -27,6 +25,8 @@ import java.util.random.RandomGenerator;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.index.Criterion;
@@ -71,24 +71,33 @@ public final class EditedGraph implements Graph {
 
   @Override
   public Iterator<Node> scan(@Nullable String type, Span span) {
-    Iterator<Node> added = Iterators.filter(newlyTyped.iterator(), node -> hasType(node, type) && Spans.contains(span, Keys.header(node.id())));
-return shown(Iterators.concat(Iterators.filter(stored.scan(type, span), node -> !newlyTyped.contains(node)), added));
-}
+    Iterator<Node> added =
+        Iterators.filter(
+            newlyTyped.iterator(),
+            node -> hasType(node, type) && Spans.contains(span, Keys.header(node.id())));
+    return shown(
+        Iterators.concat(
+            Iterators.filter(stored.scan(type, span), node -> !newlyTyped.contains(node)), added));
+  }
 
-/** Those of the nodes that a scan would list. */
-public Iterator<Node> scanAmong(@Nullable String type, List<Node> some) {
-return shown(Iterators.filter(existing(some), node -> type == null || type.equals(existing(node).type())));
-}
+  /** Those of the nodes that a scan would list. */
+  public Iterator<Node> scanAmong(@Nullable String type, List<Node> some) {
+    return shown(
+        Iterators.filter(
+            existing(some), node -> type == null || type.equals(existing(node).type())));
+  }
 
-/** Without the query's writes. */
-public Graph stored() { return stored; }
+  /** Without the query's writes. */
+  public Graph stored() {
+    return stored;
+  }
 
-/** Whether the query has written nothing so far. */
-public boolean isUnchanged() {
-return nodes.isEmpty() && links.isEmpty();
-}
+  /** Whether the query has written nothing so far. */
+  public boolean isUnchanged() {
+    return nodes.isEmpty() && links.isEmpty();
+  }
 
-@Override
+  @Override
   public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
     Set<Node> own = new LinkedHashSet<>(writtenTo(prop).get(value));
     meter.tick(own.size());
@@ -99,14 +108,15 @@ return nodes.isEmpty() && links.isEmpty();
   }
 
   @Override
-  public @Nullable Iterator<Node> indexed( List<Criterion> criteria, Memory memory) {
+  public @Nullable Iterator<Node> indexed(List<Criterion> criteria, Memory memory) {
     Iterator<Node> named = stored.indexed(criteria, memory);
-if (named == null) { return null; }
+    if (named == null) {
+      return null;
+    }
     Set<Node> own = new LinkedHashSet<>(retyped);
     criteria.forEach(criterion -> own.addAll(writtenFor(criterion)));
     meter.tick(own.size());
-    Iterator<Node> others =
-        Iterators.filter(named, node -> !own.contains(node));
+    Iterator<Node> others = Iterators.filter(named, node -> !own.contains(node));
     return shown(Iterators.concat(others, own.iterator()));
   }
 

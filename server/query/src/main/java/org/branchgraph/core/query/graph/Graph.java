@@ -1,12 +1,12 @@
 package org.branchgraph.core.query.graph;
 
-import org.branchgraph.core.graph.Span;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
@@ -54,7 +54,7 @@ public interface Graph {
   }
 
   /** The nodes of a type, or all, within a range of hashes. */
-Iterator<Node> scan(@Nullable String type, Span span);
+  Iterator<Node> scan(@Nullable String type, Span span);
 
   /**
    * Each once, at least those nodes of {@link #scan} whose prop equals the value. The caller tests
@@ -63,11 +63,12 @@ Iterator<Node> scan(@Nullable String type, Span span);
   Iterator<Node> candidates(@Nullable String type, String prop, Object value);
 
   /**
-   * The same for those that satisfy all the criteria, whose props have indexes. Null if the indexes cannot tell, or name too many.
+   * The same for those that satisfy all the criteria, whose props have indexes. Null if the indexes
+   * cannot tell, or name too many.
    *
    * @param memory pays for what is needed until the listing ends
    */
-  @Nullable Iterator<Node> indexed( List<Criterion> criteria, Memory memory);
+  @Nullable Iterator<Node> indexed(List<Criterion> criteria, Memory memory);
 
   /** For {@link #indexed}, where the prop is to equal one of the values. */
   void fetchIndexed(String prop, List<Object> values);

@@ -2,14 +2,15 @@ package org.branchgraph.core.query.graph;
 
 import java.util.Collection;
 import java.util.Collections;
-import org.branchgraph.core.query.index.Criterion;
 import java.util.Iterator;
 import java.util.List;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
-import org.jspecify.annotations.Nullable;
 import org.branchgraph.core.query.value.Relationship;
-import org.branchgraph.core.graph.Span;
+import org.jspecify.annotations.Nullable;
+
 /** The graph of expressions that run apart from their transaction. No node ever reaches them. */
 public final class NoGraph implements Graph {
   @Override

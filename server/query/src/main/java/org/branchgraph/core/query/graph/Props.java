@@ -26,10 +26,10 @@ public final class Props {
   private Props() {}
 
   public static boolean isScalar(Object value) {
-return SCALARS.contains(Kind.of(value));
-}
+    return SCALARS.contains(Kind.of(value));
+  }
 
-public static Object decode(ByteString encoded, Meter meter) {
+  public static Object decode(ByteString encoded, Meter meter) {
     meter.allocateChars(encoded.size());
     return decode(PackedLists.decode(encoded), meter);
   }

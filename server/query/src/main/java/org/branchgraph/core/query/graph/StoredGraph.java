@@ -111,12 +111,12 @@ public final class StoredGraph implements Graph {
   }
 
   @Override
-  public @Nullable Iterator<Node> indexed( List<Criterion> criteria, Memory memory) {
+  public @Nullable Iterator<Node> indexed(List<Criterion> criteria, Memory memory) {
     List<String> ids = index.find(criteria, memory);
     return ids == null ? null : existing(Lists.transform(ids, Node::new));
-}
+  }
 
-@Override
+  @Override
   public void fetchIndexed(String prop, List<Object> values) {
     fetchBodies(Lists.transform(index.fetch(prop, values), Node::new));
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record Indexes(SortedMap<String, IndexRow> rows) {
   public static final Indexes NONE = new Indexes(Collections.emptySortedMap());
 
-public static Indexes in(CatalogView catalog) {
+  public static Indexes in(CatalogView catalog) {
     return new Indexes(catalog.rows(IndexService.INDEXES, ""));
   }
 

@@ -30,8 +30,7 @@ final class Duplicates {
           if (values.stream().anyMatch(Functions::varies)) {
             return false;
           } else if (it.distinct() || !aggregates.isEmpty()) {
-            return aggregates.stream()
-                .allMatch(Aggregates::ignoresRepeats);
+            return aggregates.stream().allMatch(Aggregates::ignoresRepeats);
           } else if (it.skip() != null || it.limit() != null || Functions.varies(it.where())) {
             return false;
           }

@@ -1,11 +1,12 @@
 package org.branchgraph.core.query.plan;
 
 import com.google.common.collect.ImmutableSet;
-import org.branchgraph.core.query.syntax.Clause;
-import org.branchgraph.core.query.syntax.Expr;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+
 /**
  * The part of a plan that looks at one node at a time, and so can run where the nodes are stored.
  *
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 public record Fragment(List<Expr> leaves, List<Expr> conditions, Ending ending) {
   static final Fragment EMPTY = new Fragment(List.of(), List.of(), new Each());
 
-/** What is sent back of the nodes that pass the conditions. */
+  /** What is sent back of the nodes that pass the conditions. */
   public sealed interface Ending {}
 
   /** All of them. */
@@ -35,13 +36,18 @@ public record Fragment(List<Expr> leaves, List<Expr> conditions, Ending ending) 
   }
 
   /** With one more condition on the node. */
-public Fragment requiring(String node, Expr condition) {
-return new Fragment(
-Stream.concat(leaves.stream(), Leaves.of(node, List.of(condition)).stream()).distinct().toList(),
-Stream.concat(Stream.of(condition), conditions.stream()).toList(), ending);
-}
+  public Fragment requiring(String node, Expr condition) {
+    return new Fragment(
+        Stream.concat(leaves.stream(), Leaves.of(node, List.of(condition)).stream())
+            .distinct()
+            .toList(),
+        Stream.concat(Stream.of(condition), conditions.stream()).toList(),
+        ending);
+  }
 
-public Set<String> props() {
-return leaves.stream().flatMap(leaf -> Leaves.propOf(leaf).stream()).collect(ImmutableSet.toImmutableSet());
-}
+  public Set<String> props() {
+    return leaves.stream()
+        .flatMap(leaf -> Leaves.propOf(leaf).stream())
+        .collect(ImmutableSet.toImmutableSet());
+  }
 }

@@ -1,16 +1,17 @@
 package org.branchgraph.core.query.plan;
 
 import com.google.common.collect.ImmutableSet;
-import org.branchgraph.core.query.function.Aggregates;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.function.Functions;
-import org.branchgraph.core.query.graph.Graph;
+import com.google.common.collect.Sets;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Set;
-import com.google.common.collect.Sets;
+import org.branchgraph.core.query.function.Aggregates;
+import org.branchgraph.core.query.function.Functions;
+import org.branchgraph.core.query.graph.Graph;
+import org.branchgraph.core.query.syntax.Expr;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A leaf is an expression that reads one fact of a node: {@code n.flow}, {@code elementId(n)},
  * {@code n:Reach} or {@code labels(n)}. A row that carries its value need not have the node read.

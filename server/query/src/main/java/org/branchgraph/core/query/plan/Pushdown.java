@@ -1,8 +1,9 @@
 package org.branchgraph.core.query.plan;
 
-import org.branchgraph.core.query.syntax.Expr;
 import java.util.List;
+import org.branchgraph.core.query.syntax.Expr;
 import org.jspecify.annotations.Nullable;
+
 /**
  * How much of what follows a scan or a walk can be done where the nodes are. The steps themselves
  * stay in the plan, and run on whatever comes back. So a fragment may always return too many nodes.

@@ -1,19 +1,20 @@
 package org.branchgraph.core.query.plan;
 
-import org.branchgraph.core.query.function.Aggregates;
-import java.util.ArrayList;
-import org.branchgraph.core.query.syntax.Clause;
-import org.branchgraph.core.query.syntax.Expr;
 import com.google.common.collect.Iterables;
-import org.branchgraph.core.query.syntax.Labels;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.function.Aggregates;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.Labels;
 import org.branchgraph.core.query.syntax.Names;
 import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.query.error.Position;
-import java.util.Set;
+
 /** Goes along the steps after a scan or walk, for as long as they concern only its node. */
 final class PushdownPlanner {
   private static final Expr ZERO = new Expr.Literal(0L, Position.START);

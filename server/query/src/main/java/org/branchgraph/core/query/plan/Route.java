@@ -1,15 +1,16 @@
 package org.branchgraph.core.query.plan;
 
-import java.util.Arrays;
-import org.branchgraph.core.query.syntax.Direction;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.index.Indexes;
 import com.google.common.collect.Iterables;
+import java.util.Arrays;
 import java.util.List;
-import org.branchgraph.core.query.syntax.Names;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Set;
+import org.branchgraph.core.query.index.Indexes;
+import org.branchgraph.core.query.syntax.Direction;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.Names;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A repetition that a breadth-first walk over numbered entities can answer.
  *
@@ -64,9 +65,12 @@ public record Route(
         conditions.stream().flatMap(it -> linkTest(it, true, repeat.to()).stream()).toList());
   }
 
-  /** Adds a step's condition to the nodes that it is about. False unless each can be tested alone. */
+  /**
+   * Adds a step's condition to the nodes that it is about. False unless each can be tested alone.
+   */
   private static boolean assign(Expr condition, List<String> nodes, Fragment[] onNodes) {
-    if (condition instanceof Expr.Quantified(var quantifier, var item, Expr.ListOf list, var test, var at)
+    if (condition
+            instanceof Expr.Quantified(var quantifier, var item, Expr.ListOf list, var test, var at)
         && list.items().size() == 2
         && list.items().containsAll(Planner.variables(nodes))
         && (quantifier == Expr.Quantifier.ALL || quantifier == Expr.Quantifier.NONE)
@@ -85,8 +89,7 @@ public record Route(
   }
 
   /** Recognises {@code NOT (end)-[:flows_to]->()} and its kin. */
-  private static Optional<LinkTest> linkTest(
-      Expr condition, boolean wanted, String end) {
+  private static Optional<LinkTest> linkTest(Expr condition, boolean wanted, String end) {
     if (condition instanceof Expr.Call call && call.name().equals("not")) {
       return linkTest(call.arguments().getFirst(), !wanted, end);
     }

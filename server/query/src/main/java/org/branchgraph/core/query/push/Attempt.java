@@ -1,6 +1,7 @@
 package org.branchgraph.core.query.push;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * The outcome of laying a view over a table.
  *

@@ -1,15 +1,16 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Account;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
-import java.util.SortedSet;
 import org.branchgraph.core.graph.Spans;
-import java.util.TreeSet;
+import org.branchgraph.core.runtime.Account;
+import org.jspecify.annotations.Nullable;
+
 /** The entities or links in which a view may differ from a table. */
 final class ChangedKeys {
   /** With its names, and the span by which it is read. */

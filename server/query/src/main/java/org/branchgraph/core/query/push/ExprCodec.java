@@ -1,13 +1,14 @@
 package org.branchgraph.core.query.push;
 
-import java.util.ArrayList;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.query.syntax.Labels;
-import java.util.List;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.Labels;
+import org.branchgraph.core.runtime.Invariants;
+
 /** Turns an expression without subqueries into nested lists, and back. */
 record ExprCodec(Map<String, Object> parameters) {
   List<Object> pack(List<? extends Expr> exprs) {

@@ -1,8 +1,9 @@
 package org.branchgraph.core.query.push;
 
-import java.util.function.Function;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
+
 /** The items of a decoded list, taken one after another. */
 final class Fields {
   private final Iterator<?> items;

@@ -1,18 +1,19 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.query.syntax.Direction;
-import org.branchgraph.core.query.plan.Route;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.query.syntax.Clause;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.run.Findings;
-import org.branchgraph.core.query.plan.Fragment;
-import java.util.List;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Route;
+import org.branchgraph.core.query.run.Findings;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Direction;
+import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.graph.Pages;
+
 /** Writes and reads fragments, and what they find. */
 final class FragmentCodec {
   private FragmentCodec() {}
@@ -38,28 +39,46 @@ final class FragmentCodec {
   }
 
   static ByteString encode(Route route, Map<String, Object> parameters, Meter meter) {
-return ValueCodec.encode(List.of(route.direction().name(), route.types(), (long) route.min(), (long) route.max(), route.onlyInATree(), route.needsPaths(),
-encode(route.leaving(), parameters, meter), encode(route.entering(), parameters, meter),
-Lists.transform(route.atTheEnd(), it -> List.of(it.direction().name(), it.types(), it.wanted()))), meter);
-}
+    return ValueCodec.encode(
+        List.of(
+            route.direction().name(),
+            route.types(),
+            (long) route.min(),
+            (long) route.max(),
+            route.onlyInATree(),
+            route.needsPaths(),
+            encode(route.leaving(), parameters, meter),
+            encode(route.entering(), parameters, meter),
+            Lists.transform(
+                route.atTheEnd(), it -> List.of(it.direction().name(), it.types(), it.wanted()))),
+        meter);
+  }
 
-static ByteString encode(Findings findings, Meter meter) {
+  static ByteString encode(Findings findings, Meter meter) {
     return ValueCodec.encode(
         List.of(findings.rows(), findings.undecided(), findings.groups()), meter);
   }
 
   static Route route(ByteString encoded, Meter meter) {
-Fields it = paidFor(encoded, meter.memory(), meter);
-return new Route(Direction.valueOf(it.text()), it.list(String.class::cast), Math.toIntExact((Long) it.next()), Math.toIntExact((Long) it.next()), it.flag(), it.flag(),
-fragment((ByteString) it.next(), meter), fragment((ByteString) it.next(), meter), it.list(FragmentCodec::linkTest));
-}
+    Fields it = paidFor(encoded, meter.memory(), meter);
+    return new Route(
+        Direction.valueOf(it.text()),
+        it.list(String.class::cast),
+        Math.toIntExact((Long) it.next()),
+        Math.toIntExact((Long) it.next()),
+        it.flag(),
+        it.flag(),
+        fragment((ByteString) it.next(), meter),
+        fragment((ByteString) it.next(), meter),
+        it.list(FragmentCodec::linkTest));
+  }
 
-private static Route.LinkTest linkTest(Object packed) {
-Fields it = new Fields(packed);
-return new Route.LinkTest(Direction.valueOf(it.text()), it.list(String.class::cast), it.flag());
-}
+  private static Route.LinkTest linkTest(Object packed) {
+    Fields it = new Fields(packed);
+    return new Route.LinkTest(Direction.valueOf(it.text()), it.list(String.class::cast), it.flag());
+  }
 
-static Fragment fragment(ByteString encoded, Meter meter) {
+  static Fragment fragment(ByteString encoded, Meter meter) {
     Fields it = paidFor(encoded, meter.memory(), meter);
     return new Fragment(
         ExprCodec.unpackAll(it.next()), ExprCodec.unpackAll(it.next()), ending(it.next()));

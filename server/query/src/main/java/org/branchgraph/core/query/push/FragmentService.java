@@ -1,23 +1,23 @@
 package org.branchgraph.core.query.push;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.image.ImageReader;
-import com.google.common.collect.ImmutableSet;
-import org.branchgraph.core.query.plan.Route;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.transaction.Gateway;
-import java.util.HashMap;
-import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.runtime.Lane;
-import java.util.Map;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Route;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Replicas;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.transaction.Gateway;
 
 /** Runs other nodes' fragments on one lane's share of the entities. */
 public final class FragmentService {
@@ -27,9 +27,10 @@ public final class FragmentService {
   static final FragmentReply DECLINED =
       FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.DECLINED).build();
 
-  static final FragmentReply FAILED = FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.FAILED).build();
+  static final FragmentReply FAILED =
+      FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.FAILED).build();
 
-private static final FragmentReply WORKING =
+  private static final FragmentReply WORKING =
       FragmentReply.newBuilder().setOutcome(FragmentReply.Outcome.WORKING).build();
 
   /** Well within a caller's patience for one try. */
@@ -39,15 +40,18 @@ private static final FragmentReply WORKING =
 
   private final Lane lane;
   private final HeapBudget heap;
-  private final TableCache cache; private final ImageReader images;
+  private final TableCache cache;
+  private final ImageReader images;
   private final LastWrites lastWrites;
   private final Workers workers;
   private final Tables tables;
   private final Map<FragmentRequest, Job> jobs = new HashMap<>();
   private boolean tidies;
 
-  private FragmentService(Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
-    this.cache = cache; this.images = images;
+  private FragmentService(
+      Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
+    this.cache = cache;
+    this.images = images;
     lane = gateway.lane();
     heap = gateway.heap();
     lastWrites = new LastWrites(replicas);
@@ -56,11 +60,13 @@ private static final FragmentReply WORKING =
         new ViewScanner(
             gateway.reader(),
             (spec, span, deadline) -> Delta.read(gateway, spec, span, deadline),
-            gateway.catalog(), workers);
+            gateway.catalog(),
+            workers);
     tables = new Tables(cache, scanner, workers);
   }
 
-  public static void serve(Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
+  public static void serve(
+      Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
     FragmentService service = new FragmentService(gateway, replicas, images, cache);
     gateway.rpc().serve(RUN, (_, request) -> service.poll(request));
     gateway.rpc().serve(LastWrites.ASK, service::lastWrite);
@@ -94,23 +100,32 @@ private static final FragmentReply WORKING =
   private FragmentReply run(FragmentRequest request, Job job) {
     Fragment fragment = FragmentCodec.fragment(request.getFragment(), job.meter);
     if (request.hasWalk()) {
-Route route = FragmentCodec.route(request.getWalk().getRoute(), job.meter);
-Set<String> props = Sets.union(fragment.props(), Sets.union(route.leaving().props(), route.entering().props()));
-Tables.Patched source = tables.find(HashRange.ALL, need(request, props, job));
-return evaluate(() -> new TableWalk(request, route, source, job.meter).answer(fragment));
-}
-HashRange range = new HashRange(request.getTableFrom(), request.getTo());
-Tables.Patched source = tables.find(range, need(request, fragment.props(), job));
-return evaluate(() -> new TableScan(request, fragment, source, job).answer());
-}
+      Route route = FragmentCodec.route(request.getWalk().getRoute(), job.meter);
+      Set<String> props =
+          Sets.union(
+              fragment.props(), Sets.union(route.leaving().props(), route.entering().props()));
+      Tables.Patched source = tables.find(HashRange.ALL, need(request, props, job));
+      return evaluate(() -> new TableWalk(request, route, source, job.meter).answer(fragment));
+    }
+    HashRange range = new HashRange(request.getTableFrom(), request.getTo());
+    Tables.Patched source = tables.find(range, need(request, fragment.props(), job));
+    return evaluate(() -> new TableScan(request, fragment, source, job).answer());
+  }
 
-private Need need(FragmentRequest request, Set<String> props, Job job) {
-ImagePart part = request.getImage();
-HeldImage image = request.hasImage() ? new HeldImage(ViewNames.farthestAt(request.getView(), part.getStamp()), part.getTo(), () -> images.entityPart(part.getName())) : null;
-return new Need(request.getView(), ImmutableSet.copyOf(props), request.hasWalk(), image, job.deadline);
-}
+  private Need need(FragmentRequest request, Set<String> props, Job job) {
+    ImagePart part = request.getImage();
+    HeldImage image =
+        request.hasImage()
+            ? new HeldImage(
+                ViewNames.farthestAt(request.getView(), part.getStamp()),
+                part.getTo(),
+                () -> images.entityPart(part.getName()))
+            : null;
+    return new Need(
+        request.getView(), ImmutableSet.copyOf(props), request.hasWalk(), image, job.deadline);
+  }
 
-private FragmentReply evaluate(Supplier<FragmentReply> work) {
+  private FragmentReply evaluate(Supplier<FragmentReply> work) {
     return workers.compute(
         () -> {
           try {

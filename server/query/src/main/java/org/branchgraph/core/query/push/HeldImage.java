@@ -1,19 +1,22 @@
 package org.branchgraph.core.query.push;
 
 import com.google.protobuf.ByteString;
-import org.branchgraph.core.image.EntityPart;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import java.util.function.Supplier;
+import org.branchgraph.core.image.EntityPart;
 import org.branchgraph.core.query.table.Table;
-/** A part of an image on this node, as a source of the records of the view that it was made of.
+
+/**
+ * A part of an image on this node, as a source of the records of the view that it was made of.
  *
  * @param to it has the hashes below this
- */ record HeldImage(ViewName view, long to, Supplier<EntityPart> part) {
+ */
+record HeldImage(ViewName view, long to, Supplier<EntityPart> part) {
   private static final int PAGE_BYTES = 512 << 10;
 
   /** The end of what it can answer of the span: the first hash whose entities it has left out. */

@@ -1,13 +1,14 @@
 package org.branchgraph.core.query.push;
 
+import java.util.concurrent.TimeUnit;
+import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.runtime.Promise;
-import java.util.concurrent.TimeUnit;
+
 /** The work on one request for a fragment. It goes on for as long as its caller keeps asking. */
 final class Job {
   /** The caller asks again several times within this. */

@@ -1,10 +1,11 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.image.HashRange;
 import java.util.concurrent.atomic.AtomicLong;
+import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.query.table.Table;
+
 /** All entities of a view in a range of hashes. */
-final  class KeptTable {
+final class KeptTable {
   final ViewName view;
   final HashRange range;
   final Table rows;
@@ -19,11 +20,11 @@ final  class KeptTable {
   }
 
   /** Counts such reads, and says whether a new table would have cost less by now. */
-boolean isWornOutBy(int reads) {
-return reads > 0 && drift.addAndGet(reads) > rows.size();
-}
+  boolean isWornOutBy(int reads) {
+    return reads > 0 && drift.addAndGet(reads) > rows.size();
+  }
 
-/** Tables with equal names have the same rows in the same order. */
+  /** Tables with equal names have the same rows in the same order. */
   record Name(ViewName view, HashRange range) {}
 
   Name name() {

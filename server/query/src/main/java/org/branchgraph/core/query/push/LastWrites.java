@@ -1,15 +1,16 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.graph.Keys;
-import java.util.LinkedHashMap;
 import com.google.common.primitives.Longs;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.shard.read.Watches;
+
 /**
  * Tells since when a layer has been the same. Each query has a new stamp, so without that no table
  * or patch could be used twice. A layer is watched only while it is being asked about.

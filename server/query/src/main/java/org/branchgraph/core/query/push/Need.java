@@ -1,8 +1,9 @@
 package org.branchgraph.core.query.push;
 
+import java.util.Set;
 import org.branchgraph.core.runtime.Deadline;
 import org.jspecify.annotations.Nullable;
-import java.util.Set;
+
 /**
  * What one request needs of the entities.
  *
@@ -10,4 +11,8 @@ import java.util.Set;
  * @param image absent unless the request came to this node as the holder of an image
  */
 record Need(
-    ViewName view, Set<String> props, boolean whole, @Nullable HeldImage image, Deadline deadline) {}
+    ViewName view,
+    Set<String> props,
+    boolean whole,
+    @Nullable HeldImage image,
+    Deadline deadline) {}

@@ -1,22 +1,23 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.image.HashRange;
-import java.util.List;
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
-import org.branchgraph.core.runtime.Deadline;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.core.query.value.Memory;
-import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.query.run.Remote;
+import java.util.List;
+import java.util.function.Supplier;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import java.util.function.Supplier;
+import org.branchgraph.core.image.HashRange;
+import org.branchgraph.core.query.run.Remote;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
 /** Has many sites run a fragment at once, and gives their answers in the order of hashes. */
 final class RemoteScan extends AbstractIterator<Remote.Piece> {
   private static final int SITES_AT_ONCE = 32;
@@ -28,16 +29,18 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
   private static final int ENCODED_SHARE = 2;
 
   /** With fewer entities in the farthest layer, an image would save little. */
-private static final int IMAGE_ROWS_MIN = 4096;
+  private static final int IMAGE_ROWS_MIN = 4096;
 
-private final Sites sites; private final Lane lane;
+  private final Sites sites;
+  private final Lane lane;
   private final FragmentRequest shell;
   private final Supplier<Deadline> caller;
   private final Meter meter;
   private final Memory ahead;
   private final Memory current;
   private final Deque<Visit> visits = new ArrayDeque<>();
-  private int atOnce; private long baseRows;
+  private int atOnce;
+  private long baseRows;
 
   RemoteScan(
       Sites sites,
@@ -46,16 +49,15 @@ private final Sites sites; private final Lane lane;
       Supplier<Deadline> caller,
       Memory memory,
       Meter meter) {
-    this.sites = sites; this.shell = shell;
+    this.sites = sites;
+    this.shell = shell;
     this.caller = caller;
     this.meter = meter;
     lane = sites.router.lane();
     ahead = memory.part();
     current = memory.part();
     atOnce = stopsEarly ? 1 : SITES_AT_ONCE;
-    sites
-        .forScan(shell)
-        .forEach(site -> visits.add(new Visit(site)));
+    sites.forScan(shell).forEach(site -> visits.add(new Visit(site)));
   }
 
   @Override
@@ -72,7 +74,9 @@ private final Sites sites; private final Lane lane;
       atOnce = Math.min(SITES_AT_ONCE, atOnce + 1);
     }
     ahead.clear();
-if (baseRows >= IMAGE_ROWS_MIN) { sites.wantImage(shell); }
+    if (baseRows >= IMAGE_ROWS_MIN) {
+      sites.wantImage(shell);
+    }
     return endOfData();
   }
 
@@ -82,7 +86,8 @@ if (baseRows >= IMAGE_ROWS_MIN) { sites.wantImage(shell); }
     private final FragmentRequest.Builder rest;
     private final Deque<ByteString> findings = new ArrayDeque<>();
     private @Nullable Promise<Done> asking;
-    private boolean declined; private boolean failed;
+    private boolean declined;
+    private boolean failed;
 
     Visit(Sites.Site site) {
       this.site = site;
@@ -110,20 +115,24 @@ if (baseRows >= IMAGE_ROWS_MIN) { sites.wantImage(shell); }
           && !Sites.hasLeft(deadline)) {
         FragmentReply reply = site.ask(rest.build(), deadline);
         failed = reply.getOutcome() == FragmentReply.Outcome.FAILED;
-declined = failed || reply.getOutcome() == FragmentReply.Outcome.DECLINED;
+        declined = failed || reply.getOutcome() == FragmentReply.Outcome.DECLINED;
         if (reply.getOutcome() == FragmentReply.Outcome.ANSWERED) {
-          findings.addAll(reply.getFindingsList()); bytes += reply.getSerializedSize(); baseRows += reply.getBaseRows();
+          findings.addAll(reply.getFindingsList());
+          bytes += reply.getSerializedSize();
+          baseRows += reply.getBaseRows();
           rest.setFrom(reply.getNext()).setTableFrom(reply.getTableFrom());
         }
       }
     }
 
     /** For after its end: the shards that take over from a holder that has failed. */
-List<Sites.Site> successors() {
-return hasRest() ? sites.shardsOf(shell.getView(), new HashRange(rest.getFrom(), rest.getTo())) : List.of();
-}
+    List<Sites.Site> successors() {
+      return hasRest()
+          ? sites.shardsOf(shell.getView(), new HashRange(rest.getFrom(), rest.getTo()))
+          : List.of();
+    }
 
-/** Null at the end. */
+    /** Null at the end. */
     Remote.@Nullable Piece next() {
       while (findings.isEmpty() && hasRest() && !declined) {
         begin().await();

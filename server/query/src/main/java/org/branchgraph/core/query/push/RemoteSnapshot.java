@@ -1,27 +1,27 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.image.HashRange;
-import org.branchgraph.core.query.value.Node;
-import org.branchgraph.core.query.plan.Route;
-import org.branchgraph.core.transaction.read.BatchReader;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.runtime.Invariants;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.image.HashRange;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Route;
+import org.branchgraph.core.query.run.Remote;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
-import org.branchgraph.core.query.run.Remote;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.read.BatchReader;
 import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
 /** One query's way to run fragments on its transaction's snapshot. */
 public final class RemoteSnapshot implements Remote, AutoCloseable {
   /** Each is asked for its changes by itself, where an ordinary read has filters and a cache. */
@@ -72,36 +72,46 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
   }
 
   /** Has the answer to the request count as read. False if the snapshot has left its view since. */
-boolean relyOn(FragmentRequestOrBuilder request) {
-return view != null && shell != null && shell.getView().equals(request.getView()) && transaction.countAsRead(view);
-}
+  boolean relyOn(FragmentRequestOrBuilder request) {
+    return view != null
+        && shell != null
+        && shell.getView().equals(request.getView())
+        && transaction.countAsRead(view);
+  }
 
-@Override
-public Race race(Walk walk, Memory memory) {
-return new WalkRace(this, sites, walk, memory, meter);
-}
+  @Override
+  public Race race(Walk walk, Memory memory) {
+    return new WalkRace(this, sites, walk, memory, meter);
+  }
 
-/** Whether what the transaction reads may fail its commit. */
-boolean mayConflict() {
-return transaction.isStrong() && transaction.holdsWhatItReads();
-}
+  /** Whether what the transaction reads may fail its commit. */
+  boolean mayConflict() {
+    return transaction.isStrong() && transaction.holdsWhatItReads();
+  }
 
-/** Null if the walk cannot run elsewhere. */
-@Nullable FragmentRequest request(Walk walk) {
-FragmentRequest.Builder request = request(walk.fragment(), walk.parameters());
-Route route = walk.route();
-ByteString encoded = FragmentCodec.encode(route, walk.parameters(), meter);
-// An edited node can be left undecided only where nothing else depends on it.
-boolean testsOnTheWay = route.hasConditionsOnSteps() || (route.needsPaths() && !walk.fragment().conditions().isEmpty());
-if (request == null || encoded.size() > FRAGMENT_BYTES_MAX || (testsOnTheWay && request.getEditedCount() > 0)) {
-return null;
-}
-WalkTerms.Builder terms = request.getWalkBuilder().setRoute(encoded).setStart(walk.start().id());
-if (walk.target() instanceof Node target) { terms.setTarget(target.id()); }
-return request.build();
-}
+  /** Null if the walk cannot run elsewhere. */
+  @Nullable FragmentRequest request(Walk walk) {
+    FragmentRequest.Builder request = request(walk.fragment(), walk.parameters());
+    Route route = walk.route();
+    ByteString encoded = FragmentCodec.encode(route, walk.parameters(), meter);
+    // An edited node can be left undecided only where nothing else depends on it.
+    boolean testsOnTheWay =
+        route.hasConditionsOnSteps()
+            || (route.needsPaths() && !walk.fragment().conditions().isEmpty());
+    if (request == null
+        || encoded.size() > FRAGMENT_BYTES_MAX
+        || (testsOnTheWay && request.getEditedCount() > 0)) {
+      return null;
+    }
+    WalkTerms.Builder terms =
+        request.getWalkBuilder().setRoute(encoded).setStart(walk.start().id());
+    if (walk.target() instanceof Node target) {
+      terms.setTarget(target.id());
+    }
+    return request.build();
+  }
 
-/** Null if the fragment cannot run elsewhere. */
+  /** Null if the fragment cannot run elsewhere. */
   private FragmentRequest.@Nullable Builder request(
       Fragment fragment, Map<String, Object> parameters) {
     if (failed || fragment.leaves().size() > LEAVES_MAX) {
@@ -129,7 +139,8 @@ return request.build();
     try {
       return FragmentRequest.newBuilder()
           .setView(withLastWrite(ViewNames.of(view, sites.router.map())))
-          .addAllEdited(edited).setEditedLinks(!transaction.editsOnlyProps())
+          .addAllEdited(edited)
+          .setEditedLinks(!transaction.editsOnlyProps())
           .setRescues(transaction.holdsWhatItReads())
           .setRoom(sites.room)
           .build();

@@ -1,10 +1,11 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Done;
 import java.util.HashMap;
 import java.util.Map;
-import org.branchgraph.core.runtime.Promise;
 import java.util.function.Supplier;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+
 /** Lets the fibers of one lane take turns at making the same thing, so that only the first does. */
 final class SharedWork {
   private final Map<Object, Promise<Done>> underWay = new HashMap<>();

@@ -1,28 +1,29 @@
 package org.branchgraph.core.query.push;
 
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.image.HashRange;
-import java.util.HashSet;
 import org.branchgraph.core.image.ImageCalls;
 import org.branchgraph.core.image.ImageLayout;
 import org.branchgraph.core.image.ImageReader;
-import java.util.stream.IntStream;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.net.Rpc;
-import java.util.SequencedMap;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** What all queries of one lane know of the places where fragments can run. */
 public final class Sites {
   private static final int HEAP_SHARE_OF_ROOM = 2048;
@@ -39,7 +40,9 @@ public final class Sites {
 
   /** A place that runs fragments for a range of hashes. */
   record Site(
-      HashRange range, boolean isHolder, BiFunction<FragmentRequest, Deadline, FragmentReply> call) {
+      HashRange range,
+      boolean isHolder,
+      BiFunction<FragmentRequest, Deadline, FragmentReply> call) {
     /** Waits for as long as the site is at work, and the caller wants the answer. */
     FragmentReply ask(FragmentRequest request, Deadline caller) {
       while (true) {
@@ -74,14 +77,16 @@ public final class Sites {
   /** The one request for a walk that may go on after its query has ended. */
   Promise<?> warming = Promise.of(Done.DONE);
 
-  private final Rpc rpc; private final Supplier<ImageReader> images;
+  private final Rpc rpc;
+  private final Supplier<ImageReader> images;
   private final SequencedMap<BranchType, Deadline> commonUntil = new LinkedHashMap<>();
   private final SequencedMap<LayerState, Tally> walks = new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Integer> imagesWanted = new HashSet<>();
   private Deadline holdersAvoided;
 
   public Sites(Rpc rpc, Router router, Supplier<ImageReader> images, long heapBytes) {
-    this.rpc = rpc; this.router = router;
+    this.rpc = rpc;
+    this.router = router;
     this.images = images;
     room = Math.clamp(heapBytes / HEAP_SHARE_OF_ROOM, ROOM_MIN, ROOM_MAX);
     holdersAvoided = router.lane().deadline(0);
@@ -205,6 +210,7 @@ public final class Sites {
         range,
         false,
         (request, patience) ->
-            router.replicaCall(shard, FragmentService.RUN, request, patience, Router.Patience.IMPATIENT));
+            router.replicaCall(
+                shard, FragmentService.RUN, request, patience, Router.Patience.IMPATIENT));
   }
 }

@@ -1,15 +1,16 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Failure;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import org.branchgraph.core.runtime.Account;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
-import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.SequencedMap;
+
 /**
  * The tables and patches that a node keeps between queries. They count toward the heap's budget,
  * and go when clients' work needs the room. Thread-safe.
@@ -19,9 +20,9 @@ public final class TableCache {
 
   private static final long INFEASIBLE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-private record Infeasible(long untilNanos) {}
+  private record Infeasible(long untilNanos) {}
 
-private static final class Entry {
+  private static final class Entry {
     final Object value;
     final long bytes;
     final Account account;
@@ -79,18 +80,18 @@ private static final class Entry {
   }
 
   /** Notes that nobody should try to make this entry for a while, and says so. */
-Failure infeasible(Object key) {
-put(key, new Infeasible(lane.nanos() + INFEASIBLE_NANOS), 0);
-return Failure.Kind.UNAVAILABLE.because("the graph does not fit a table");
-}
+  Failure infeasible(Object key) {
+    put(key, new Infeasible(lane.nanos() + INFEASIBLE_NANOS), 0);
+    return Failure.Kind.UNAVAILABLE.because("the graph does not fit a table");
+  }
 
-void requireFeasible(Object key) {
-if (get(key) instanceof Infeasible(long untilNanos) && lane.nanos() < untilNanos) {
-throw Failure.Kind.UNAVAILABLE.because("the graph did not fit a table");
-}
-}
+  void requireFeasible(Object key) {
+    if (get(key) instanceof Infeasible(long untilNanos) && lane.nanos() < untilNanos) {
+      throw Failure.Kind.UNAVAILABLE.because("the graph did not fit a table");
+    }
+  }
 
-void forgetUnusedSince(long nanos) {
+  void forgetUnusedSince(long nanos) {
     dropOldestWhile(entry -> entry.usedNanos < nanos);
   }
 

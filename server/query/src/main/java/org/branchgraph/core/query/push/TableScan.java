@@ -1,15 +1,17 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.image.HashRange;
-import java.util.BitSet;
-import org.branchgraph.core.query.run.Findings;
-import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.graph.Keys;
-import java.util.List;
 import com.google.common.primitives.Longs;
+import java.util.BitSet;
+import java.util.List;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.image.HashRange;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.run.Findings;
 import org.branchgraph.core.query.run.TableRun;
+import org.branchgraph.core.query.table.Column;
+import org.branchgraph.core.query.table.Table;
+
 /** A worker's pass over one table and its patch, in stripes of hashes so that it can stop. */
 final class TableScan {
   /** See {@code FragmentRequest.only_if_few}. */
@@ -49,12 +51,14 @@ final class TableScan {
         .filter(id -> covered.has(Table.hashOf(id)))
         .forEach(id -> run.leaveUndecided(id.toStringUtf8()));
     Findings findings = run.finish(true);
-    int toRead = findings.undecided().size() + (request.getOnlyIfFew() ? findings.rows().size() : 0);
+    int toRead =
+        findings.undecided().size() + (request.getOnlyIfFew() ? findings.rows().size() : 0);
     if (toRead > FEW_MIN + rowsSeen / FEW_ONE_IN) {
       return FragmentService.DECLINED;
     }
     return FragmentReply.newBuilder()
-        .setBaseRows(source.table().view.getLayersCount() == 1 ? source.table().rows.size() : 0).addFindings(FragmentCodec.encode(findings, job.meter))
+        .setBaseRows(source.table().view.getLayersCount() == 1 ? source.table().rows.size() : 0)
+        .addFindings(FragmentCodec.encode(findings, job.meter))
         .setNext(next)
         .setTableFrom(next < held.to() ? held.from() : held.to())
         .build();
@@ -66,6 +70,7 @@ final class TableScan {
     private final TableRun.Input input;
     private final BitSet hidden;
     private int row;
+    private int nextHidden = -1;
 
     Side(Table table, BitSet changed) {
       this.table = table;
@@ -91,19 +96,30 @@ final class TableScan {
         int first = row;
         row = Math.min(end, first + batch.length);
         rowsSeen += row - first;
-        input.add(batch, listShown(first, hidden.get(first, row)));
+        input.add(batch, listShown(first));
       }
     }
 
-    private int listShown(int first, BitSet gaps) {
-      gaps.set(row - first);
+    private int listShown(int first) {
       int count = 0;
-      for (int at = first; at < row; at++) {
-        for (int gap = first + gaps.nextSetBit(at - first); at < gap; at++) {
-          batch[count++] = at;
+      for (int at = first; at < row; ) {
+        int block = at / Column.BLOCK_ROWS;
+        int end = Math.min(row, (block + 1) * Column.BLOCK_ROWS);
+        for (boolean wanted = input.wants(block); wanted && at < end; at++) {
+          for (int stop = Math.min(end, hiddenFrom(at)); at < stop; at++) {
+            batch[count++] = at;
+          }
         }
+        at = end;
       }
       return count;
+    }
+
+    private int hiddenFrom(int at) {
+      if (nextHidden < at) {
+        nextHidden = at < hidden.length() ? hidden.nextSetBit(at) : table.size();
+      }
+      return nextHidden;
     }
   }
 }

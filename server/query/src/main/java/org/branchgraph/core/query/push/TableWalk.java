@@ -1,24 +1,26 @@
 package org.branchgraph.core.query.push;
 
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.query.table.Flood;
-import org.branchgraph.core.query.plan.Fragment;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.branchgraph.core.runtime.Invariants;
-import java.util.List;
-import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.query.table.Patch;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.plan.Route;
 import java.util.stream.Stream;
-import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.run.TableRun;
+import org.branchgraph.core.query.table.Flood;
+import org.branchgraph.core.query.table.Patch;
+import org.branchgraph.core.query.table.Table;
 import org.branchgraph.core.query.table.Wiring;
+import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
 /** A worker's walk over a table, and its run of the fragment on the nodes that it reaches. */
 final class TableWalk {
   /** All of a walk's findings come in one reply, of up to so many times a request's room. */
@@ -62,14 +64,46 @@ final class TableWalk {
       wanted = both(wanted, test(fragment));
       reply.setSteps(counted(ValueCodec.encode(stepsTo(wanted, flood), meter)));
     }
-    for (int place = flood.firstResult(); place < flood.places(); ) {
-      place = harvest(fragment, wanted, flood, place);
+    int[] rows = rowsAmong(wanted, flood);
+    boolean keepsOrder = fragment.ending() instanceof Fragment.Each;
+    if (!keepsOrder && rows.length > base.size() / Long.SIZE) {
+      sortDistinct(rows);
+    }
+    for (int done = 0; done < rows.length; ) {
+      done = harvest(fragment, keepsOrder, rows, done);
     }
     return reply.build();
   }
 
-  private static @Nullable IntPredicate both(@Nullable IntPredicate one, @Nullable IntPredicate other) {
+  private static @Nullable IntPredicate both(
+      @Nullable IntPredicate one, @Nullable IntPredicate other) {
     return one == null ? other : other == null ? one : one.and(other);
+  }
+
+  /** Those of the table. An entity that it lacks stands as its number, which is beyond all rows. */
+  private int[] rowsAmong(@Nullable IntPredicate wanted, Flood flood) {
+    meter.memory().add(2L * Integer.BYTES * flood.places());
+    int[] rows = new int[flood.places() - flood.firstResult()];
+    int count = 0;
+    for (int place = flood.firstResult(); place < flood.places(); place++) {
+      if (wanted == null || wanted.test(flood.numberAt(place))) {
+        rows[count++] = wiring.rowOf(flood.numberAt(place));
+      }
+    }
+    return count == rows.length ? rows : Arrays.copyOf(rows, count);
+  }
+
+  /** Columns are read several times faster from front to back. */
+  private static void sortDistinct(int[] rows) {
+    long[] words = new long[Ints.max(rows) / Long.SIZE + 1];
+    for (int row : rows) {
+      words[row / Long.SIZE] |= 1L << row;
+    }
+    for (int word = 0, count = 0; word < words.length; word++) {
+      for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+        rows[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
   }
 
   /** One that the transaction must rescue, or whose links it may have edited. */
@@ -88,14 +122,16 @@ final class TableWalk {
         && IntStream.range(0, flood.places()).map(flood::numberAt).anyMatch(doubtful::get);
   }
 
-  /** The entity's row in the table, or the complement of its row in the patch. */
-  private int locate(int number) {
-    int row = wiring.rowOf(number);
-    return row >= 0 && !patch.hidden().get(row) ? row : ~rowInPatch(number);
+  /** The same row if the view has it, and else the complement of the entity's row in the patch. */
+  private int locate(int row) {
+    return row < base.size() && !patch.hidden().get(row) ? row : ~rowInPatch(row);
   }
 
-  private int rowInPatch(int number) {
-    int row = patch.rows().rowOf(wiring.idOf(number));
+  private int rowInPatch(int replaced) {
+    int row =
+        replaced < base.size()
+            ? patch.rows().rowOf(base.id(replaced), base.hash(replaced))
+            : patch.rows().rowOf(wiring.idOf(replaced));
     if (row < 0) {
       throw new QueryError("a link leads to no entity");
     }
@@ -112,7 +148,7 @@ final class TableWalk {
     TableRun.Input ofPatch = run.new Input(patch.rows(), new BitSet());
     int[] one = new int[1];
     return number -> {
-      int row = locate(number);
+      int row = locate(wiring.rowOf(number));
       one[0] = row < 0 ? ~row : row;
       boolean passes = (row < 0 ? ofPatch : ofBase).narrow(one, 1) == 1;
       if (run.hasUndecided()) {
@@ -147,32 +183,28 @@ final class TableWalk {
     return steps;
   }
 
-  /** Adds one piece of findings, in the order of the walk, and returns the place after it. */
-  private int harvest(Fragment fragment, @Nullable IntPredicate wanted, Flood flood, int first) {
+  /** Adds one piece of findings, and returns how many rows are done then. */
+  private int harvest(Fragment fragment, boolean keepsOrder, int[] rows, int first) {
     long before = meter.memory().bytes();
     TableRun run = new TableRun(fragment, meter);
     Batch ofBase = new Batch(run, base);
     Batch ofPatch = new Batch(run, patch.rows());
-    boolean keepsOrder = fragment.ending() instanceof Fragment.Each;
-    int place = first;
+    int done = first;
     do {
-      for (int end = Math.min(flood.places(), place + TableRun.BATCH_ROWS); place < end; place++) {
-        int number = flood.numberAt(place);
-        if (wanted == null || wanted.test(number)) {
-          int row = locate(number);
-          if (keepsOrder) {
-            (row < 0 ? ofBase : ofPatch).flush();
-          }
-          (row < 0 ? ofPatch : ofBase).add(row < 0 ? ~row : row);
+      for (int end = Math.min(rows.length, done + TableRun.BATCH_ROWS); done < end; done++) {
+        int row = locate(rows[done]);
+        if (keepsOrder) {
+          (row < 0 ? ofBase : ofPatch).flush();
         }
+        (row < 0 ? ofPatch : ofBase).add(row < 0 ? ~row : row);
       }
       ofBase.flush();
       ofPatch.flush();
-    } while (place < flood.places() && meter.memory().bytes() - before < request.getRoom());
+    } while (done < rows.length && meter.memory().bytes() - before < request.getRoom());
     ByteString findings = FragmentCodec.encode(run.finish(false), meter);
     meter.memory().shrinkTo(before);
     reply.addFindings(counted(findings));
-    return place;
+    return done;
   }
 
   private ByteString counted(ByteString part) {

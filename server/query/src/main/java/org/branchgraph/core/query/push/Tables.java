@@ -1,22 +1,23 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Account;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.image.HashRange;
-import org.branchgraph.core.graph.Keys;
-import java.util.List;
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.query.table.Patch;
-import java.util.Set;
-import com.google.common.collect.Sets;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.image.HashRange;
+import org.branchgraph.core.query.table.Patch;
 import org.branchgraph.core.query.table.TableWriter;
 import org.branchgraph.core.query.table.Wiring;
+import org.branchgraph.core.runtime.Account;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds or makes the table and the patch that together show a view. A table is made of the farthest
  * layer, so that all forks share it, unless the nearer ones have changed too much for a patch.
@@ -43,7 +44,8 @@ final class Tables {
   /** An image lacks the collector's flags, so its tables are kept apart. */
   private record TableKey(ViewName anyStamp, long from, boolean whole, boolean ofImage) {
     static TableKey of(ViewName view, HashRange range, Need need) {
-      return new TableKey(ViewNames.atAnyStamp(view), range.from(), need.whole(), need.image() != null);
+      return new TableKey(
+          ViewNames.atAnyStamp(view), range.from(), need.whole(), need.image() != null);
     }
   }
 
@@ -124,7 +126,8 @@ final class Tables {
   }
 
   /** At the old table's stamp its patches and links stay good, and an image spares the shards. */
-  private ViewName cheapestState(ViewName view, @Nullable KeptTable old, @Nullable HeldImage image) {
+  private ViewName cheapestState(
+      ViewName view, @Nullable KeptTable old, @Nullable HeldImage image) {
     ViewName other =
         old != null ? old.view : image != null && view.getLayersCount() == 1 ? image.view() : view;
     return scanner.isRetained(other) ? other : view;
@@ -135,7 +138,8 @@ final class Tables {
     return all.size() > PROPS_KEPT_MAX ? props : all;
   }
 
-  private KeptTable scan(ViewName view, HashRange range, Set<String> props, TableKey key, Need need) {
+  private KeptTable scan(
+      ViewName view, HashRange range, Set<String> props, TableKey key, Need need) {
     TableWriter writer = new TableWriter(props);
     long to = range.to();
     try (Account memory = need.deadline().account().forRequest()) {
@@ -143,7 +147,8 @@ final class Tables {
         if (need.whole() && writer.bytes() > cache.entryBytesMax()) {
           throw cache.infeasible(key);
         } else if (!need.whole()
-            && (writer.size() >= ROWS_MAX || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE)) {
+            && (writer.size() >= ROWS_MAX
+                || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE)) {
           to = rest.hash() + 1;
           rest = rest.endingAt(Spans.hashes(0, to).getTo());
         }

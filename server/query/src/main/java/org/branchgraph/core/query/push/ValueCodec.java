@@ -1,19 +1,20 @@
 package org.branchgraph.core.query.push;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
-import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.query.value.Kind;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Null;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+import org.branchgraph.core.runtime.Invariants;
+
 /** Writes values for another node, and reads them. They hold no nodes, links or paths. */
 final class ValueCodec {
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -52,7 +53,8 @@ final class ValueCodec {
       }
       case Map<?, ?> map -> {
         output.writeUInt32NoTag(map.size());
-        parts = map.entrySet().stream().flatMap(it -> Stream.of(it.getKey(), it.getValue())).toList();
+        parts =
+            map.entrySet().stream().flatMap(it -> Stream.of(it.getKey(), it.getValue())).toList();
       }
       default -> Invariants.check(value == Null.NULL, "only plain data is sent");
     }

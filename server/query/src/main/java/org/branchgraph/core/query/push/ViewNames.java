@@ -1,18 +1,16 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.view.BranchReader;
-import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.view.Layer;
 import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.RevivalLog;
-import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.view.BranchReader;
+import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+
 /** Names views for other nodes, and compares them. */
 final class ViewNames {
   private ViewNames() {}
@@ -47,16 +45,22 @@ final class ViewNames {
   /** Without so many of its nearest layers. */
   static ViewName below(ViewName view, int depth) {
     List<ViewLayer> layers = view.getLayersList();
-    return view.toBuilder().clearLayers().addAllLayers(layers.subList(depth, layers.size())).build();
+    return view.toBuilder()
+        .clearLayers()
+        .addAllLayers(layers.subList(depth, layers.size()))
+        .build();
   }
 
   /** Its farthest layer alone, at a stamp that the caller must check to be retained. */
-static ViewName farthestAt(ViewName view, long stamp) {
-ViewLayer.Builder layer = view.getLayersList().getLast().toBuilder();
-return view.toBuilder().clearLayers().addLayers(layer.setStamp(stamp).setSameSince(stamp).setPinned(true)).build();
-}
+  static ViewName farthestAt(ViewName view, long stamp) {
+    ViewLayer.Builder layer = view.getLayersList().getLast().toBuilder();
+    return view.toBuilder()
+        .clearLayers()
+        .addLayers(layer.setStamp(stamp).setSameSince(stamp).setPinned(true))
+        .build();
+  }
 
-/** The same for all stamps of the nearest layer. */
+  /** The same for all stamps of the nearest layer. */
   static ViewName atAnyStamp(ViewName view) {
     ViewLayer.Builder top = view.getLayers(0).toBuilder();
     return view.toBuilder().setLayers(0, top.clearStamp().clearSameSince().clearPinned()).build();
@@ -87,5 +91,4 @@ return view.toBuilder().clearLayers().addLayers(layer.setStamp(stamp).setSameSin
             .filter(fork -> fork.getParent() == layer.getId() && fork.getForkedAt() == stamp)
             .anyMatch(fork -> !BranchReader.mayBeErased(fork, catalog));
   }
-
-  }
+}

@@ -1,25 +1,26 @@
 package org.branchgraph.core.query.push;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import org.branchgraph.core.graph.Keys;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.graph.Part;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import java.util.function.Consumer;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.view.Layer;
-import java.util.List;
-import com.google.common.collect.Lists;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
-import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.ViewReader;
+import org.jspecify.annotations.Nullable;
+
 /** Reads views for tables and patches. It leaves the caches of ordinary reads as they are. */
 final class ViewScanner {
   /** Reads a page of what a layer has written after {@code ScanSpec.since}. */
@@ -27,45 +28,49 @@ final class ViewScanner {
     Page read(ScanSpec spec, Span span, Deadline deadline);
   }
 
-  
-
   private static final int ENTITIES_PER_READ = 1024;
 
   private final ViewReader reader;
   private final Changes changes;
   private final Catalog catalog;
-private final Workers workers;
+  private final Workers workers;
 
   ViewScanner(ViewReader reader, Changes changes, Catalog catalog, Workers workers) {
-this.workers = workers;
+    this.workers = workers;
     this.reader = reader;
     this.changes = changes;
     this.catalog = catalog;
   }
 
   /** From the image, as far as that has the view and the span. */
-Page firstPage(ViewName view, Span span, Need need) {
-Span unimaged = span;
-if (need.image() instanceof HeldImage image && image.view().equals(view) && span.hash() < image.to()) {
-need.deadline().giveWay("reading an image");
-long gap = image.firstGap(span);
-if (gap > span.hash()) {
-return workers.compute(() -> image.firstPage(span, gap));
-}
-unimaged = span.endingAt(Spans.hashes(gap, gap + 1).getTo());
-}
-Page page = read(view, List.of(unimaged), need.deadline()).getFirst();
-return page.isLast() && !unimaged.getTo().equals(span.getTo()) ? page.resumingAt(unimaged.getTo()) : page;
-}
+  Page firstPage(ViewName view, Span span, Need need) {
+    Span unimaged = span;
+    if (need.image() instanceof HeldImage image
+        && image.view().equals(view)
+        && span.hash() < image.to()) {
+      need.deadline().giveWay("reading an image");
+      long gap = image.firstGap(span);
+      if (gap > span.hash()) {
+        return workers.compute(() -> image.firstPage(span, gap));
+      }
+      unimaged = span.endingAt(Spans.hashes(gap, gap + 1).getTo());
+    }
+    Page page = read(view, List.of(unimaged), need.deadline()).getFirst();
+    return page.isLast() && !unimaged.getTo().equals(span.getTo())
+        ? page.resumingAt(unimaged.getTo())
+        : page;
+  }
 
-/** What is left of the span. It leaps over the rest of an entity that is past the last part. */
-static @Nullable Span restAfter(Span span, Page page, Part last) {
-ByteString resume = page.getResume();
-return Keys.isRecord(resume) && Keys.part(resume).compareTo(last) > 0 ? span.startingAt(Spans.pastEntity(resume)) : Spans.after(span, page);
-}
+  /** What is left of the span. It leaps over the rest of an entity that is past the last part. */
+  static @Nullable Span restAfter(Span span, Page page, Part last) {
+    ByteString resume = page.getResume();
+    return Keys.isRecord(resume) && Keys.part(resume).compareTo(last) > 0
+        ? span.startingAt(Spans.pastEntity(resume))
+        : Spans.after(span, page);
+  }
 
-/** With tombstones, and with the collector's records of all layers. */
-private List<Page> read(ViewName view, List<Span> spans, Deadline deadline) {
+  /** With tombstones, and with the collector's records of all layers. */
+  private List<Page> read(ViewName view, List<Span> spans, Deadline deadline) {
     deadline.giveWay("reading a table");
     return reader.fold(ViewNames.view(view), ViewScanner::spec, spans, Pages::overlay, deadline);
   }
@@ -90,9 +95,10 @@ private List<Page> read(ViewName view, List<Span> spans, Deadline deadline) {
       while (each.hasNext()) {
         each.next((_, page) -> pages.add(page));
       }
-      handOver(pages, taker); }
-requireRetained(need.view());
-}
+      handOver(pages, taker);
+    }
+    requireRetained(need.view());
+  }
 
   private static void handOver(List<Page> pages, Consumer<List<Page>> taker) {
     if (!pages.isEmpty()) {
@@ -103,31 +109,35 @@ requireRetained(need.view());
 
   /** For after reading. Replicas check that themselves for a stamp that is not pinned. */
   void requireRetained(ViewName view) {
-    if (view.getLayers(0).getPinned() && !isRetained(view)) {throw Failure.Kind.EXPIRED.because("the stamp is not kept any more");
+    if (view.getLayers(0).getPinned() && !isRetained(view)) {
+      throw Failure.Kind.EXPIRED.because("the stamp is not kept any more");
     }
   }
 
   boolean isRetained(ViewName view) {
-return ViewNames.isRetained(view.getLayers(0), catalog.view());
-}
+    return ViewNames.isRetained(view.getLayers(0), catalog.view());
+  }
 
-/**
- * Notes all that the view may have other than the table, whose layers are its farthest. Returns the depth of the layer at
- * which that became too much, or else -1.
- */
-int noteChanges(KeptTable table, Need need, ChangedKeys changed) {
-Span span = table.range.span();
-List<ViewLayer> layers = need.view().getLayersList();
-int depth = layers.size() - table.view.getLayersCount();
-if (!noteBetween(table.view.getLayers(0), layers.get(depth), span, changed, need.deadline()) || table.isWornOutBy(changed.size())) {
-return depth;
-}
-do { depth--; } while (depth >= 0 && noteWritten(layers.get(depth), span, changed, need.deadline()));
-return depth;
-}
+  /**
+   * Notes all that the view may have other than the table, whose layers are its farthest. Returns
+   * the depth of the layer at which that became too much, or else -1.
+   */
+  int noteChanges(KeptTable table, Need need, ChangedKeys changed) {
+    Span span = table.range.span();
+    List<ViewLayer> layers = need.view().getLayersList();
+    int depth = layers.size() - table.view.getLayersCount();
+    if (!noteBetween(table.view.getLayers(0), layers.get(depth), span, changed, need.deadline())
+        || table.isWornOutBy(changed.size())) {
+      return depth;
+    }
+    do {
+      depth--;
+    } while (depth >= 0 && noteWritten(layers.get(depth), span, changed, need.deadline()));
+    return depth;
+  }
 
-/** Notes what a layer has written at all. False if that is too much. */
-private boolean noteWritten(ViewLayer layer, Span span, ChangedKeys changed, Deadline deadline) {
+  /** Notes what a layer has written at all. False if that is too much. */
+  private boolean noteWritten(ViewLayer layer, Span span, ChangedKeys changed, Deadline deadline) {
     return note(spec(ViewNames.layer(layer)).toBuilder(), span, changed, deadline);
   }
 
@@ -149,9 +159,8 @@ private boolean noteWritten(ViewLayer layer, Span span, ChangedKeys changed, Dea
     return ViewNames.isRetained(one, current) && ViewNames.isRetained(other, current);
   }
 
-  private boolean note(
-      ScanSpec.Builder spec, Span span, ChangedKeys changed, Deadline deadline) {
-    
+  private boolean note(ScanSpec.Builder spec, Span span, ChangedKeys changed, Deadline deadline) {
+
     for (Span rest = span; rest != null; ) {
       Page page = changes.read(spec.build(), rest, deadline);
       if (page.getCount() > 0 && !workers.compute(() -> changed.add(page))) {

@@ -1,15 +1,16 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Deadline;
 import com.google.common.collect.Iterators;
-import org.branchgraph.core.runtime.Lane;
 import java.util.List;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.query.run.Remote;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.query.run.Remote;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides, while a walk is being made in the ordinary way, whether and when to have a table answer
  * it. Nobody knows a walk's size beforehand. Small ones are cheapest as they are, and tables are

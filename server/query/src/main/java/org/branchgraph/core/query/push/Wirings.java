@@ -1,13 +1,11 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Account;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import org.branchgraph.core.graph.Keys;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
@@ -15,6 +13,9 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.query.table.Topology;
 import org.branchgraph.core.query.table.Wiring;
+import org.branchgraph.core.runtime.Account;
+import org.jspecify.annotations.Nullable;
+
 /** Finds or makes the links of a view, for a table that has all of its entities. */
 final class Wirings {
   private static final int LINKS_PER_CHANGE = 16;
@@ -56,7 +57,8 @@ final class Wirings {
         return Attempt.tooManyAt(excess);
       }
       Map<Wiring.Bundle, Integer> counts = count(changed.keys(), need);
-      Wiring.Changes changes = workers.compute(() -> new Wiring.Changes(table.rows, topology, counts));
+      Wiring.Changes changes =
+          workers.compute(() -> new Wiring.Changes(table.rows, topology, counts));
       cache.put(key, new KeptChanges(top, changes), changes.bytes());
       return Attempt.of(new Wiring(table.rows, topology, changes));
     }
@@ -112,7 +114,11 @@ final class Wirings {
         rest = ViewScanner.restAfter(rest, page, Part.OUT);
       }
       scanner.requireRetained(table.view);
-      Topology made = workers.compute(writer::build).filter(it -> it.bytes() <= cache.entryBytesMax()).orElseThrow(() -> cache.infeasible(key));
+      Topology made =
+          workers
+              .compute(writer::build)
+              .filter(it -> it.bytes() <= cache.entryBytesMax())
+              .orElseThrow(() -> cache.infeasible(key));
       cache.put(key, made, made.bytes());
       return made;
     }

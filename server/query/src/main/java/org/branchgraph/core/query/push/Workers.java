@@ -1,13 +1,14 @@
 package org.branchgraph.core.query.push;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+
 /** Hands one lane's work for queries to workers, and holds it back while commits need the cores. */
 final class Workers {
   private static final int AT_ONCE = 4;

@@ -13,8 +13,8 @@
  * values come back as ids, and a range that meets an error, a shortage or a fault is scanned in the
  * ordinary way.
  *
- * <p>Lanes read and route, and workers build tables and run fragments. All lanes of a node share one
- * {@code TableCache}.
+ * <p>Lanes read and route, and workers build tables and run fragments. All lanes of a node share
+ * one {@code TableCache}.
  */
 @NullMarked
 package org.branchgraph.core.query.push;

@@ -1,25 +1,23 @@
 package org.branchgraph.core.query.run;
 
-import java.util.Collections;
-import org.branchgraph.core.query.plan.Leaves;
-import org.branchgraph.core.query.graph.NoGraph;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import org.branchgraph.core.query.function.Regexes;
-import java.util.SplittableRandom;
-import org.branchgraph.core.query.plan.Step;
 import java.util.IdentityHashMap;
-
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.function.Regexes;
 import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.graph.NoGraph;
 import org.branchgraph.core.query.index.Indexes;
+import org.branchgraph.core.query.plan.Leaves;
 import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
 
 /** What all operators and expressions of one query share. */
 final class Context {
@@ -27,42 +25,58 @@ final class Context {
   private final Map<String, Object> parameters;
   private final Indexes indexes;
   private final @Nullable Remote remote;
-private final boolean writes;
-private int steps;
+  private final boolean writes;
+  private int steps;
 
-/** While an {@code EXISTS} is being compiled, which wants only one row. */
-boolean wantsOneRow;
+  /** While an {@code EXISTS} is being compiled, which wants only one row. */
+  boolean wantsOneRow;
 
-/** Of each aggregation that is taking its rows. Fragments add their totals to them. */
-final IdentityHashMap<Step.Aggregate, Groups> openGroups = new IdentityHashMap<>();
+  /** Of each aggregation that is taking its rows. Fragments add their totals to them. */
+  final IdentityHashMap<Step.Aggregate, Groups> openGroups = new IdentityHashMap<>();
 
-Context(Environment environment, Map<String, Object> parameters, Indexes indexes, @Nullable Remote remote, boolean writes) {
-this.indexes = indexes;
-this.environment = environment;
-this.parameters = parameters;
-this.remote = remote;
-this.writes = writes;
-}
+  Context(
+      Environment environment,
+      Map<String, Object> parameters,
+      Indexes indexes,
+      @Nullable Remote remote,
+      boolean writes) {
+    this.indexes = indexes;
+    this.environment = environment;
+    this.parameters = parameters;
+    this.remote = remote;
+    this.writes = writes;
+  }
 
-/** For a fragment, which has no parameters or subqueries, and nothing random. */
-static Context detached(Meter meter) {
-RandomGenerator unused = new SplittableRandom(0);
-EditedGraph graph = new EditedGraph(new NoGraph(), meter, unused);
-return new Context(new Environment(graph, meter, unused, new Regexes()), Map.of(), Indexes.NONE, null, false);
-}
+  /** For a fragment, which has no parameters or subqueries, and nothing random. */
+  static Context detached(Meter meter) {
+    RandomGenerator unused = new SplittableRandom(0);
+    EditedGraph graph = new EditedGraph(new NoGraph(), meter, unused);
+    return new Context(
+        new Environment(graph, meter, unused, new Regexes()), Map.of(), Indexes.NONE, null, false);
+  }
 
-Remote remote() { return Invariants.present(remote, "a transaction"); }
+  Remote remote() {
+    return Invariants.present(remote, "a transaction");
+  }
 
-boolean writes() { return writes; }
+  boolean writes() {
+    return writes;
+  }
 
-Map<String, Object> parameters() { return parameters; }
+  Map<String, Object> parameters() {
+    return parameters;
+  }
 
-/** The leaves in these rows of the variables that are kept. A write could make them outdated. */
-List<Expr> leavesToCarry(Layout layout, List<Expr> kept) {
-return writes ? List.of() : layout.computed().stream().filter(each -> Leaves.subjectOf(each) != null && kept.containsAll(each.children())).toList();
-}
+  /** The leaves in these rows of the variables that are kept. A write could make them outdated. */
+  List<Expr> leavesToCarry(Layout layout, List<Expr> kept) {
+    return writes
+        ? List.of()
+        : layout.computed().stream()
+            .filter(each -> Leaves.subjectOf(each) != null && kept.containsAll(each.children()))
+            .toList();
+  }
 
-Environment environment() {
+  Environment environment() {
     return environment;
   }
 

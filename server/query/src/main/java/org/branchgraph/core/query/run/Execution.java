@@ -8,7 +8,6 @@ import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.plan.Explainer;
 import org.branchgraph.core.query.plan.Plan;
-import org.branchgraph.core.query.plan.Planner;
 import org.branchgraph.core.query.syntax.Statement;
 import org.branchgraph.core.query.value.Meter;
 
@@ -21,13 +20,15 @@ public final class Execution {
 
   public Execution(
       Statement statement,
+      Plan plan,
       Map<String, Object> parameters,
       Indexes indexes,
-      Environment environment, Remote remote) {
+      Environment environment,
+      Remote remote) {
     mode = statement.mode();
-    plan = Planner.plan(statement.query(), indexes);
+    this.plan = plan;
     var context = new Context(environment, parameters, indexes, remote, statement.query().writes());
-program = new Program(plan, Layout.EMPTY, context);
+    program = new Program(plan, Layout.EMPTY, context);
     meter = environment.meter();
   }
 

@@ -209,13 +209,14 @@ final class ExpressionCompiler {
 
   private Evaluator subquery(Expr.Subquery subquery) {
     boolean outer = context.wantsOneRow;
-context.wantsOneRow = subquery.use() == Expr.Use.EXISTS || subquery.use() == Expr.Use.PATTERN;
-Program program = new Program(
+    context.wantsOneRow = subquery.use() == Expr.Use.EXISTS || subquery.use() == Expr.Use.PATTERN;
+    Program program =
+        new Program(
             Planner.plan(subquery, layout.variables(), context.indexes()),
             layout.onlyVariables(),
             context);
     context.wantsOneRow = outer;
-subqueries.add(program.prefetch());
+    subqueries.add(program.prefetch());
     return row -> {
       Memory memory = meter.memory().part();
       Iterator<Object[]> rows = program.open(row, memory).iterator();

@@ -1,6 +1,7 @@
 package org.branchgraph.core.query.run;
 
 import java.util.List;
+
 /**
  * What a fragment has made of some of the nodes.
  *

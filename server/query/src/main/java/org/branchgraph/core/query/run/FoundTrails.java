@@ -1,16 +1,17 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
-import org.branchgraph.core.query.graph.Graph;
 import java.util.HashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
+import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.Relationship;
+
 /**
  * The trails of a walk that ran elsewhere. That knows no keys or props of links, so those are read
  * here, in batches, if the query ever looks at them.
@@ -43,7 +44,10 @@ final class FoundTrails {
       trails.add(
           before.then(
               new Relationship(
-                  incoming ? end : before.end, type, incoming ? before.end : end, () -> read(index))));
+                  incoming ? end : before.end,
+                  type,
+                  incoming ? before.end : end,
+                  () -> read(index))));
       memory.add(2 * Meter.ENTRY_BYTES + trails.getLast().weigh(meter));
     }
     trails.forEach(trail -> byEnd.put(trail.end, trail));

@@ -1,17 +1,10 @@
 package org.branchgraph.core.query.run;
 
-import static org.branchgraph.core.query.value.Null.NULL;
-
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Key;
@@ -34,54 +27,54 @@ final class Grouping {
   }
 
   Operator distinct(Step.Distinct distinct) {
-List<Formula> keys = context.compile(distinct.keys(), input);
-List<Expr> leaves = context.leavesToCarry(input, distinct.keys());
-int[] slots = leaves.stream().mapToInt(input::find).toArray();
-Prefetch prefetch = Prefetch.all(keys);
-return new Operator(
-argument.withComputed(distinct.keys()).withComputed(leaves),
-prefetch,
-(rows, first, memory) -> {
-Set<Key> seen = new HashSet<>();
-FlatMap.Expansion once =
-(row, _, batch) -> {
-Object[] values = Formula.keptIn(batch, row, keys);
-return addKey(seen, single(values), memory, context.meter())
-? FlatMap.one(Layout.join(Rows.append(first, values), row, slots))
-: Collections.emptyIterator();
-};
-return new FlatMap(rows, prefetch, once, memory, context.meter());
-});
-}
+    List<Formula> keys = context.compile(distinct.keys(), input);
+    List<Expr> leaves = context.leavesToCarry(input, distinct.keys());
+    int[] slots = leaves.stream().mapToInt(input::find).toArray();
+    Prefetch prefetch = Prefetch.all(keys);
+    return new Operator(
+        argument.withComputed(distinct.keys()).withComputed(leaves),
+        prefetch,
+        (rows, first, memory) -> {
+          Set<Key> seen = new HashSet<>();
+          FlatMap.Expansion once =
+              (row, _, batch) -> {
+                Object[] values = Formula.keptIn(batch, row, keys);
+                return addKey(seen, single(values), memory, context.meter())
+                    ? FlatMap.one(Layout.join(Rows.append(first, values), row, slots))
+                    : Collections.emptyIterator();
+              };
+          return new FlatMap(rows, prefetch, once, memory, context.meter());
+        });
+  }
 
-static Object single(Object[] values) {
-return values.length == 1 ? values[0] : Arrays.asList(values);
-}
+  static Object single(Object[] values) {
+    return values.length == 1 ? values[0] : Arrays.asList(values);
+  }
 
-/** Says whether it is new. */
-static boolean addKey(Set<Key> seen, Object value, Memory memory, Meter meter) {
-boolean isNew = seen.add(new Key(value, meter));
-memory.add(isNew ? Key.BYTES + meter.weigh(value) : 0);
-return isNew;
-}
+  /** Says whether it is new. */
+  static boolean addKey(Set<Key> seen, Object value, Memory memory, Meter meter) {
+    boolean isNew = seen.add(new Key(value, meter));
+    memory.add(isNew ? Key.BYTES + meter.weigh(value) : 0);
+    return isNew;
+  }
 
-Operator aggregate(Step.Aggregate step) {
-var formulas = new Groups.Formulas(step.keys(), step.aggregates(), context, input);
-Prefetch prefetch = formulas.prefetch();
-return new Operator(
-argument.withComputed(step.keys()).withComputed(step.aggregates()),
-prefetch,
-(rows, first, memory) ->
-new Buffered(
-() -> {
-Groups groups = new Groups(formulas, memory, context.meter());
-context.openGroups.put(step, groups);
-for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
-prefetch.forRows(batch);
-batch.forEach(row -> groups.of(row).add(row));
-}
-context.openGroups.remove(step);
-return groups.finish(first);
-}));
-}
+  Operator aggregate(Step.Aggregate step) {
+    var formulas = new Groups.Formulas(step.keys(), step.aggregates(), context, input);
+    Prefetch prefetch = formulas.prefetch();
+    return new Operator(
+        argument.withComputed(step.keys()).withComputed(step.aggregates()),
+        prefetch,
+        (rows, first, memory) ->
+            new Buffered(
+                () -> {
+                  Groups groups = new Groups(formulas, memory, context.meter());
+                  context.openGroups.put(step, groups);
+                  for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
+                    prefetch.forRows(batch);
+                    batch.forEach(row -> groups.of(row).add(row));
+                  }
+                  context.openGroups.remove(step);
+                  return groups.finish(first);
+                }));
+  }
 }

@@ -1,21 +1,22 @@
 package org.branchgraph.core.query.run;
 
-import org.branchgraph.core.query.function.Aggregates;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import org.branchgraph.core.query.syntax.Expr;
 import java.util.HashSet;
-import org.branchgraph.core.query.value.Key;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.function.Aggregates;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Key;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Null;
-import org.branchgraph.core.query.error.QueryError;
-import java.util.Set;
+
 /** The groups of one run of an aggregation. Those of runs on other nodes can be merged in. */
 final class Groups {
   private static final int BYTES_PER_ACCUMULATOR = 96;

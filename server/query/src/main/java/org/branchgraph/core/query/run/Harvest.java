@@ -1,21 +1,22 @@
 package org.branchgraph.core.query.run;
 
-import org.branchgraph.core.query.function.Aggregates;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiFunction;
-import org.branchgraph.core.query.syntax.Clause;
-import org.branchgraph.core.query.table.Column;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.plan.Fragment;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.List;
-import com.google.common.collect.Lists;
-import com.google.common.math.LongMath;
-import org.branchgraph.core.query.value.Meter;
 import java.util.function.Supplier;
+import org.branchgraph.core.query.function.Aggregates;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.table.Column;
+import org.branchgraph.core.query.value.Meter;
+
 /**
  * A fragment's ending. It feeds the same {@link Ranking} and {@link Groups} as the gateway's
  * operators do, and spares them the rows or formulas that a look at a column makes needless.
@@ -26,6 +27,11 @@ final class Harvest {
   /** Takes a batch of one table's rows. */
   interface Sink {
     void add(int[] rows, int count);
+
+    /** False if no row of this {@linkplain Column#BLOCK_ROWS block} can matter any more. */
+    default boolean wants(int block) {
+      return true;
+    }
   }
 
   private final Meter meter;
@@ -100,13 +106,24 @@ final class Harvest {
   private static Sink ranking(TableRows table, Ranking ranking, Clause.SortKey first) {
     Column numbers = table.numbersOf(first.value());
     double sign = first.descending() ? -1 : 1;
-    return (rows, count) -> {
-      double cutoff = sign * ranking.cutoff();
-      for (int i = 0; i < count; i++) {
-        if (numbers == null || !(sign * numbers.number(rows[i]) > cutoff)) {
-          ranking.add(table.whole(rows[i]));
-          cutoff = sign * ranking.cutoff();
+    return new Sink() {
+      @Override
+      public void add(int[] rows, int count) {
+        double cutoff = sign * ranking.cutoff();
+        for (int i = 0; i < count; i++) {
+          if (numbers == null || !(sign * numbers.number(rows[i]) > cutoff)) {
+            ranking.add(table.whole(rows[i]));
+            cutoff = sign * ranking.cutoff();
+          }
         }
+      }
+
+      @Override
+      public boolean wants(int block) {
+        return numbers == null
+            || !(first.descending()
+                ? numbers.greatest(block) < ranking.cutoff()
+                : numbers.least(block) > ranking.cutoff());
       }
     };
   }
@@ -181,6 +198,22 @@ final class Harvest {
     return (rows, count) -> all.forEach(each -> each.add(rows, count));
   }
 
+  private static Sink summing(Column numbers, Grouper groups, int index) {
+    double[] values = new double[TableRun.BATCH_ROWS];
+    boolean onlyFloats = numbers.hasOnlyFloats();
+    return (rows, count) -> {
+      numbers.numbers(rows, count, values);
+      for (int i = 0; i < count; i++) {
+        Aggregates.Sum sum = (Aggregates.Sum) groups.at(i).accumulators[index];
+        if (onlyFloats || !(numbers.isInteger(rows[i]) || numbers.isMissing(rows[i]))) {
+          sum.addFloat(values[i]);
+        } else if (numbers.isInteger(rows[i])) {
+          sum.addInteger((long) values[i]);
+        }
+      }
+    };
+  }
+
   private static Sink accumulating(TableRows table, Grouper groups, int index, Expr.Call call) {
     Expr argument = call.arguments().getFirst();
     Column column = table.columnOf(argument);
@@ -195,16 +228,7 @@ final class Harvest {
         }
       };
     } else if (kind instanceof Aggregates.Sum && numbers != null) {
-      return (rows, count) -> {
-        for (int i = 0; i < count; i++) {
-          Aggregates.Sum sum = (Aggregates.Sum) groups.at(i).accumulators[index];
-          if (numbers.isInteger(rows[i])) {
-            sum.addInteger((long) numbers.number(rows[i]));
-          } else if (!numbers.isMissing(rows[i])) {
-            sum.addFloat(numbers.number(rows[i]));
-          }
-        }
-      };
+      return summing(numbers, groups, index);
     }
     IntFunction<Object[]> reader = table.readerFor(call.arguments());
     return (rows, count) -> {

@@ -1,7 +1,7 @@
 package org.branchgraph.core.query.run;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -100,17 +100,17 @@ final class Layout {
   }
 
   /** The expressions other than variables that {@link #find} finds. */
-List<Expr> computed() {
-List<Expr> found = new ArrayList<>();
-for (Column column = last; hasComputed && column != null; column = column.previous()) {
-if (!(column.content() instanceof Expr.Variable) && find(column.content()) == column.slot()) {
-found.add(column.content());
-}
-}
-return found;
-}
+  List<Expr> computed() {
+    List<Expr> found = new ArrayList<>();
+    for (Column column = last; hasComputed && column != null; column = column.previous()) {
+      if (!(column.content() instanceof Expr.Variable) && find(column.content()) == column.slot()) {
+        found.add(column.content());
+      }
+    }
+    return found;
+  }
 
-Layout with(String... variables) {
+  Layout with(String... variables) {
     return with(List.of(variables));
   }
 

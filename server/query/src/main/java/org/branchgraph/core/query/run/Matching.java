@@ -1,21 +1,16 @@
 package org.branchgraph.core.query.run;
 
-import static org.branchgraph.core.query.value.Null.NULL;
-
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.graph.Graph;
-import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;

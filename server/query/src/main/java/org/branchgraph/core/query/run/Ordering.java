@@ -3,20 +3,16 @@ package org.branchgraph.core.query.run;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Clause;
-import org.branchgraph.core.query.value.Comparisons;
 import org.branchgraph.core.query.value.Memory;
-import org.branchgraph.core.query.value.Meter;
 
 /** The operators that sort rows, and that keep only the first. */
 record Ordering(Context context, Layout input) {
-  
 
   Operator order(Step.Order order) {
     List<Formula> keys =
@@ -49,16 +45,17 @@ record Ordering(Context context, Layout input) {
     throw formula.at().error(keyword + " takes an integer that is not negative");
   }
 
-  private List<Ranking.Entry> sort(Rows rows, List<Formula> keys, List<Clause.SortKey> order, long wanted, Memory memory) {
-Ranking ranking = new Ranking(order, keys, wanted, memory, context.meter());
-for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
-Prefetch.all(keys).forRows(batch);
-batch.forEach(ranking::add);
-}
-return ranking.finish();
-}
+  private List<Ranking.Entry> sort(
+      Rows rows, List<Formula> keys, List<Clause.SortKey> order, long wanted, Memory memory) {
+    Ranking ranking = new Ranking(order, keys, wanted, memory, context.meter());
+    for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
+      Prefetch.all(keys).forRows(batch);
+      batch.forEach(ranking::add);
+    }
+    return ranking.finish();
+  }
 
-/** All of its rows have the same ends. */
+  /** All of its rows have the same ends. */
   Operator shortest(Step.Shortest shortest) {
     List<Formula> length = List.of(context.compile(shortest.length(), input));
     List<Clause.SortKey> order = List.of(new Clause.SortKey(shortest.length(), false));

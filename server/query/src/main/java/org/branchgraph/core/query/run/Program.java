@@ -1,19 +1,19 @@
 package org.branchgraph.core.query.run;
 
-import org.branchgraph.core.query.syntax.Expr;
-import com.google.common.primitives.Ints;
-import org.branchgraph.core.query.plan.Planner;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.Planner;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 
@@ -48,7 +48,7 @@ final class Program {
       context.countStep();
       Line line = new Line(step);
       List<Step> later = plan.steps().subList(operators.size() + 1, plan.steps().size());
-Operator operator = operator(step, new Plan(later, plan.columns()), layout, line);
+      Operator operator = operator(step, new Plan(later, plan.columns()), layout, line);
       if (layout == argument) {
         onArguments.add(operator.prefetch());
       }
@@ -92,7 +92,8 @@ Operator operator = operator(step, new Plan(later, plan.columns()), layout, line
   private Operator operator(Step step, Plan rest, Layout input, Line line) {
     return switch (step) {
       case Step.Scan it -> new Scanning(context, input, it.node(), it.type(), rest).scan();
-      case Step.IndexSeek it -> new Scanning(context, input, it.node(), it.type(), rest).indexSeek(it);
+      case Step.IndexSeek it ->
+          new Scanning(context, input, it.node(), it.type(), rest).indexSeek(it);
       case Step.Search it -> new Scanning(context, input, it.node(), it.type(), rest).search(it);
       case Step.Seek it -> new Matching(context, input).seek(it);
       case Step.Expand it -> new Matching(context, input).expand(it);
@@ -133,8 +134,12 @@ Operator operator = operator(step, new Plan(later, plan.columns()), layout, line
 
   private Operator keep(List<String> variables, Layout input) {
     List<Expr> leaves = context.leavesToCarry(input, Planner.variables(variables));
-int[] slots = Ints.concat(input.slots(variables), leaves.stream().mapToInt(input::find).toArray());
-return new Operator(argument.with(variables).withComputed(leaves), Prefetch.NONE, (rows, first, _) -> narrowed(rows, first, slots));
+    int[] slots =
+        Ints.concat(input.slots(variables), leaves.stream().mapToInt(input::find).toArray());
+    return new Operator(
+        argument.with(variables).withComputed(leaves),
+        Prefetch.NONE,
+        (rows, first, _) -> narrowed(rows, first, slots));
   }
 
   private Rows narrowed(Rows rows, Object[] prefix, int[] slots) {

@@ -1,20 +1,20 @@
 package org.branchgraph.core.query.run;
 
 import java.util.ArrayList;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.runtime.Invariants;
 import java.util.Iterator;
 import java.util.List;
-import com.google.common.collect.Lists;
-import org.branchgraph.core.query.value.Memory;
-import org.branchgraph.core.query.value.Node;
-import org.jspecify.annotations.Nullable;
+import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Plan;
 import org.branchgraph.core.query.plan.Pushdown;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
 /** The gateway's side of one fragment: it turns what was found elsewhere into rows and totals. */
 final class Pushed {
-  private final String node; private final Pushdown plan;
+  private final String node;
+  private final Pushdown plan;
   private final Context context;
 
   /** None in a query that writes, where their values could become outdated. */
@@ -23,7 +23,8 @@ final class Pushed {
   private final List<Formula> formulas;
 
   Pushed(String node, @Nullable String type, Plan rest, Context context) {
-    this.node = node; this.context = context;
+    this.node = node;
+    this.context = context;
     plan = Pushdown.of(node, type, rest);
     carried = context.writes() ? List.of() : plan.fragment().leaves();
     formulas = context.compile(carried, Layout.EMPTY.with(node));
@@ -38,37 +39,53 @@ final class Pushed {
     Iterator<Object[]> of(Object[] row, Fragment fragment, Memory whileListed, Memory batch);
   }
 
-  /** Its rows have the leaves after the columns of this layout. It reads them for those that come without. */
+  /**
+   * Its rows have the leaves after the columns of this layout. It reads them for those that come
+   * without.
+   */
   Operator operator(Layout layout, Prefetch prefetch, Expansion expansion) {
     return new Operator(
         layout.withComputed(carried),
         prefetch,
         (input, _, memory) -> {
           Lookahead rows = new Lookahead(input);
-          Rows found = new FlatMap(
-              plan.needsSoleRun() ? rows : input,
-              prefetch,
-              (row, whileListed, batch) ->
-                  expansion.of(
-                      row,
-                      plan.needsSoleRun() && rows.seen > 1
-                          ? plan.fragment().endingWith(new Fragment.Each())
-                          : plan.fragment(),
-                      whileListed,
-                      batch),
-              memory, context.meter());
-return carried.isEmpty() ? found : completed(found, layout, memory);
-});
-}
+          Rows found =
+              new FlatMap(
+                  plan.needsSoleRun() ? rows : input,
+                  prefetch,
+                  (row, whileListed, batch) ->
+                      expansion.of(
+                          row,
+                          plan.needsSoleRun() && rows.seen > 1
+                              ? plan.fragment().endingWith(new Fragment.Each())
+                              : plan.fragment(),
+                          whileListed,
+                          batch),
+                  memory,
+                  context.meter());
+          return carried.isEmpty() ? found : completed(found, layout, memory);
+        });
+  }
 
-private Rows completed(Rows rows, Layout layout, Memory memory) {
-int slot = layout.slot(node);
-Prefetch ofNodes = Prefetch.all(formulas);
-return new FlatMap(rows,
-all -> ofNodes.forRows(all.stream().filter(row -> row.length == layout.width()).map(row -> new Object[] {row[slot]}).toList()),
-(row, _, batch) -> FlatMap.one(row.length > layout.width() ? row : Rows.append(row, Formula.keptIn(batch, new Object[] {row[slot]}, formulas))),
-memory, context.meter());
-}
+  private Rows completed(Rows rows, Layout layout, Memory memory) {
+    int slot = layout.slot(node);
+    Prefetch ofNodes = Prefetch.all(formulas);
+    return new FlatMap(
+        rows,
+        all ->
+            ofNodes.forRows(
+                all.stream()
+                    .filter(row -> row.length == layout.width())
+                    .map(row -> new Object[] {row[slot]})
+                    .toList()),
+        (row, _, batch) ->
+            FlatMap.one(
+                row.length > layout.width()
+                    ? row
+                    : Rows.append(row, Formula.keptIn(batch, new Object[] {row[slot]}, formulas))),
+        memory,
+        context.meter());
+  }
 
   /** Knows of a second row before it gives the first. */
   private static final class Lookahead implements Rows {
@@ -93,7 +110,7 @@ memory, context.meter());
   void mergeTotals(Findings findings) {
     if (plan.totals() != null) {
       Groups groups = Invariants.present(context.openGroups.get(plan.totals()), "an aggregation");
-findings.groups().forEach(groups::merge);
+      findings.groups().forEach(groups::merge);
     }
   }
 
@@ -103,5 +120,4 @@ findings.groups().forEach(groups::merge);
     batch.add(context.meter().weigh(values));
     return values.toArray();
   }
-
-  }
+}

@@ -1,12 +1,13 @@
 package org.branchgraph.core.query.run;
 
 import java.util.ArrayList;
+import java.util.List;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.value.Comparisons;
-import java.util.List;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.jspecify.annotations.Nullable;
+
 /** Sorts rows, and keeps the first. It is stable, and holds about twice as many as are wanted. */
 final class Ranking {
   record Entry(Object[] keys, Object[] row, long bytes) {}

@@ -1,14 +1,15 @@
 package org.branchgraph.core.query.run;
 
-import java.util.List;
-import org.branchgraph.core.query.value.Node;
-import org.branchgraph.core.query.plan.Route;
-import org.branchgraph.core.query.plan.Fragment;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
-import org.branchgraph.core.query.value.Memory;
-import org.jspecify.annotations.Nullable;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Route;
+import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.Node;
+import org.jspecify.annotations.Nullable;
+
 /** Runs fragments where the entities of a transaction's snapshot are. */
 public interface Remote {
   /** The answer for one range of hashes. */
@@ -40,28 +41,34 @@ public interface Remote {
    */
   @Nullable Iterator<Piece> scan(Scan scan, Memory memory);
 
-/** A walk, and the fragment for the nodes that it reaches. */
-record Walk(Node start, @Nullable Node target, Route route, Fragment fragment, Map<String, Object> parameters) {}
+  /** A walk, and the fragment for the nodes that it reaches. */
+  record Walk(
+      Node start,
+      @Nullable Node target,
+      Route route,
+      Fragment fragment,
+      Map<String, Object> parameters) {}
 
-/**
- * The answer to a walk.
- *
- * @param steps those of the paths to the nodes found, if the route needs them. Each is a list: the number of the step before it, counted from 1, the id of
- *     its end, its link's type, and whether that is an incoming one.
- */
-record Walked(List<?> steps, Iterator<Findings> findings) {}
+  /**
+   * The answer to a walk.
+   *
+   * @param steps those of the paths to the nodes found, if the route needs them. Each is a list:
+   *     the number of the step before it, counted from 1, the id of its end, its link's type, and
+   *     whether that is an incoming one.
+   */
+  record Walked(List<?> steps, Iterator<Findings> findings) {}
 
-/** Between the caller's own walk, and a table's answer to it. */
-interface Race {
-/** Whether an answer may yet come. Until then, the caller must keep its own results back. */
-boolean isOpen();
+  /** Between the caller's own walk, and a table's answer to it. */
+  interface Race {
+    /** Whether an answer may yet come. Until then, the caller must keep its own results back. */
+    boolean isOpen();
 
-/** Counts the caller's work, in links that it has read. It may wait for the answer. */
-void spend(int links);
+    /** Counts the caller's work, in links that it has read. It may wait for the answer. */
+    void spend(int links);
 
-@Nullable Walked answer();
-}
+    @Nullable Walked answer();
+  }
 
-/** It costs nothing until enough has been spent. */
-Race race(Walk walk, Memory memory);
+  /** It costs nothing until enough has been spent. */
+  Race race(Walk walk, Memory memory);
 }

@@ -1,10 +1,5 @@
 package org.branchgraph.core.query.run;
 
-import org.branchgraph.core.query.plan.Fragment;
-import java.util.function.Function;
-import org.branchgraph.core.query.plan.Plan;
-import org.branchgraph.core.query.plan.Pushdown;
-import org.branchgraph.core.query.plan.Route;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -14,8 +9,13 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.Pushdown;
+import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
@@ -36,14 +36,16 @@ final class Repeating {
   private final int[] taken;
 
   private final Context context;
-private final Pushed pushed;
+  private final Pushed pushed;
 
-/** Absent if only the gateway can walk it. */
-private final @Nullable Route route;
+  /** Absent if only the gateway can walk it. */
+  private final @Nullable Route route;
 
-/** @param rest the steps that follow */
-Repeating(Step.Repeat repeat, Plan rest, Context context, Layout input) {
-this.context = context;
+  /**
+   * @param rest the steps that follow
+   */
+  Repeating(Step.Repeat repeat, Plan rest, Context context, Layout input) {
+    this.context = context;
     this.repeat = repeat;
     this.input = input;
     meter = context.meter();
@@ -56,58 +58,72 @@ this.context = context;
         input.with(segment.nodes()).with(Lists.transform(segment.hops(), Step.Hop::link));
     condition =
         segment.condition().equals(Expr.TRUE) ? null : context.compile(segment.condition(), inner);
-Pushdown after = Pushdown.of(repeat.to(), null, rest);
-boolean givesOneRow = to >= 0 && repeat.paths() == Step.Paths.ONE_TO_EACH;
-route = !givesOneRow && (after.stopsEarly() || context.wantsOneRow) ? null : Route.of(repeat, after.otherConditions());
-Plan pushable = route != null && to < 0 ? rest : new Plan(List.of(), List.of());
-pushed = new Pushed(repeat.to(), null, pushable, context);
-}
+    Pushdown after = Pushdown.of(repeat.to(), null, rest);
+    boolean givesOneRow = to >= 0 && repeat.paths() == Step.Paths.ONE_TO_EACH;
+    route =
+        !givesOneRow && (after.stopsEarly() || context.wantsOneRow)
+            ? null
+            : Route.of(repeat, after.otherConditions());
+    Plan pushable = route != null && to < 0 ? rest : new Plan(List.of(), List.of());
+    pushed = new Pushed(repeat.to(), null, pushable, context);
+  }
 
-Operator operator() {
-Layout layout = (to < 0 ? input.with(repeat.to()) : input).with(repeat.lists());
-return pushed.operator(repeat.links() == null ? layout : layout.with(repeat.links()),
-Matching.prefetchLinks(hops.getFirst(), from, -1), this::rows);
-}
+  Operator operator() {
+    Layout layout = (to < 0 ? input.with(repeat.to()) : input).with(repeat.lists());
+    return pushed.operator(
+        repeat.links() == null ? layout : layout.with(repeat.links()),
+        Matching.prefetchLinks(hops.getFirst(), from, -1),
+        this::rows);
+  }
 
-private Iterator<Object[]> rows(Object[] row, Fragment fragment, Memory memory, Memory batch) {
-Node start = Hops.nodeAt(row, from);
-Node end = to < 0 ? null : Hops.nodeAt(row, to);
-if (start == null || (to >= 0 && end == null)) { return Collections.emptyIterator(); }
-Stepper stepper = new Stepper(hops, condition, row, Hops.linksAt(row, taken, meter));
-Memory own = memory.part();
-Iterator<Trail> trails = trails(start, end, stepper, own);
-List<Trail> keptBack = new ArrayList<>();
-if (route != null && context.graph().isUnchanged()) {
-var walk = new Remote.Walk(start, end, route, fragment, context.parameters());
-Remote.Race race = context.remote().race(walk, memory);
-stepper.race = race;
-while (race.isOpen() && trails.hasNext()) {
-keptBack.add(trails.next());
-own.add(keptBack.getLast().weigh(meter));
-}
-if (race.answer() instanceof Remote.Walked walked) {
-own.clear();
-var found = new FoundTrails(start, walked.steps(), context.graph().stored(), memory, meter);
-return Iterators.concat(Iterators.transform(walked.findings(), it -> rows(row, it, found, batch)));
-}
-}
-return Iterators.transform(Iterators.concat(keptBack.iterator(), trails), trail -> Rows.append(row, values(trail, batch)));
-}
+  private Iterator<Object[]> rows(Object[] row, Fragment fragment, Memory memory, Memory batch) {
+    Node start = Hops.nodeAt(row, from);
+    Node end = to < 0 ? null : Hops.nodeAt(row, to);
+    if (start == null || (to >= 0 && end == null)) {
+      return Collections.emptyIterator();
+    }
+    Stepper stepper = new Stepper(hops, condition, row, Hops.linksAt(row, taken, meter));
+    Memory own = memory.part();
+    Iterator<Trail> trails = trails(start, end, stepper, own);
+    List<Trail> keptBack = new ArrayList<>();
+    if (route != null && context.graph().isUnchanged()) {
+      var walk = new Remote.Walk(start, end, route, fragment, context.parameters());
+      Remote.Race race = context.remote().race(walk, memory);
+      stepper.race = race;
+      while (race.isOpen() && trails.hasNext()) {
+        keptBack.add(trails.next());
+        own.add(keptBack.getLast().weigh(meter));
+      }
+      if (race.answer() instanceof Remote.Walked walked) {
+        own.clear();
+        var found = new FoundTrails(start, walked.steps(), context.graph().stored(), memory, meter);
+        return Iterators.concat(
+            Iterators.transform(walked.findings(), it -> rows(row, it, found, batch)));
+      }
+    }
+    return Iterators.transform(
+        Iterators.concat(keptBack.iterator(), trails),
+        trail -> Rows.append(row, values(trail, batch)));
+  }
 
-private Iterator<Object[]> rows(Object[] row, Findings findings, FoundTrails found, Memory batch) {
-pushed.mergeTotals(findings);
-Function<Object, Object[]> endingAt = id -> Rows.append(row, values(found.to(new Node((String) id)), batch));
-return Iterators.concat(
-Iterators.transform(findings.rows().iterator(), it -> Rows.append(endingAt.apply(it.getFirst()), pushed.leavesIn(it, batch))),
-Iterators.transform(findings.undecided().iterator(), endingAt::apply));
-}
+  private Iterator<Object[]> rows(
+      Object[] row, Findings findings, FoundTrails found, Memory batch) {
+    pushed.mergeTotals(findings);
+    Function<Object, Object[]> endingAt =
+        id -> Rows.append(row, values(found.to(new Node((String) id)), batch));
+    return Iterators.concat(
+        Iterators.transform(
+            findings.rows().iterator(),
+            it -> Rows.append(endingAt.apply(it.getFirst()), pushed.leavesIn(it, batch))),
+        Iterators.transform(findings.undecided().iterator(), endingAt::apply));
+  }
 
-private boolean needsLinks() {
+  private boolean needsLinks() {
     return repeat.links() != null || !repeat.lists().isEmpty();
   }
 
   private Iterator<Trail> trails(Node start, @Nullable Node end, Stepper stepper, Memory memory) {
-if (repeat.paths() == Step.Paths.ALL) {
+    if (repeat.paths() == Step.Paths.ALL) {
       long links = hops.size();
       return Iterators.filter(
           new AllTrails(start, stepper, links * repeat.min(), links * repeat.max(), memory, meter),

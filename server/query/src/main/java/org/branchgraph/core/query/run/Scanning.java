@@ -1,28 +1,29 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
-import org.branchgraph.core.query.index.Criterion;
-import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.plan.Fragment;
-import java.util.function.Function;
 import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import java.util.List;
-import com.google.common.collect.Lists;
+import java.util.Optional;
+import java.util.function.Function;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.graph.Props;
+import org.branchgraph.core.query.index.Criterion;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.Step;
+import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.Null;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import org.branchgraph.core.query.plan.Plan;
-import org.branchgraph.core.query.error.Position;
-import org.branchgraph.core.query.graph.Props;
-import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.query.plan.Step;
+
 /** The operators that find nodes by their type and props. */
 final class Scanning {
   /** After so many, a table of the prop at the gateway is cheaper than a fragment for each. */
@@ -33,7 +34,8 @@ final class Scanning {
   private final String node;
   private final @Nullable String type;
   private final Pushed pushed;
-  private final boolean stopsEarly; private int searches;
+  private final boolean stopsEarly;
+  private int searches;
 
   /**
    * @param rest the steps that follow
@@ -44,7 +46,7 @@ final class Scanning {
     this.node = node;
     this.type = type;
     pushed = new Pushed(node, type, rest, context);
-stopsEarly = pushed.plan().stopsEarly() || context.wantsOneRow;
+    stopsEarly = pushed.plan().stopsEarly() || context.wantsOneRow;
   }
 
   Operator scan() {
@@ -131,7 +133,8 @@ stopsEarly = pushed.plan().stopsEarly() || context.wantsOneRow;
       if (++searches <= PUSHED_SEARCHES_MAX && Props.isScalar(value)) {
         Position at = Position.START;
         Expr leaf = new Expr.Property(new Expr.Variable(node, at), prop, at);
-        found = push(fragment.requiring(node, Expr.call("=", at, leaf, new Expr.Literal(value, at))));
+        found =
+            push(fragment.requiring(node, Expr.call("=", at, leaf, new Expr.Literal(value, at))));
       }
       return found != null ? found : rowsOf(graph.candidates(type, prop, value));
     }
@@ -156,7 +159,7 @@ stopsEarly = pushed.plan().stopsEarly() || context.wantsOneRow;
       boolean takesAll =
           work.ending() instanceof Fragment.Each
               && work.conditions().size() == (type == null ? 0 : 1);
-      
+
       if (!graph.isUnchanged() || (takesAll && (onlyIfFew || stopsEarly))) {
         return null;
       }

@@ -1,13 +1,14 @@
 package org.branchgraph.core.query.run;
 
 import java.util.Arrays;
-import org.branchgraph.core.query.table.Column;
-import org.branchgraph.core.query.syntax.Expr;
-import java.util.function.IntPredicate;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.query.error.Position;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.table.Column;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tests a condition on a batch of a table's rows. Its formula has the last word. The other sieves
  * only spare calls of it: where few values repeat, and where a number is clearly above or below a

@@ -1,10 +1,10 @@
 package org.branchgraph.core.query.run;
 
-import java.util.Collections;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** Lengthens the trails that a repetition has for one row, many at a time. */
 final class Stepper {
   /** What a round of reads costs, in links. */
-private static final int ROUND_COST = 8;
+  private static final int ROUND_COST = 8;
 
-private final List<Hops> hops;
+  private final List<Hops> hops;
   private final @Nullable Formula condition;
   private final Object[] row;
   private final Set<Object> taken;
 
-/** It hears of all work. Once it has an answer, no trail goes on. */
-Remote.@Nullable Race race;
+  /** It hears of all work. Once it has an answer, no trail goes on. */
+  Remote.@Nullable Race race;
 
   /**
    * @param condition on the row, followed by the nodes and then the links of one segment
@@ -36,7 +36,9 @@ Remote.@Nullable Race race;
 
   /** Each trail with each link that may follow it, in batches. They may repeat a link. */
   Iterator<List<Trail>> onward(List<Trail> trails) {
-if (isOvertakenAfter(ROUND_COST)) { return Collections.emptyIterator(); }
+    if (isOvertakenAfter(ROUND_COST)) {
+      return Collections.emptyIterator();
+    }
     hops.getFirst()
         .graph()
         .fetchLinks(
@@ -54,11 +56,13 @@ if (isOvertakenAfter(ROUND_COST)) { return Collections.emptyIterator(); }
   }
 
   private boolean isOvertakenAfter(int links) {
-if (race != null) { race.spend(links); }
-return race != null && race.answer() != null;
-}
+    if (race != null) {
+      race.spend(links);
+    }
+    return race != null && race.answer() != null;
+  }
 
-private Iterator<List<Trail>> batches(Iterator<Trail> trails) {
+  private Iterator<List<Trail>> batches(Iterator<Trail> trails) {
     return new AbstractIterator<>() {
       @Override
       protected @Nullable List<Trail> computeNext() {

@@ -1,22 +1,25 @@
 package org.branchgraph.core.query.run;
 
-import java.util.ArrayList;
-import org.branchgraph.core.query.table.Column;
-import org.branchgraph.core.query.syntax.Expr;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntFunction;
 import com.google.common.collect.Iterables;
-import org.branchgraph.core.query.plan.Leaves;
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import com.google.common.collect.Lists;
-import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.syntax.Names;
-import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.query.error.Position;
 import java.util.Set;
+import java.util.function.IntFunction;
+import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.plan.Leaves;
+import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.Names;
+import org.branchgraph.core.query.table.Column;
 import org.branchgraph.core.query.table.Table;
-/** Shows a table as rows for ordinary formulas: a column for each leaf, then the hash and the id. */
+import org.branchgraph.core.query.value.Meter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows a table as rows for ordinary formulas: a column for each leaf, then the hash and the id.
+ */
 final class TableRows {
   static final Expr HASH = new Expr.Variable(Names.hidden("hash"), Position.START);
 

@@ -1,20 +1,21 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.branchgraph.core.query.table.Column;
 import java.util.Comparator;
-import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.plan.Fragment;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import com.google.common.collect.Lists;
-import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.plan.Fragment;
+import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Names;
+import org.branchgraph.core.query.table.Column;
 import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.value.Meter;
+
 /** One run of a fragment over rows of tables. It reads nothing else, so any thread may run it. */
 public final class TableRun {
   public static final int BATCH_ROWS = 1024;
@@ -24,7 +25,7 @@ public final class TableRun {
 
   private final Fragment fragment;
   private final Meter meter;
-private final Context context;
+  private final Context context;
   private final List<Formula> conditions;
   private final Harvest harvest;
   private final List<String> undecided = new ArrayList<>();
@@ -46,7 +47,8 @@ private final Context context;
     private final Harvest.Sink sink;
 
     /**
-     * @param reserved rows that are left undecided, unless a quick test rules them out
+     * @param reserved rows that are left undecided, unless a quick test rules them out. If there
+     *     are any, batches must ascend.
      */
     public Input(Table table, BitSet reserved) {
       rows = new TableRows(table, fragment.leaves(), meter);
@@ -71,6 +73,10 @@ private final Context context;
     }
 
     private int setAside(int[] batch, int count, BitSet reserved, List<Column> incomplete) {
+      if (count == 0
+          || (incomplete.isEmpty() && reserved.get(batch[0], batch[count - 1] + 1).isEmpty())) {
+        return count;
+      }
       int left = 0;
       for (int i = 0; i < count; i++) {
         int row = batch[i];
@@ -94,6 +100,11 @@ private final Context context;
       return left;
     }
 
+    /** False if no row of this {@linkplain Column#BLOCK_ROWS block} can matter any more. */
+    public boolean wants(int block) {
+      return sink.wants(block);
+    }
+
     /** Takes up to {@link #BATCH_ROWS} rows, and overwrites the array. */
     public void add(int[] batch, int count) {
       sink.add(batch, narrow(batch, count));
@@ -101,23 +112,31 @@ private final Context context;
   }
 
   /** In place of operands such as {@code -$depth}, so that a sieve can see them. */
-private Expr withLiterals(Expr expr) {
-if (Names.in(expr).isEmpty()) {
-return new Expr.Literal(context.compile(expr, Layout.EMPTY).on(new Object[0]), expr.at());
-}
-return expr instanceof Expr.Call call && Sieve.COMPARISONS.contains(call.name())
-? new Expr.Call(call.name(), false, call.arguments().stream().map(this::withLiterals).toList(), call.at()) : expr;
-}
+  private Expr withLiterals(Expr expr) {
+    if (Names.in(expr).isEmpty()) {
+      return new Expr.Literal(context.compile(expr, Layout.EMPTY).on(new Object[0]), expr.at());
+    }
+    return expr instanceof Expr.Call call && Sieve.COMPARISONS.contains(call.name())
+        ? new Expr.Call(
+            call.name(),
+            false,
+            call.arguments().stream().map(this::withLiterals).toList(),
+            call.at())
+        : expr;
+  }
 
-public boolean hasUndecided() { return !undecided.isEmpty(); }
+  public boolean hasUndecided() {
+    return !undecided.isEmpty();
+  }
 
-public void leaveUndecided(String id) {
+  public void leaveUndecided(String id) {
     meter.memory().add(meter.weigh(id));
     undecided.add(id);
   }
 
   /**
-   * @param byHash whether the rows come in the order of an ordinary scan, and not as they were added
+   * @param byHash whether the rows come in the order of an ordinary scan, and not as they were
+   *     added
    */
   public Findings finish(boolean byHash) {
     int leaves = fragment.leaves().size();
@@ -126,7 +145,9 @@ public void leaveUndecided(String id) {
       found.sort(Comparator.comparingLong(row -> (Long) row[leaves]));
     }
     return new Findings(
-        found.stream().<List<?>>map(row -> Lists.asList(row[leaves + 1], Arrays.copyOf(row, leaves))).toList(),
+        found.stream()
+            .<List<?>>map(row -> Lists.asList(row[leaves + 1], Arrays.copyOf(row, leaves)))
+            .toList(),
         undecided,
         harvest.groups());
   }

@@ -1,6 +1,7 @@
 package org.branchgraph.core.query.table;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+
 /** The links at one side of numbered entities: those of {@code n} lie from {@code starts[n]} on. */
 final class Adjacency {
   final int[] starts;

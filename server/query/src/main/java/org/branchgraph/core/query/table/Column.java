@@ -1,13 +1,17 @@
 package org.branchgraph.core.query.table;
 
 import java.util.function.IntPredicate;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.query.graph.Props;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Null;
 import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.query.graph.Props;
-import org.branchgraph.api.Value;
+
 /** One prop of a table's entities. If it has few different values, each is kept once. */
 public final class Column {
+  /** For each block of so many rows, a numeric column knows the least and the greatest number. */
+  public static final int BLOCK_ROWS = Long.SIZE;
+
   static final byte MISSING = 0;
   static final byte INTEGER = 1;
   static final byte FLOAT = 2;
@@ -24,6 +28,8 @@ public final class Column {
   private final double[] numbers;
   private final Texts encoded;
   private final int kindsPresent;
+  private final double[] least;
+  private final double[] greatest;
 
   Column(char @Nullable [] codes, byte[] kinds, double[] numbers, Texts encoded) {
     this.codes = codes;
@@ -35,6 +41,36 @@ public final class Column {
     kindsPresent = present;
     this.numbers = isNumeric() || has(INTEGER) || has(FLOAT) ? numbers : new double[0];
     this.encoded = has(ENCODED) ? encoded.trimmed() : new Texts();
+    int rows = !isNumeric() ? 0 : codes == null ? kinds.length : codes.length;
+    least = new double[Math.ceilDiv(rows, BLOCK_ROWS)];
+    greatest = new double[least.length];
+    for (int row = 0; row < rows; row++) {
+      // NaN and null sort after all numbers.
+      double number = Double.isNaN(number(row)) ? Double.POSITIVE_INFINITY : number(row);
+      int block = row / BLOCK_ROWS;
+      least[block] = row % BLOCK_ROWS == 0 ? number : Math.min(least[block], number);
+      greatest[block] = row % BLOCK_ROWS == 0 ? number : Math.max(greatest[block], number);
+    }
+  }
+
+  public double least(int block) {
+    return least[block];
+  }
+
+  public double greatest(int block) {
+    return greatest[block];
+  }
+
+  /** {@link #number} for many rows. A loop that does nothing else overlaps their cache misses. */
+  public void numbers(int[] rows, int count, double[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = numbers[code(rows[i])];
+    }
+  }
+
+  /** Whether every row has a float. */
+  public boolean hasOnlyFloats() {
+    return kindsPresent == 1 << FLOAT;
   }
 
   private boolean has(byte kind) {
@@ -82,12 +118,12 @@ public final class Column {
   }
 
   /** Tells the rows that have this text, without decoding any. */
-public IntPredicate equalTo(String text) {
-byte[] wanted = Value.newBuilder().setText(text).build().toByteArray();
-return has(ENCODED) ? row -> encoded.equals(code(row), wanted) : _ -> false;
-}
+  public IntPredicate equalTo(String text) {
+    byte[] wanted = Value.newBuilder().setText(text).build().toByteArray();
+    return has(ENCODED) ? row -> encoded.equals(code(row), wanted) : _ -> false;
+  }
 
-public Object value(int row, Meter meter) {
+  public Object value(int row, Meter meter) {
     return switch (kinds[code(row)]) {
       case MISSING -> Null.NULL;
       case INTEGER -> Long.valueOf((long) number(row));

@@ -2,12 +2,13 @@ package org.branchgraph.core.query.table;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.branchgraph.core.graph.Limits;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import org.branchgraph.core.graph.PackedLists;
 import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.graph.PackedLists;
+import org.jspecify.annotations.Nullable;
+
 /** Makes a column of encoded values. */
 final class ColumnWriter {
   /** More than any type takes. Larger values would crowd out whole columns of numbers. */
@@ -53,7 +54,9 @@ final class ColumnWriter {
   }
 
   long bytes() {
-    return values.bytes() + (long) Double.BYTES * values.size() + (long) Integer.BYTES * codes.size();
+    return values.bytes()
+        + (long) Double.BYTES * values.size()
+        + (long) Integer.BYTES * codes.size();
   }
 
   Column build() {

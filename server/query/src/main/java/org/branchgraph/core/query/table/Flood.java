@@ -1,12 +1,13 @@
 package org.branchgraph.core.query.table;
 
-import java.util.Arrays;
-import org.branchgraph.core.query.syntax.Direction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.branchgraph.core.query.plan.Route;
+import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.value.Meter;
 import org.jspecify.annotations.Nullable;
-import org.branchgraph.core.query.plan.Route;
+
 /** A breadth-first walk over numbered entities. It meets the nodes that {@code Walk} would. */
 public final class Flood {
   private static final int LINKS_PER_TICK = 16;

@@ -2,6 +2,7 @@ package org.branchgraph.core.query.table;
 
 import java.util.BitSet;
 import java.util.Collection;
+
 /**
  * What a view has in place of some rows of a table.
  *

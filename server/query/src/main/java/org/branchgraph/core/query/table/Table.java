@@ -1,15 +1,16 @@
 package org.branchgraph.core.query.table;
 
-import org.branchgraph.core.graph.Spans;
-import java.util.BitSet;
-import java.util.function.IntToLongFunction;
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.stream.IntStream;
-import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.graph.Keys;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Invariants;
+
 /** Some entities in the order of their hashes, with their types and some of their props. */
 public final class Table {
   private final int[] hashes;
@@ -61,35 +62,42 @@ public final class Table {
 
   /** The first row with this hash or a higher one, or else the size. */
   public int firstFrom(long hash) {
-return firstFrom(hash, hashes.length, this::hash);
-}
+    return firstFrom(hash, hashes.length, this::hash);
+  }
 
-/** The same among any ascending hashes. They are spread evenly, so it starts from a guess. */
-public static int firstFrom(long hash, int count, IntToLongFunction hashAt) {
-int low = (int) (hash * count / Spans.HASHES);
-int high = low;
-for (int step = 16; low > 0 && hashAt.applyAsLong(low - 1) >= hash; step *= 4) {
-high = low;
-low = Math.max(0, low - step);
-}
-for (int step = 16; high < count && hashAt.applyAsLong(high) < hash; step *= 4) {
-low = high;
-high = Math.min(count, high + step);
-}
-while (low < high) {
-int middle = (low + high) >>> 1;
-if (hashAt.applyAsLong(middle) < hash) { low = middle + 1; } else { high = middle; }
-}
-return low;
-}
+  /** The same among any ascending hashes. They are spread evenly, so it starts from a guess. */
+  public static int firstFrom(long hash, int count, IntToLongFunction hashAt) {
+    int low = (int) (hash * count / Spans.HASHES);
+    int high = low;
+    for (int step = 16; low > 0 && hashAt.applyAsLong(low - 1) >= hash; step *= 4) {
+      high = low;
+      low = Math.max(0, low - step);
+    }
+    for (int step = 16; high < count && hashAt.applyAsLong(high) < hash; step *= 4) {
+      low = high;
+      high = Math.min(count, high + step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (hashAt.applyAsLong(middle) < hash) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
 
-static ByteString idIn(ByteString key) {
-return key.substring(Keys.HASH_BYTES + Short.BYTES, Keys.partOffset(key));
-}
+  static ByteString idIn(ByteString key) {
+    return key.substring(Keys.HASH_BYTES + Short.BYTES, Keys.partOffset(key));
+  }
 
-/** Negative if it has no such entity. */
+  /** Negative if it has no such entity. */
   public int rowOf(ByteString id) {
-    long hash = hashOf(id);
+    return rowOf(id, hashOf(id));
+  }
+
+  public int rowOf(ByteString id, long hash) {
     for (int row = firstFrom(hash); row < size() && hash(row) == hash; row++) {
       if (id(row).equals(id)) {
         return row;
@@ -99,11 +107,13 @@ return key.substring(Keys.HASH_BYTES + Short.BYTES, Keys.partOffset(key));
   }
 
   /** Of those that it has. */
-public IntStream rowsOf(Collection<String> wanted) {
-return wanted.stream().mapToInt(id -> rowOf(ByteString.copyFromUtf8(id))).filter(row -> row >= 0);
-}
+  public IntStream rowsOf(Collection<String> wanted) {
+    return wanted.stream()
+        .mapToInt(id -> rowOf(ByteString.copyFromUtf8(id)))
+        .filter(row -> row >= 0);
+  }
 
-public long bytes() {
+  public long bytes() {
     return (Integer.BYTES + 1L) * size()
         + ids.bytes()
         + types.bytes()

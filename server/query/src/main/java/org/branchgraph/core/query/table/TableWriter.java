@@ -1,23 +1,24 @@
 package org.branchgraph.core.query.table;
 
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import com.google.protobuf.ByteString;
 import java.util.Collection;
-import org.branchgraph.core.graph.Condemned;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.branchgraph.core.graph.Keys;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PackedHeader;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
-import java.util.stream.Stream;
-import org.branchgraph.api.Value;
+import org.jspecify.annotations.Nullable;
+
 /** Makes a table of records that come in the order of their keys. One thread uses it at a time. */
 public final class TableWriter {
   private final List<String> props;

@@ -1,9 +1,10 @@
 package org.branchgraph.core.query.table;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
 /** Short byte strings in one array. It is filled by one thread, and then only read. */
 final class Texts {
   private byte[] bytes = new byte[0];
@@ -28,10 +29,10 @@ final class Texts {
   }
 
   boolean equals(int index, byte[] other) {
-return Arrays.equals(bytes, ends.getInt(index), ends.getInt(index + 1), other, 0, other.length);
-}
+    return Arrays.equals(bytes, ends.getInt(index), ends.getInt(index + 1), other, 0, other.length);
+  }
 
-Texts trimmed() {
+  Texts trimmed() {
     bytes = Arrays.copyOf(bytes, ends.getInt(size()));
     ends.trim();
     return this;

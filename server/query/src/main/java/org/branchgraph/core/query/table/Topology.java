@@ -1,22 +1,23 @@
 package org.branchgraph.core.query.table;
 
-import java.util.ArrayList;
-import java.util.BitSet;
 import com.google.protobuf.ByteString;
-import org.branchgraph.core.graph.FrameWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import org.branchgraph.core.runtime.Invariants;
-import java.util.List;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.branchgraph.core.graph.FrameWriter;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.runtime.Invariants;
+
 /**
  * The links between the entities of a table, without keys or props. Entities are numbered in the
  * order in which walks from the outlets meet them, so a walk upstream reads memory front to back.
@@ -29,9 +30,11 @@ public final class Topology {
   final Adjacency incoming;
 
   /** It renumbers the sources and targets, which are given as rows. */
-  private Topology(int entities, IntList sources, IntList targets, IntList codes, List<String> types) {
+  private Topology(
+      int entities, IntList sources, IntList targets, IntList codes, List<String> types) {
     this.types = types;
-    rowOfNumber = upstreamOrder(entities, sources, new Adjacency(entities, targets, sources, codes));
+    rowOfNumber =
+        upstreamOrder(entities, sources, new Adjacency(entities, targets, sources, codes));
     numberOfRow = new int[entities];
     for (int number = 0; number < entities; number++) {
       numberOfRow[rowOfNumber[number]] = number;

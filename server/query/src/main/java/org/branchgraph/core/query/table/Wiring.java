@@ -1,18 +1,19 @@
 package org.branchgraph.core.query.table;
 
 import com.google.common.collect.BiMap;
-import java.util.BitSet;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.query.syntax.Direction;
 import com.google.common.collect.HashBiMap;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.function.IntPredicate;
-import org.branchgraph.core.runtime.Invariants;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import org.branchgraph.core.query.syntax.Direction;
+import org.branchgraph.core.runtime.Invariants;
+
 /** The links of one view: a topology, and what the view has in place of some of its links. */
 public final class Wiring {
   private static final int BYTES_PER_CHANGE = 600;
@@ -26,87 +27,99 @@ public final class Wiring {
   }
 
   /** What has changed at one side of the entities. */
-private static final class Side {
-final BitSet changed = new BitSet();
+  private static final class Side {
+    final BitSet changed = new BitSet();
 
-/** For each changed entity, the number of links by far end and type. */
-final Int2ObjectMap<Long2IntMap> counts = new Int2ObjectOpenHashMap<>();
+    /** For each changed entity, the number of links by far end and type. */
+    final Int2ObjectMap<Long2IntMap> counts = new Int2ObjectOpenHashMap<>();
 
-void change(int near, int far, int type, int count) {
-changed.set(near);
-counts.computeIfAbsent(near, _ -> new Long2IntOpenHashMap(1)).put(key(far, type), count);
-}
+    void change(int near, int far, int type, int count) {
+      changed.set(near);
+      counts.computeIfAbsent(near, _ -> new Long2IntOpenHashMap(1)).put(key(far, type), count);
+    }
 
-static long key(int far, int type) { return (long) far << Integer.SIZE | type; }
-}
+    static long key(int far, int type) {
+      return (long) far << Integer.SIZE | type;
+    }
+  }
 
-/** A view's own part. It is kept apart, so that it holds on to no table or topology. */
-public static final class Changes {
-private final Side outgoing = new Side();
-private final Side incoming = new Side();
-private final BiMap<String, Integer> types = HashBiMap.create();
+  /** A view's own part. It is kept apart, so that it holds on to no table or topology. */
+  public static final class Changes {
+    private final Side outgoing = new Side();
+    private final Side incoming = new Side();
+    private final BiMap<String, Integer> types = HashBiMap.create();
 
-/** The entities that the table lacks, which are numbered after its own. */
-private final BiMap<String, Integer> newcomers = HashBiMap.create();
+    /** The entities that the table lacks, which are numbered after its own. */
+    private final BiMap<String, Integer> newcomers = HashBiMap.create();
 
-private long bytes;
+    private long bytes;
 
-/** @param counts how many links each bundle has that may have changed */
-public Changes(Table table, Topology topology, Map<Bundle, Integer> counts) {
-Wiring whole = new Wiring(table, topology, this);
-topology.types.forEach(type -> types.put(type, types.size()));
-counts.forEach((bundle, count) -> {
-int source = admit(whole, bundle.source());
-int target = admit(whole, bundle.target());
-int type = types.computeIfAbsent(bundle.type(), _ -> types.size());
-outgoing.change(source, target, type, count);
-incoming.change(target, source, type, count);
-bytes += BYTES_PER_CHANGE + 2L * (bundle.source().length() + bundle.target().length());
-});
-}
+    /**
+     * @param counts how many links each bundle has that may have changed
+     */
+    public Changes(Table table, Topology topology, Map<Bundle, Integer> counts) {
+      Wiring whole = new Wiring(table, topology, this);
+      topology.types.forEach(type -> types.put(type, types.size()));
+      counts.forEach(
+          (bundle, count) -> {
+            int source = admit(whole, bundle.source());
+            int target = admit(whole, bundle.target());
+            int type = types.computeIfAbsent(bundle.type(), _ -> types.size());
+            outgoing.change(source, target, type, count);
+            incoming.change(target, source, type, count);
+            bytes += BYTES_PER_CHANGE + 2L * (bundle.source().length() + bundle.target().length());
+          });
+    }
 
-private int admit(Wiring whole, String id) {
-int known = whole.numberOf(id);
-return known >= 0 ? known : newcomers.computeIfAbsent(id, _ -> whole.size());
-}
+    private int admit(Wiring whole, String id) {
+      int known = whole.numberOf(id);
+      return known >= 0 ? known : newcomers.computeIfAbsent(id, _ -> whole.size());
+    }
 
-public long bytes() {
-return bytes + (outgoing.changed.size() + incoming.changed.size()) / Byte.SIZE;
-}
-}
+    public long bytes() {
+      return bytes + (outgoing.changed.size() + incoming.changed.size()) / Byte.SIZE;
+    }
+  }
 
-private final Table table;
-private final Topology topology;
-private final Changes own;
+  private final Table table;
+  private final Topology topology;
+  private final Changes own;
 
-public Wiring(Table table, Topology topology, Changes own) {
-this.table = table;
-this.topology = topology;
-this.own = own;
-}
+  public Wiring(Table table, Topology topology, Changes own) {
+    this.table = table;
+    this.topology = topology;
+    this.own = own;
+  }
 
-int size() { return table.size() + own.newcomers.size(); }
+  int size() {
+    return table.size() + own.newcomers.size();
+  }
 
-/** Negative if neither the table nor a link has the entity. */
-public int numberOf(String id) {
-int row = table.rowOf(ByteString.copyFromUtf8(id));
-return row < 0 ? own.newcomers.getOrDefault(id, -1) : topology.numberOfRow[row];
-}
+  /** Negative if neither the table nor a link has the entity. */
+  public int numberOf(String id) {
+    int row = table.rowOf(ByteString.copyFromUtf8(id));
+    return row < 0 ? own.newcomers.getOrDefault(id, -1) : topology.numberOfRow[row];
+  }
 
-/** Negative if the table lacks the entity. */
-public int rowOf(int number) {
-return number < topology.rowOfNumber.length ? topology.rowOfNumber[number] : -1;
-}
+  /** The number itself if the table lacks the entity. */
+  public int rowOf(int number) {
+    return number < topology.rowOfNumber.length ? topology.rowOfNumber[number] : number;
+  }
 
-public ByteString idOf(int number) {
-return rowOf(number) >= 0 ? table.id(rowOf(number)) : ByteString.copyFromUtf8(own.newcomers.inverse().get(number));
-}
+  public ByteString idOf(int number) {
+    return number < table.size()
+        ? table.id(rowOf(number))
+        : ByteString.copyFromUtf8(own.newcomers.inverse().get(number));
+  }
 
-String typeOf(int code) { return Invariants.present(own.types.inverse().get(code), "a type"); }
+  String typeOf(int code) {
+    return Invariants.present(own.types.inverse().get(code), "a type");
+  }
 
-/** By their codes. No names stand for all. */
+  /** By their codes. No names stand for all. */
   boolean[] typesAmong(List<String> names) {
-    boolean[] wanted = new boolean[own.types.size()]; own.types.forEach((name, code) -> wanted[code] = names.isEmpty() || names.contains(name));
+    boolean[] wanted = new boolean[own.types.size()];
+    own.types.forEach((name, code) -> wanted[code] = names.isEmpty() || names.contains(name));
     return wanted;
   }
 
@@ -133,12 +146,13 @@ String typeOf(int code) { return Invariants.present(own.types.inverse().get(code
   }
 
   private void forEachLink(int number, boolean isIncoming, LinkVisitor visitor) {
-Side side = isIncoming ? own.incoming : own.outgoing;
+    Side side = isIncoming ? own.incoming : own.outgoing;
     Long2IntMap changes = side.changed.get(number) ? side.counts.get(number) : null;
     Adjacency base = isIncoming ? topology.incoming : topology.outgoing;
     if (number + 1 < base.starts.length) {
       for (int link = base.starts[number]; link < base.starts[number + 1]; link++) {
-        if (changes == null || !changes.containsKey(Side.key(base.farEnds[link], base.types[link]))) {
+        if (changes == null
+            || !changes.containsKey(Side.key(base.farEnds[link], base.types[link]))) {
           visitor.visit(base.farEnds[link], base.types[link], isIncoming);
         }
       }
@@ -152,5 +166,4 @@ Side side = isIncoming ? own.incoming : own.outgoing;
       }
     }
   }
-
-  }
+}

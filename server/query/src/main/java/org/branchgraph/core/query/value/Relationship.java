@@ -1,11 +1,12 @@
 package org.branchgraph.core.query.value;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.Link;
 import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+
 /** A link. Two are equal if they have the same name. */
 public final class Relationship {
   private final Node source;
@@ -69,7 +70,11 @@ public final class Relationship {
 
   /** The link without its props. */
   public Link.Builder name() {
-    return Link.newBuilder().setSource(source.id()).setType(type).setTarget(target.id()).setKey(key());
+    return Link.newBuilder()
+        .setSource(source.id())
+        .setType(type)
+        .setTarget(target.id())
+        .setKey(key());
   }
 
   /** Its four names as a JSON array, which no other link shares. */
@@ -81,7 +86,8 @@ public final class Relationship {
 
   /** One of its ends is nearly always shared with what it was reached from. */
   long bytes() {
-    long chars = Math.max(source.id().length(), target.id().length()) + type.length() + key.length();
+    long chars =
+        Math.max(source.id().length(), target.id().length()) + type.length() + key.length();
     return 5 * Meter.OBJECT_BYTES + Character.BYTES * chars + storedProps.size();
   }
 
