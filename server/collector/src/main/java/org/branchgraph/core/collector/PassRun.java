@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Pass;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
@@ -159,6 +160,8 @@ final class PassRun {
     if (!gateway.clock().isAgreed()) {
       throw UNAVAILABLE.because("the nodes have not agreed on the time yet; try again");
     }
+    // Before the catalog, so that nothing counts as old that a longer retention has just covered.
+    Ages ages = gateway.ages();
     // A copy that lacks a new fork would not know what that fork keeps.
     CatalogView catalog =
         times.get(Step.PREPARE, () -> gateway.catalog().refresh(lane.deadline(CALL_MILLIS)));
@@ -172,12 +175,12 @@ final class PassRun {
               lane.deadline(CALL_MILLIS),
               update -> Figure.REMAINS_SINCE.set(update, gateway.clock().now()));
     }
-    long old = gateway.ages().ago(catalog.retention());
+    long old = ages.ago(catalog.retention());
     if (isDryRun()) {
       dryRun(old, catalog);
     } else if (allClear == null || !allClear.stands(gateway.catalog().view(), old)) {
       allClear = null;
-      Sweep.Terms terms = new Sweep.Terms(budget.sweepBytes(), pass, times, this::candidates);
+      Sweep.Terms terms = new Sweep.Terms(budget.sweepBytes(), pass, times, fences);
       markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, old, advice, terms));
     }
   }
@@ -201,7 +204,7 @@ final class PassRun {
   /** Marks, and visits each branch that has suspects. The figures of both go to {@code report}. */
   private void markAndVisit(
       long old, int alone, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
-    Staffing staffing = new Staffing(gateway.rpc().self(), budget.markBytes(), this::candidates);
+    Staffing staffing = new Staffing(gateway.rpc().self(), budget.markBytes(), () -> fences.poll().answered());
     MarkPlan.Builder scope =
         MarkPlan.newBuilder().setOld(old).setAlone(alone).setDryRun(isDryRun());
     try (Mark mark = new Mark(gateway, staffing, times, scope)) {
@@ -211,10 +214,6 @@ final class PassRun {
       visitAll(mark, report, visitor);
       allClear = isDryRun() ? allClear : mark.allClear();
     }
-  }
-
-  private List<String> candidates() {
-    return fences.poll().answered();
   }
 
   private static void noteProgress(WorkerState state, Pass.Builder report) {

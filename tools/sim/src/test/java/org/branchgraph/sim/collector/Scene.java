@@ -184,7 +184,7 @@ final class Scene {
                       60_000_000,
                       pass,
                       new StepTimes(gateway.lane()),
-                      () -> fences.poll().answered()))
+                      fences))
               .run();
         };
     world

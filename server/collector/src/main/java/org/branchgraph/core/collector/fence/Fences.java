@@ -43,9 +43,10 @@ public final class Fences {
    *
    * @param stamp the fence that it set
    * @param answered those that are best given work come first
+   * @param commitsPerSecond how many they apply, on average
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
-  public record Poll(long stamp, FenceReport report, List<String> answered, long unheardSince) {
+  public record Poll(long stamp, FenceReport report, List<String> answered, long commitsPerSecond, long unheardSince) {
     /** No writable transaction of the branch has a snapshot below this, or will have. */
     public long fenced(int branch) {
       return Math.min(unheardSince, report.getWritersOrDefault(branch, stamp));
@@ -140,16 +141,16 @@ public final class Fences {
       }
     }
     heardNanos.keySet().retainAll(asked.keySet());
-    return new Poll(request.getStamp(), combine(reports), quietFirst(commitRates), unheardSince);
+    long mean = (long) commitRates.values().stream().mapToLong(Long::longValue).average().orElse(0);
+    return new Poll(request.getStamp(), combine(reports), quietFirst(commitRates, mean), mean, unheardSince);
   }
 
   /**
    * The order is otherwise the same in every pass, since a node that is given work connects to most
    * others. Those that serve their copysets' pooled reads come late.
    */
-  private static List<String> quietFirst(Map<String, Long> commitRates) {
-    double mean = commitRates.values().stream().mapToLong(Long::longValue).average().orElse(0);
-    double busy = Math.max(mean, QUIET_COMMITS_PER_SECOND);
+  private static List<String> quietFirst(Map<String, Long> commitRates, long mean) {
+    long busy = Math.max(mean, QUIET_COMMITS_PER_SECOND);
     return commitRates.entrySet().stream()
         .sorted(
             Comparator.comparing((Map.Entry<String, Long> node) -> node.getValue() > busy)

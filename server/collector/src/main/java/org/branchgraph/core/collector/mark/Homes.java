@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /**
  * Finds an entity's <i>home</i>: the vertex of the layer that created it. An id that two branches
@@ -18,6 +19,9 @@ import java.util.BitSet;
 final class Homes {
   /** The index is built in so many parts, side by side. */
   static final int PARTS = 8;
+
+  /** So many look-ups are {@linkplain #fetchSlot prepared} at a time. */
+  static final int ABREAST = 64;
 
   private static final int SLOTS_PER_HEADER = 2;
   private static final int BIRTH_BYTES = 32;
@@ -33,6 +37,7 @@ final class Homes {
   private final int[][] slots = new int[PARTS][];
 
   private final int[] headers = new int[PARTS];
+  private final int[] fetched = new int[ABREAST];
 
   /** No fork from before a vertex's stamp inherits it. Most have none. */
   private final Int2LongMap births = new Int2LongOpenHashMap();
@@ -120,8 +125,38 @@ final class Homes {
     return table[slot(table, layer, entity)];
   }
 
+  /** Visits the sightings' indexes in turn, with what looking them up needs in the cache. */
+  void forEach(Sightings sightings, IntConsumer lookUp) {
+    for (int from = 0; from < sightings.getEntitiesCount(); from += ABREAST) {
+      int until = Math.min(from + ABREAST, sightings.getEntitiesCount());
+      for (int i = from; i < until; i++) {
+        fetchSlot(i - from, sightings.getLayers(i), sightings.getEntities(i));
+      }
+      fetchVertices(until - from);
+      for (int i = from; i < until; i++) {
+        lookUp.accept(i);
+      }
+    }
+  }
+
+  /** A look-up misses the cache twice. These loads decide nothing, so many can be under way. */
+  void fetchSlot(int index, int layer, long entity) {
+    int[] table = slots[part(entity)];
+    fetched[index] = table[firstSlot(table, layer, entity)];
+  }
+
+  void fetchVertices(int count) {
+    for (int i = 0; i < count; i++) {
+      fetched[i] = fetched[i] == NONE ? NONE : vertices.layer(fetched[i]);
+    }
+  }
+
+  private static int firstSlot(int[] table, int layer, long entity) {
+    return (int) ((Fingerprints.inLayer(layer, entity) & 0xffff_ffffL) * table.length >>> 32);
+  }
+
   private int slot(int[] table, int layer, long entity) {
-    int slot = (int) ((Fingerprints.inLayer(layer, entity) & 0xffff_ffffL) * table.length >>> 32);
+    int slot = firstSlot(table, layer, entity);
     while (table[slot] != NONE
         && (vertices.fingerprint(table[slot]) != entity || vertices.layer(table[slot]) != layer)) {
       slot = slot + 1 == table.length ? 0 : slot + 1;

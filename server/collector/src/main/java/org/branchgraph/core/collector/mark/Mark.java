@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
@@ -45,12 +46,14 @@ public final class Mark implements AutoCloseable {
   private static final int PROBLEMS_MAX = 2;
 
   private static final int REVISIONS_MIN = 4;
+  private static final long REPOLL_MILLIS = 1000;
 
   private final Gateway gateway;
   private final Lane lane;
   private final CatalogView catalog;
   private final Staffing staffing;
   private final StepTimes times;
+  private final long beganNanos;
   private final Gate repairs = Gate.oneAtATime();
   private MarkPlan plan;
 
@@ -75,6 +78,7 @@ public final class Mark implements AutoCloseable {
     this.staffing = staffing;
     this.times = times;
     lane = gateway.lane();
+    beganNanos = lane.nanos();
     catalog = gateway.catalog().view();
     plan =
         scope
@@ -154,7 +158,7 @@ public final class Mark implements AutoCloseable {
         workerCount() > 1
             && problems < PROBLEMS_MAX
             && plan.getRevision() < REVISIONS_MIN + workerCount();
-    List<String> workers = worthIt ? staffing.replaceSilent(plan.getWorkersList()) : List.of();
+    List<String> workers = worthIt ? awaitReplacements() : List.of();
     if (workers.isEmpty()) {
       throw cause;
     }
@@ -165,6 +169,17 @@ public final class Mark implements AutoCloseable {
             .clearWorkers()
             .addAllWorkers(workers)
             .build();
+  }
+
+  /** With no node to spare, it waits for as long as starting again would take. */
+  private List<String> awaitReplacements() {
+    Deadline patience = lane.deadline(Math.min((lane.nanos() - beganNanos) / 1_000_000, MarkWorker.ABANDONED_MILLIS / 2));
+    List<String> workers = staffing.replaceSilent(plan.getWorkersList());
+    while (workers.isEmpty() && patience.millisLeft() > REPOLL_MILLIS) {
+      lane.sleep(REPOLL_MILLIS);
+      workers = staffing.replaceSilent(plan.getWorkersList());
+    }
+    return workers;
   }
 
   private void load(Consumer<WorkerState> progress) {

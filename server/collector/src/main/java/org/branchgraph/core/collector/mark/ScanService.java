@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.core.collector.scan.Walk.ID_OFFSET;
 
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.Pace;
@@ -13,6 +16,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
@@ -121,25 +125,25 @@ public final class ScanService {
     request
         .getEntitiesList()
         .forEach(entity -> replica.requireHolds(Fingerprints.position(layer, entity)));
-    return pace.run(
-        gateway.lane(),
-        () -> {
-          Names.Builder names = Names.newBuilder();
-          request.getEntitiesList().forEach(entity -> name(layer, entity, names));
-          return names.build();
-        });
+    return pace.run(gateway.lane(), () -> names(layer, request.getEntitiesList()));
   }
 
-  private void name(int layer, long entity, Names.Builder names) {
-    long position = Fingerprints.position(layer, entity);
-    try (Walk walk = new Walk(store.scan(Walk.range(Longs.toByteArray(position), position + 1)))) {
-      for (; walk.valid(); walk.skipEntity()) {
-        int length = Walk.textLength(walk.key(), ID_OFFSET);
-        if (Fingerprints.of(walk.key(), ID_OFFSET, length) == entity) {
-          names.addIds(new String(walk.key(), ID_OFFSET, length, UTF_8));
-          return;
+  /** With one cursor, which costs more to open than to move. */
+  private Names names(int layer, List<Long> entities) {
+    LongSet wanted = new LongOpenHashSet(entities);
+    long[] positions = wanted.longStream().map(entity -> Fingerprints.position(layer, entity)).sorted().toArray();
+    KeyRange range = Walk.range(Longs.toByteArray(positions[0]), positions[positions.length - 1] + 1);
+    Names.Builder names = Names.newBuilder();
+    try (Walk walk = new Walk(store.scan(range))) {
+      for (long position : positions) {
+        for (walk.skipTo(position); walk.valid() && walk.position() == position; walk.skipEntity()) {
+          int length = Walk.textLength(walk.key(), ID_OFFSET);
+          if (wanted.remove(Fingerprints.of(walk.key(), ID_OFFSET, length))) {
+            names.addIds(new String(walk.key(), ID_OFFSET, length, UTF_8));
+          }
         }
       }
     }
+    return names.build();
   }
 }

@@ -103,10 +103,10 @@ final class Shortcuts {
 
   Sightings ancestorsOf(Sightings asked) {
     Sightings.Builder answer = Sightings.newBuilder();
-    for (int i = 0; i < asked.getEntitiesCount(); i++) {
+    graph.homes.forEach(asked, i -> {
       int vertex = graph.homes.header(asked.getLayers(i), asked.getEntities(i));
       answer.addEntities(vertex == NONE ? NO_ANCESTOR : ancestors.get(vertex));
-    }
+});
     return answer.build();
   }
 

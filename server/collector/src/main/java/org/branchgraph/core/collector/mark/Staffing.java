@@ -35,22 +35,22 @@ public record Staffing(String self, long bytesEach, Supplier<List<String>> candi
    */
   List<String> choose(long bytesAlone, long bytesShared) {
     long forSpeed = Math.min(bytesShared / QUICK_BYTES, WORKERS_FOR_SPEED_MAX);
-    if (fits(bytesAlone, 1) && forSpeed < WORKERS_FOR_SPEED_MIN) {
+    if (needed(bytesAlone) <= 1 && forSpeed < WORKERS_FOR_SPEED_MIN) {
       return List.of(self);
     }
     List<String> nodes = candidates.get();
     int withSpares = nodes.size() - Math.ceilDiv(nodes.size(), NODES_PER_SPARE);
-    if (nodes.isEmpty() || (fits(bytesAlone, 1) && withSpares < WORKERS_FOR_SPEED_MIN)) {
+    if (nodes.isEmpty() || (needed(bytesAlone) <= 1 && withSpares < WORKERS_FOR_SPEED_MIN)) {
       return List.of(self);
     }
-    int most = fits(bytesShared, withSpares) ? withSpares : nodes.size();
+    int most = Math.clamp(needed(bytesShared), withSpares, nodes.size());
     long wanted = Math.max(forSpeed, Math.ceilDiv(SHARES_PER_BUDGET * bytesShared, bytesEach));
     return nodes.subList(0, (int) Math.min(wanted, most));
   }
 
   /** The last tenth is for the estimate's error. */
-  private boolean fits(long bytes, int workers) {
-    return bytes <= workers * bytesEach / 10 * 9;
+  private long needed(long bytes) {
+    return Math.ceilDiv(10 * bytes, 9 * bytesEach);
   }
 
   List<String> moreThan(int workers) {

@@ -20,7 +20,7 @@ import org.branchgraph.core.runtime.Done;
  */
 final class Trace {
   /** Nearly every step misses the cache, so many vertices are traced abreast. */
-  private static final int BATCH = 64;
+  private static final int BATCH = Homes.ABREAST;
 
   private static final int PAGE_FINGERPRINTS = 200_000;
   private static final int PAGE_VERTICES = 1_000_000;
@@ -96,9 +96,7 @@ final class Trace {
     while (stage.getNumber() < sightings.getStageValue()) {
       begin(TraceStage.forNumber(stage.getNumber() + 1));
     }
-    for (int i = 0; i < sightings.getEntitiesCount(); i++) {
-      mark(sightings.getLayers(i), sightings.getEntities(i));
-    }
+    homes.forEach(sightings, i -> mark(sightings.getLayers(i), sightings.getEntities(i)));
     return Done.DONE;
   }
 
@@ -194,6 +192,12 @@ final class Trace {
       }
     }
     batched = open;
+    if (workers == 1) {
+      for (int i = 0; i < open; i++) {
+        homes.fetchSlot(i, layers[i], targets[i]);
+      }
+      homes.fetchVertices(open);
+    }
     for (int i = 0; i < open; i++) {
       int owner = Fingerprints.worker(targets[i], workers);
       if (owner == worker) {

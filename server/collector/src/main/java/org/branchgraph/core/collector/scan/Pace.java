@@ -9,7 +9,7 @@ import org.branchgraph.core.runtime.Lane;
  * one piece at a time while it applies commits, and with longer rests the more of them it applies.
  */
 public final class Pace {
-  private static final long QUIET_COMMITS_PER_SECOND = 20;
+  public static final long QUIET_COMMITS_PER_SECOND = 20;
   private static final double BUSY_COMMITS_PER_SECOND = 15_000;
 
   /** Work that had to wait for a core seems long, and a pass must end however busy the node is. */

@@ -13,40 +13,67 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.branchgraph.core.collector.fence.Fences;
+import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that share one branch's sweep, by their {@link SweepService}: some of its holders. */
 final class Crew {
   private static final int NODES_MAX = 64;
 
+  /** While the cluster takes commits, so many nodes share the cost of each request under way. */
+  private static final int BUSY_NODES_PER_REQUEST = 8;
+
+  private static final int BUSY_REQUESTS_MIN = 2;
+
+  /** Makes the crews of one pass. */
+  static final class Factory {
+    private final Fences fences;
+    private @Nullable Gate whileBusy;
+
+    Factory(Fences fences) {
+      this.fences = fences;
+    }
+
+    Crew of(BranchAccess branch) {
+      Fences.Poll poll = fences.poll();
+      Set<String> holders =
+          branch.shards().stream()
+              .flatMap(shard -> shard.getMembersList().stream().map(Member::getNode))
+              .collect(Collectors.toSet());
+      if (whileBusy == null) {
+        whileBusy = gate(Math.max(BUSY_REQUESTS_MIN, poll.answered().size() / BUSY_NODES_PER_REQUEST));
+      }
+      return new Crew(
+          branch,
+          poll.answered().stream().filter(holders::contains).limit(NODES_MAX).toList(),
+          poll.commitsPerSecond() > Pace.QUIET_COMMITS_PER_SECOND ? whileBusy : gate(Integer.MAX_VALUE));
+    }
+  }
+
   private final BranchAccess branch;
   private final List<String> nodes;
+  private final Gate turns;
 
-  private Crew(BranchAccess branch, List<String> nodes) {
+  private Crew(BranchAccess branch, List<String> nodes, Gate turns) {
     this.branch = branch;
     this.nodes = nodes;
+    this.turns = turns;
   }
 
   /** This node does all the work. */
   static Crew alone(BranchAccess branch) {
-    return new Crew(branch, List.of());
+    return new Crew(branch, List.of(), gate(Integer.MAX_VALUE));
   }
 
-  /**
-   * @param candidates the nodes that answer, the best first
-   */
-  static Crew among(BranchAccess branch, List<String> candidates) {
-    Set<String> holders =
-        branch.shards().stream()
-            .flatMap(shard -> shard.getMembersList().stream().map(Member::getNode))
-            .collect(Collectors.toSet());
-    return new Crew(
-        branch, candidates.stream().filter(holders::contains).limit(NODES_MAX).toList());
+  private static Gate gate(int width) {
+    return new Gate(width, Integer.MAX_VALUE);
   }
 
   boolean isAlone() {
@@ -71,7 +98,7 @@ final class Crew {
     Collections.shuffle(shuffled, branch.lane().random());
     Map<String, Integer> underWay = new LinkedHashMap<>();
     shuffled.forEach(node -> underWay.put(node, 0));
-    Gate turnsHere = new Gate(perNode, Integer.MAX_VALUE);
+    Gate turnsHere = gate(perNode);
     Parallel.forEach(
         branch.lane(),
         requests,
@@ -79,9 +106,9 @@ final class Crew {
         request ->
             answers.accept(
                 request,
-                send(method, request, underWay)
+                turns.pass(() -> send(method, request, underWay)
                     .or(() -> send(method, request, underWay))
-                    .orElseGet(() -> turnsHere.pass(() -> here.apply(request)))));
+                    .orElseGet(() -> turnsHere.pass(() -> here.apply(request))))));
   }
 
   private <Q extends MessageLite, R extends MessageLite> Optional<R> send(

@@ -17,10 +17,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.Fingerprints;
 import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.scan.StepTimes;
@@ -54,7 +54,7 @@ public final class Sweep {
     final StepTimes times;
     private final long bytes;
     private final Pass.Builder pass;
-    private final Supplier<List<String>> candidates;
+    private final Crew.Factory crews;
 
     /** Lets one sweep at a time come near the memory's limit. */
     private final Gate largeSweeps = Gate.oneAtATime();
@@ -64,14 +64,14 @@ public final class Sweep {
     /**
      * @param bytes the memory that they may use on each node
      * @param pass takes the counts
-     * @param candidates asks which nodes answer, and returns the best first
+     * @param fences says which nodes can help
      */
     public Terms(
-        long bytes, Pass.Builder pass, StepTimes times, Supplier<List<String>> candidates) {
+        long bytes, Pass.Builder pass, StepTimes times, Fences fences) {
       this.bytes = bytes;
       this.pass = pass;
       this.times = times;
-      this.candidates = candidates;
+      crews = new Crew.Factory(fences);
     }
 
     long recordsMax() {
@@ -169,7 +169,7 @@ public final class Sweep {
     while (!seedsLeft.isEmpty() || seeds.hasNext()) {
       Crew crew =
           advice.seedCount() > Math.min(FEW_SEEDS, seedsPerSurvey)
-              ? Crew.among(branch, terms.candidates.get())
+              ? terms.crews.of(branch)
               : Crew.alone(branch);
       List<List<String>> lots = takeSeeds(seeds, crew);
       SweptBranch snapshot = branch.at(branch.latest().stamp());

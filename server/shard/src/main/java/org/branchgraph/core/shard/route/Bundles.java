@@ -27,6 +27,9 @@ public final class Bundles {
   /** Fewer calls go by themselves, since a bundle costs them a hop between lanes. */
   private static final int CALLS_MIN = 4;
 
+  /** Among so many calls, the packets cost more than the hops, and even two share a bundle. */
+  private static final int WIDE_CALLS = 32;
+
   private static final int BYTES_MAX = 1 << 20;
 
   /** A request for a shard, and the node that is thought to lead it. */
@@ -123,7 +126,7 @@ public final class Bundles {
         bytes += size;
       }
     }
-    bundles.removeIf(bundle -> bundle.size() < CALLS_MIN);
+    bundles.removeIf(bundle -> bundle.size() < (calls.size() < WIDE_CALLS ? CALLS_MIN : 2));
     return bundles;
   }
 
