@@ -204,7 +204,8 @@ final class PassRun {
   /** Marks, and visits each branch that has suspects. The figures of both go to {@code report}. */
   private void markAndVisit(
       long old, int alone, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
-    Staffing staffing = new Staffing(gateway.rpc().self(), budget.markBytes(), () -> fences.poll().answered());
+    Staffing staffing =
+        new Staffing(gateway.rpc().self(), budget.markBytes(), () -> fences.poll().answered());
     MarkPlan.Builder scope =
         MarkPlan.newBuilder().setOld(old).setAlone(alone).setDryRun(isDryRun());
     try (Mark mark = new Mark(gateway, staffing, times, scope)) {

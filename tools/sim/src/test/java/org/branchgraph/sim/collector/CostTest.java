@@ -36,6 +36,8 @@ class CostTest {
           drawRiver(scene);
           scene.collect();
           cut(scene.main, "r1497", "r1498");
+          // A leader scans for its Bloom filter at its first miss, which may be the sweep's.
+          IntStream.range(0, 40).forEach(i -> scene.main.read(tx -> tx.get("none" + i) == null));
           scene.age();
           long before = steps(scene);
           Pass pass = scene.collect();

@@ -180,11 +180,7 @@ final class Scene {
                     return fenced;
                   },
                   removed -> {},
-                  new Sweep.Terms(
-                      60_000_000,
-                      pass,
-                      new StepTimes(gateway.lane()),
-                      fences))
+                  new Sweep.Terms(60_000_000, pass, new StepTimes(gateway.lane()), fences))
               .run();
         };
     world

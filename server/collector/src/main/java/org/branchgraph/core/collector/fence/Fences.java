@@ -46,7 +46,12 @@ public final class Fences {
    * @param commitsPerSecond how many they apply, on average
    * @param unheardSince nodes that did not answer have no transaction below this stamp
    */
-  public record Poll(long stamp, FenceReport report, List<String> answered, long commitsPerSecond, long unheardSince) {
+  public record Poll(
+      long stamp,
+      FenceReport report,
+      List<String> answered,
+      long commitsPerSecond,
+      long unheardSince) {
     /** No writable transaction of the branch has a snapshot below this, or will have. */
     public long fenced(int branch) {
       return Math.min(unheardSince, report.getWritersOrDefault(branch, stamp));
@@ -142,7 +147,8 @@ public final class Fences {
     }
     heardNanos.keySet().retainAll(asked.keySet());
     long mean = (long) commitRates.values().stream().mapToLong(Long::longValue).average().orElse(0);
-    return new Poll(request.getStamp(), combine(reports), quietFirst(commitRates, mean), mean, unheardSince);
+    return new Poll(
+        request.getStamp(), combine(reports), quietFirst(commitRates, mean), mean, unheardSince);
   }
 
   /**

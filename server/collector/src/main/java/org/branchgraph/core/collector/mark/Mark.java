@@ -173,7 +173,9 @@ public final class Mark implements AutoCloseable {
 
   /** With no node to spare, it waits for as long as starting again would take. */
   private List<String> awaitReplacements() {
-    Deadline patience = lane.deadline(Math.min((lane.nanos() - beganNanos) / 1_000_000, MarkWorker.ABANDONED_MILLIS / 2));
+    Deadline patience =
+        lane.deadline(
+            Math.min((lane.nanos() - beganNanos) / 1_000_000, MarkWorker.ABANDONED_MILLIS / 2));
     List<String> workers = staffing.replaceSilent(plan.getWorkersList());
     while (workers.isEmpty() && patience.millisLeft() > REPOLL_MILLIS) {
       lane.sleep(REPOLL_MILLIS);

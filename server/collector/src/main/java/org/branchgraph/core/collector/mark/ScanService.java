@@ -131,12 +131,16 @@ public final class ScanService {
   /** With one cursor, which costs more to open than to move. */
   private Names names(int layer, List<Long> entities) {
     LongSet wanted = new LongOpenHashSet(entities);
-    long[] positions = wanted.longStream().map(entity -> Fingerprints.position(layer, entity)).sorted().toArray();
-    KeyRange range = Walk.range(Longs.toByteArray(positions[0]), positions[positions.length - 1] + 1);
+    long[] positions =
+        wanted.longStream().map(entity -> Fingerprints.position(layer, entity)).sorted().toArray();
+    KeyRange range =
+        Walk.range(Longs.toByteArray(positions[0]), positions[positions.length - 1] + 1);
     Names.Builder names = Names.newBuilder();
     try (Walk walk = new Walk(store.scan(range))) {
       for (long position : positions) {
-        for (walk.skipTo(position); walk.valid() && walk.position() == position; walk.skipEntity()) {
+        for (walk.skipTo(position);
+            walk.valid() && walk.position() == position;
+            walk.skipEntity()) {
           int length = Walk.textLength(walk.key(), ID_OFFSET);
           if (wanted.remove(Fingerprints.of(walk.key(), ID_OFFSET, length))) {
             names.addIds(new String(walk.key(), ID_OFFSET, length, UTF_8));

@@ -103,10 +103,12 @@ final class Shortcuts {
 
   Sightings ancestorsOf(Sightings asked) {
     Sightings.Builder answer = Sightings.newBuilder();
-    graph.homes.forEach(asked, i -> {
-      int vertex = graph.homes.header(asked.getLayers(i), asked.getEntities(i));
-      answer.addEntities(vertex == NONE ? NO_ANCESTOR : ancestors.get(vertex));
-});
+    graph.homes.forEach(
+        asked,
+        i -> {
+          int vertex = graph.homes.header(asked.getLayers(i), asked.getEntities(i));
+          answer.addEntities(vertex == NONE ? NO_ANCESTOR : ancestors.get(vertex));
+        });
     return answer.build();
   }
 

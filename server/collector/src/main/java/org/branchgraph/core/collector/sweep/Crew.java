@@ -48,12 +48,15 @@ final class Crew {
               .flatMap(shard -> shard.getMembersList().stream().map(Member::getNode))
               .collect(Collectors.toSet());
       if (whileBusy == null) {
-        whileBusy = gate(Math.max(BUSY_REQUESTS_MIN, poll.answered().size() / BUSY_NODES_PER_REQUEST));
+        whileBusy =
+            gate(Math.max(BUSY_REQUESTS_MIN, poll.answered().size() / BUSY_NODES_PER_REQUEST));
       }
       return new Crew(
           branch,
           poll.answered().stream().filter(holders::contains).limit(NODES_MAX).toList(),
-          poll.commitsPerSecond() > Pace.QUIET_COMMITS_PER_SECOND ? whileBusy : gate(Integer.MAX_VALUE));
+          poll.commitsPerSecond() > Pace.QUIET_COMMITS_PER_SECOND
+              ? whileBusy
+              : gate(Integer.MAX_VALUE));
     }
   }
 
@@ -106,9 +109,11 @@ final class Crew {
         request ->
             answers.accept(
                 request,
-                turns.pass(() -> send(method, request, underWay)
-                    .or(() -> send(method, request, underWay))
-                    .orElseGet(() -> turnsHere.pass(() -> here.apply(request))))));
+                turns.pass(
+                    () ->
+                        send(method, request, underWay)
+                            .or(() -> send(method, request, underWay))
+                            .orElseGet(() -> turnsHere.pass(() -> here.apply(request))))));
   }
 
   private <Q extends MessageLite, R extends MessageLite> Optional<R> send(

@@ -66,8 +66,7 @@ public final class Sweep {
      * @param pass takes the counts
      * @param fences says which nodes can help
      */
-    public Terms(
-        long bytes, Pass.Builder pass, StepTimes times, Fences fences) {
+    public Terms(long bytes, Pass.Builder pass, StepTimes times, Fences fences) {
       this.bytes = bytes;
       this.pass = pass;
       this.times = times;
