@@ -26,6 +26,8 @@ final class Driver {
   /** A lane that is further behind does well to lose its leaderships. */
   private static final long BACKLOG_NANOS_MAX = 5_000_000_000L;
 
+  private static final long STORE_POLL_MILLIS = 2;
+
   private final Lane lane;
   private final Host host;
   private final Post post;
@@ -45,6 +47,7 @@ final class Driver {
   private boolean turnDue;
   private boolean heartbeatDue;
   private boolean syncing;
+  private boolean storePollDue;
   private long heartbeats;
   private long heartbeatNanos;
   private long signOfLifeNanos;
@@ -133,6 +136,7 @@ final class Driver {
   private void turn() {
     List<GroupMember> due = List.copyOf(awake);
     awake.clear();
+    boolean storeKeepsUp = !host.store().isBehind();
     for (GroupMember member : due) {
       member.replicate();
       if (member.needsSync()) {
@@ -140,7 +144,9 @@ final class Driver {
       }
     }
     // Before applying, which takes longest, so that the disk and the peers work meanwhile.
-    sync();
+    if (storeKeepsUp) {
+ sync();
+ }
     post.flush(heartbeatDue);
     if (heartbeatDue) {
       heartbeatNanos = lane.nanos();
@@ -148,9 +154,30 @@ final class Driver {
     }
     heartbeatDue = false;
     turnDue = false;
-    due.forEach(GroupMember::apply);
-    if (!awake.isEmpty()) {
+    for (GroupMember member : due) {
+      member.apply(storeKeepsUp);
+    }
+    if (!storeKeepsUp) {
+      awaitStore(due);
+    } else if (!awake.isEmpty()) {
       turnSoon();
+    }
+  }
+
+  /**
+   * A write would now stop the lane, with its reads and heartbeats. So the members apply nothing,
+   * and acknowledge nothing, which slows their leaders as a slow disk does.
+   */
+  private void awaitStore(List<GroupMember> due) {
+    awake.addAll(due);
+    if (!storePollDue) {
+      storePollDue = true;
+      lane.schedule(
+          STORE_POLL_MILLIS,
+          () -> {
+            storePollDue = false;
+            turnSoon();
+          });
     }
   }
 

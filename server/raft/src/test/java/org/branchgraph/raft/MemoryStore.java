@@ -22,6 +22,13 @@ final class MemoryStore implements Store {
   /** Runs after each write, on the writer's thread. */
   volatile Runnable afterWrite = () -> {};
 
+  volatile boolean behind;
+
+  @Override
+  public boolean isBehind() {
+    return behind;
+  }
+
   @Override
   public ByteCache cache() {
     throw new UnsupportedOperationException("a log reads no rows");

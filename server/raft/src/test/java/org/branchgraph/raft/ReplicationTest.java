@@ -94,6 +94,22 @@ class ReplicationTest extends ClusterFixture {
   }
 
   @Test
+  void aLeaderWhoseStoreFallsBehindWritesNothingToItAndGivesWay() throws IOException {
+    found(3);
+    write(10, 100);
+    TestNode slow = leader();
+    slow.store.behind = true;
+    long applied = slow.lane.call(() -> journal(slow).count);
+
+    write(100, 100);
+
+    assertThat(leader()).isNotSameAs(slow);
+    assertThat(journal(slow).count).isEqualTo(applied);
+    slow.store.behind = false;
+    assertConverges(nodes);
+  }
+
+  @Test
   void leadershipGoesRoundWithoutGaps() throws IOException {
     found(3);
     for (TestNode next : List.of(nodes.get(1), nodes.get(2), nodes.get(0))) {

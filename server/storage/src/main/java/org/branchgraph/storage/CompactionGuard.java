@@ -23,10 +23,15 @@ final class CompactionGuard implements AutoCloseable {
 
   private final RocksDB db;
   private final Supplier<Room> room;
+  private final Runnable eachLook;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread watcher;
 
-  CompactionGuard(RocksDB db, Supplier<Room> room) {
+  /**
+   * @param eachLook is run at least once a second
+   */
+  CompactionGuard(RocksDB db, Supplier<Room> room, Runnable eachLook) {
+    this.eachLook = eachLook;
     this.db = db;
     this.room = room;
     long freeBytes = room.get().freeBytes();
@@ -38,6 +43,7 @@ final class CompactionGuard implements AutoCloseable {
     long mostFree = freeAtStart;
     Duration wait;
     do {
+      eachLook.run();
       Room now = room.get();
       mostFree = Math.max(mostFree, now.freeBytes());
       long allowed = now.freeBytes() - Math.min(mostFree, now.reserveBytes()) / 2;

@@ -1,5 +1,7 @@
 package org.branchgraph.storage;
 
+import java.util.function.BooleanSupplier;
+import org.rocksdb.RateLimiter;
 import java.io.File;
 import java.util.Comparator;
 import java.util.List;
@@ -22,16 +24,35 @@ import org.rocksdb.Status;
  */
 final class Compactor {
 
+  /** More than compactions read. Far more would leave a credit that outlasts a change of pace. */
+  static final long UNLIMITED_BYTES_PER_SECOND = 2L << 30;
+
+  /** About a quarter of a core. */
+  private static final long PACED_BYTES_PER_SECOND = 32 << 20;
+
   private static final double DEAD_SHARE_TO_START = 0.35;
   private static final double DEAD_SHARE_TO_STOP = 0.1;
   private static final int STEPS = 16;
 
   private final RocksDB db;
   private final Supplier<Room> room;
+  private final RateLimiter reads;
+  private volatile boolean rewriting;
+  private final BooleanSupplier givesWay;
 
-  Compactor(RocksDB db, Supplier<Room> room) {
+  Compactor(RocksDB db, Supplier<Room> room, RateLimiter reads, BooleanSupplier givesWay) {
+    this.reads = reads;
+    this.givesWay = givesWay;
     this.db = db;
     this.room = room;
+  }
+
+  /**
+   * Sets the pace of the compaction under way.  Any thread may call, and one must do so now and then.
+   */
+  void adjustPace() {
+    boolean paced = rewriting && givesWay.getAsBoolean();
+    reads.setBytesPerSecond(paced ? PACED_BYTES_PER_SECOND : UNLIMITED_BYTES_PER_SECOND);
   }
 
   /** Rewrites the range's tables. It moves no blobs, but learns which are dead. */
@@ -106,6 +127,8 @@ final class Compactor {
         new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      rewriting = true;
+      adjustPace();
       db.compactRange(family, from, to, options);
       return true;
     } catch (RocksDBException e) {
@@ -114,6 +137,9 @@ final class Compactor {
         return false;
       }
       throw e;
+    } finally {
+      rewriting = false;
+      adjustPace();
     }
   }
 

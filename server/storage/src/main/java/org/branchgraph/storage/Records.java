@@ -40,6 +40,8 @@ final class Records implements AutoCloseable {
   /** RocksDB leaves files with such names alone. */
   private static final String FILE_PREFIX = "records-";
 
+  private static final int RECORDS_PER_PAUSE = 256;
+
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families;
   private final ColumnFamilyHandle family;
@@ -180,6 +182,13 @@ final class Records implements AutoCloseable {
    * @param older a deletion is kept only if one of these may have its key
    */
   @Nullable Piece write(Source source, List<Tier> older, long bytesMax) throws IOException {
+    return write(source, older, bytesMax, () -> {});
+  }
+
+  /**
+   * @param pause is run every few records
+   */
+  @Nullable Piece write(Source source, List<Tier> older, long bytesMax, Runnable pause) throws IOException {
     byte[] first = nextToKeep(source, older);
     if (first == null) {
       return null;
@@ -187,7 +196,11 @@ final class Records implements AutoCloseable {
     long number = lastNumber.incrementAndGet();
     Path path = pathOf(number);
     try (TableWriter writer = new TableWriter(path)) {
+      int count = 0;
       for (byte[] key = first; key != null && writer.bytes() < bytesMax; ) {
+        if (++count % RECORDS_PER_PAUSE == 0) {
+          pause.run();
+        }
         writer.add(key, source.isDeletion() ? null : source.value());
         source.next();
         key = nextToKeep(source, older);

@@ -41,10 +41,11 @@ public final class RocksStore implements Store, AutoCloseable {
   private final RocksDB db;
   private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
   private final WriteBuffer buffer;
+  private final WriteRate writeRate = new WriteRate(System::nanoTime);
   private final Records records;
   private final TierMerger merger;
   private final DiskActivity disk;
-  private final java.lang.foreign.Arena offHeap = java.lang.foreign.Arena.ofShared();
+  private final HugePages offHeap;
   private final ByteCache cache;
   private final Compactor compactor;
   private final CompactionGuard guard;
@@ -64,7 +65,8 @@ public final class RocksStore implements Store, AutoCloseable {
       boolean partlyOpen) {
     this.partlyOpen = partlyOpen;
     this.disk = disk;
-    cache = new ByteCache(new HugePages(offHeap, tuning.rowBytes()), tuning.rowBytes());
+    offHeap = new HugePages(tuning.rowBytes());
+    cache = new ByteCache(offHeap, tuning.rowBytes());
     this.tuning = tuning;
     this.db = db;
     for (int i = 0; i < handles.size(); i++) {
@@ -73,10 +75,10 @@ public final class RocksStore implements Store, AutoCloseable {
     this.records = records;
     this.freeBytes = freeBytes;
     dir = new File(db.getName());
-    compactor = new Compactor(db, this::room);
-    guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()));
+    compactor = new Compactor(db, this::room, tuning.compactionReads(), this::compactionsGiveWay);
+    guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()), compactor::adjustPace);
     buffer = new WriteBuffer(tuning.logBytes(), this::takeOver);
-    merger = new TierMerger(records, tuning.tableBytes(), freeBytes, buffer::fail);
+    merger = new TierMerger(records, tuning.tableBytes(), freeBytes, this::upkeepGivesWay, buffer::fail);
   }
 
   /**
@@ -253,6 +255,24 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void write(Batch batch) {
     buffer.write(batch);
+    writeRate.note(batch.changes().size());
+  }
+
+  @Override
+  public boolean isBehind() {
+    return buffer.isBehind();
+  }
+
+  /** A pace holds for RocksDB's own compactions too, which must not fall behind. */
+  private boolean compactionsGiveWay() {
+    return upkeepGivesWay()
+        && families.values().stream()
+            .map(family -> db.getColumnFamilyMetaData(family).levels().getFirst())
+            .allMatch(level -> level.files().size() < Tuning.LEVEL_ZERO_FILES_TO_SLOW / 2);
+  }
+
+  private boolean upkeepGivesWay() {
+    return writeRate.isHigh() && !room().isLow();
   }
 
   /** How long writers have waited, in all, for a full write buffer to reach the disk. */
@@ -261,6 +281,7 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   private void takeOver(Memtable memtable) {
+    merger.admitTier();
     try (WriteBatch batch = new WriteBatch()) {
       addChanges(memtable, Column.META, batch);
       addChanges(memtable, Column.CONTENT, batch);

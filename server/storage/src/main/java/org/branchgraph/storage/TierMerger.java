@@ -1,5 +1,8 @@
 package org.branchgraph.storage;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,14 +31,30 @@ final class TierMerger implements AutoCloseable {
   private static final double DEAD_SHARE_MAX = 1 / 3.0;
   private static final int FREE_BYTES_PER_WRITTEN = 4;
 
+  /** With more tiers than this waiting for a merge, merges no longer give way to commits. */
+  private static final int DUE_TIERS_TO_HURRY = 16;
+
+  /** With more than this, new tiers wait, and so do the writes behind them. */
+  private static final int DUE_TIERS_MAX = 32;
+
+  /** Writes are slowed and never stopped, since one merge may take many minutes. */
+  private static final Duration NEW_TIER_DELAY = Duration.ofSeconds(1);
+
+  private final Throttle throttle;
   private final Records records;
   private final long tableBytes;
   private final LongSupplier freeBytes;
   private final Semaphore due = new Semaphore(0);
   private final Thread thread;
   private volatile boolean closed;
+  private volatile boolean isMerging;
 
-  TierMerger(Records records, long tableBytes, LongSupplier freeBytes, Consumer<Throwable> failed) {
+  TierMerger(Records records, long tableBytes, LongSupplier freeBytes, BooleanSupplier givesWay, Consumer<Throwable> failed) {
+    throttle =
+        new Throttle(
+            () -> dueAmong(records.tiers()).size() <= DUE_TIERS_TO_HURRY && givesWay.getAsBoolean(),
+            System::nanoTime,
+            LockSupport::parkNanos);
     this.records = records;
     this.tableBytes = tableBytes;
     this.freeBytes = freeBytes;
@@ -45,6 +64,13 @@ final class TierMerger implements AutoCloseable {
   /** To be told when the tiers have changed. */
   void wake() {
     due.release();
+  }
+
+  /** To be called before a tier is added. Waits a while if the merges have fallen far behind. */
+  void admitTier() {
+    if (dueAmong(records.tiers()).size() > DUE_TIERS_MAX && isMerging) {
+      Uninterruptibles.sleepUninterruptibly(NEW_TIER_DELAY);
+    }
   }
 
   private void work(Consumer<Throwable> failed) {
@@ -158,6 +184,7 @@ final class TierMerger implements AutoCloseable {
   private Interval step(long newest, long oldest, Interval keys)
       throws IOException, RocksDBException {
     Layout layout = records.holdForMerge();
+    isMerging = true;
     try (WriteBatch batch = new WriteBatch()) {
       List<Source> sources = new ArrayList<>();
       List<Tier> older = new ArrayList<>();
@@ -169,12 +196,13 @@ final class TierMerger implements AutoCloseable {
         }
       }
       Source merged = new MergedSource(sources, List.of());
-      Piece piece = records.write(merged, older, tableBytes);
+      Piece piece = records.write(merged, older, tableBytes, throttle::restIfDue);
       byte[] reached = merged.key == null ? keys.to() : merged.key;
       records.replace(newest, oldest, keys.endingAt(reached), piece, batch);
       return keys.startingAt(reached);
     } finally {
-      layout.release();
+ isMerging = false;
+ layout.release();
     }
   }
 

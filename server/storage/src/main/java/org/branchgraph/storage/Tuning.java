@@ -1,5 +1,7 @@
 package org.branchgraph.storage;
 
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.RateLimiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOError;
@@ -26,6 +28,7 @@ import org.rocksdb.WriteBufferManager;
 /** The store's sizes, RocksDB's options, and the native objects behind them. */
 final class Tuning implements AutoCloseable {
   static final int BLOB_BYTES_MIN = 512;
+  static final int LEVEL_ZERO_FILES_TO_SLOW = 40;
   static final CompressionType COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
   /**
@@ -38,6 +41,7 @@ final class Tuning implements AutoCloseable {
   private static final int BUFFERS_PER_COLUMN = 4;
   private static final int CACHE_SHARD_BITS = 4;
   private static final int PARTITION_BYTES = 16 << 10;
+  private static final long REFILL_MICROS = 10_000;
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final int cores;
@@ -48,6 +52,13 @@ final class Tuning implements AutoCloseable {
   private final Cache cache;
   private final SstFileManager files;
   private final WriteBufferManager buffers;
+  private final RateLimiter compactionReads =
+      own(
+          new RateLimiter(
+              Compactor.UNLIMITED_BYTES_PER_SECOND,
+              REFILL_MICROS,
+              RateLimiter.DEFAULT_FAIRNESS,
+              RateLimiterMode.READS_ONLY));
 
   /**
    * @param diskBytes a small disk gets small files, so that a compaction fits in its reserve
@@ -75,6 +86,11 @@ final class Tuning implements AutoCloseable {
     return files;
   }
 
+  /** It paces compactions, and neither flushes nor the store's readers. */
+  RateLimiter compactionReads() {
+    return compactionReads;
+  }
+
   private long fitted(long bytes, int timesOnDisk) {
     return Math.min(bytes, Math.max(2 * MIB, diskBytes / timesOnDisk));
   }
@@ -96,7 +112,7 @@ final class Tuning implements AutoCloseable {
 
   DBOptions database(boolean isNew) {
     return own(new DBOptions())
-        .setSstFileManager(files)
+        .setSstFileManager(files).setRateLimiter(compactionReads)
         .setCreateIfMissing(isNew)
         .setCreateMissingColumnFamilies(true)
         .setAtomicFlush(true)
@@ -157,7 +173,7 @@ final class Tuning implements AutoCloseable {
         // Every flush spans all keys, so each compaction rewrites the whole next level.
         .setLevel0FileNumCompactionTrigger(8)
         // A stalled write blocks a whole lane, which is worse than slower reads.
-        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0SlowdownWritesTrigger(LEVEL_ZERO_FILES_TO_SLOW)
         .setLevel0StopWritesTrigger(80);
   }
 

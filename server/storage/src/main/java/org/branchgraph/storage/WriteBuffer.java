@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOError;
 import java.util.Collections;
@@ -37,6 +38,7 @@ final class WriteBuffer implements AutoCloseable {
 
   private long opened;
   private long drains;
+  
   private @Nullable Throwable failure;
   private boolean closed;
 
@@ -68,6 +70,7 @@ final class WriteBuffer implements AutoCloseable {
         stalledNanos.add(System.nanoTime() - began);
       }
       memtables.getFirst().append(batch);
+      
       if (memtables.getFirst().isSortDue()) {
         work.signal();
       }
@@ -75,6 +78,23 @@ final class WriteBuffer implements AutoCloseable {
       lock.unlock();
     }
   }
+
+  /** Whether the open memtable is nearly full while the one before it is still being drained. */
+  boolean isBehind() {
+    if (memtables.size() == 1) {
+      return false;
+    }
+    lock.lock();
+    try {
+      return failure == null
+          && memtables.size() > 1
+          && !memtables.getFirst().hasRoom(logChanges / 4, logBytes / 4);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  
 
   /** Returns once the storage has every earlier write. Slow. */
   void drain() {
@@ -149,11 +169,25 @@ final class WriteBuffer implements AutoCloseable {
         if (due.size() > 1) {
           storage.accept(due.getLast());
           retire(due.getLast());
+          replaceSpare();
         }
       }
     } catch (RuntimeException | Error e) {
       fail(e);
     }
+  }
+
+  /** A long scan keeps its memtable, and a writer would wait long for the memory of another. */
+  private void replaceSpare() {
+    lock.lock();
+    try {
+      if (spare != null || memtables.size() > 1) {
+        return;
+      }
+    } finally {
+      lock.unlock();
+    }
+    recycle(new ChangeLog(logBytes, logChanges));
   }
 
   private List<Memtable> awaitWork() {

@@ -34,9 +34,17 @@ final class CacheStripe {
   /** Bounds the time of one insert when nearly everything is in use. */
   private static final int SPARING_SWEEPS_MAX = 8;
 
+  /**
+   * A few keys would touch every page of a large index, and so hold their lane for a second. So it
+   * starts small, and grows by this factor.
+   */
+  private static final int INDEX_GROWTH = 8;
+
+  private static final int FIRST_SLOTS_MAX = 8 << 10;
+
   private final SegmentAllocator arena;
-  private final MemorySegment index;
-  private final int slots;
+  private final int slotsMax;
+  private final double loadToGrow;
   private final int blockBytes;
 
   /** An address is the number of a block, and below so many bits that of a word in it. */
@@ -47,19 +55,29 @@ final class CacheStripe {
   /** Where each block's entries end. */
   private final int[] ends;
 
+  private MemorySegment index;
+  private int slots;
   private int open;
   private int count;
   private boolean wrapped;
 
-  CacheStripe(SegmentAllocator arena, long bytes, int longest, int usual) {
+  /**
+   * @param loadToGrow the share of its slots that is taken when the index grows; below 3/4
+   */
+  CacheStripe(SegmentAllocator arena, long bytes, int longest, int usual, double loadToGrow) {
+    this.loadToGrow = loadToGrow;
     this.arena = arena;
     blockBytes = LONGEST_VALUES_PER_BLOCK * longest;
     wordBits = Integer.numberOfTrailingZeros(blockBytes / Long.BYTES);
     int slotsPerBlock = Math.max(LONGEST_VALUES_PER_BLOCK, blockBytes / usual);
-    int blockCount =
-        Math.clamp(
-            bytes / (blockBytes + slotsPerBlock * Long.BYTES), 1, Integer.MAX_VALUE >> wordBits);
-    slots = blockCount * slotsPerBlock;
+    // The arena takes no outgrown index back.
+    int indexBytes = Math.ceilDiv(slotsPerBlock * Long.BYTES * INDEX_GROWTH, INDEX_GROWTH - 1);
+    int blockCount = Math.clamp(bytes / (blockBytes + indexBytes), 1, Integer.MAX_VALUE >> wordBits);
+    int growth = 1;
+    for (slots = blockCount * slotsPerBlock; slots > FIRST_SLOTS_MAX; slots /= INDEX_GROWTH) {
+      growth *= INDEX_GROWTH;
+    }
+    slotsMax = slots * growth;
     index = arena.allocate(JAVA_LONG, slots);
     blocks = new MemorySegment[blockCount];
     ends = new int[blockCount];
@@ -130,6 +148,9 @@ final class CacheStripe {
   }
 
   private int append(long key, int valueBytes, byte state) {
+    if (slots < slotsMax && count >= slots * loadToGrow) {
+      growIndex();
+    }
     int size = VALUE + Math.ceilDiv(valueBytes, Long.BYTES) * Long.BYTES;
     for (int sweeps = 0; ends[open] + size > blockBytes || count >= slots / 4 * 3; sweeps++) {
       open = (open + 1) % blocks.length;
@@ -146,6 +167,23 @@ final class CacheStripe {
     blocks[open].set(JAVA_BYTE, at + STATE, state);
     count++;
     return point(slotOf(key), key, at);
+  }
+
+  private void growIndex() {
+    MemorySegment outgrown = index;
+    int formerSlots = slots;
+    slots *= INDEX_GROWTH;
+    index = arena.allocate(JAVA_LONG, slots);
+    for (int former = 0; former < formerSlots; former++) {
+      long held = outgrown.getAtIndex(JAVA_LONG, former);
+      if (held != 0) {
+        int slot = home((int) (held >> 32));
+        while (entryIn(slot) >= 0) {
+          slot = after(slot);
+        }
+        index.setAtIndex(JAVA_LONG, slot, held);
+      }
+    }
   }
 
   private void sweep(boolean sparesUsed) {

@@ -48,6 +48,11 @@ public interface Store {
   /** Applies the batch atomically. */
   void write(Batch batch);
 
+  /** Whether writes have run so far ahead of the disk that further ones may have to wait. */
+  default boolean isBehind() {
+    return false;
+  }
+
   /** Makes every earlier write durable. Slow. */
   void flush();
 

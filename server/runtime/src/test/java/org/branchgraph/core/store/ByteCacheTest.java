@@ -1,5 +1,6 @@
 package org.branchgraph.core.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
@@ -60,6 +61,28 @@ class ByteCacheTest {
 
     long kept = LongStream.range(0, 300_000).filter(key -> cache.peek(key) != null).count();
     assertThat(kept * 100).isBetween(2L << 20, 4L << 20);
+  }
+
+  @Test
+  void aLargeCacheTakesItsMemoryBitByBitAndLosesNothingAsItGrows() {
+    Arena arena = Arena.ofAuto();
+    AtomicLong taken = new AtomicLong();
+    ByteCache cache =
+        new ByteCache(
+            (bytes, alignment) -> {
+              taken.addAndGet(bytes);
+              return arena.allocate(bytes, alignment);
+            },
+            512 << 20);
+
+    for (long key = 1; key <= 1_000_000; key++) {
+      cache.put(key, new byte[8]);
+      if (key % 10_000 == 0) {
+        assertThat(taken.getAndSet(0)).isLessThan(6 << 20);
+      }
+    }
+
+    assertThat(LongStream.rangeClosed(1, 1_000_000).filter(key -> cache.peek(key) == null)).isEmpty();
   }
 
   @Test
