@@ -47,6 +47,10 @@ final class Counters {
     driver.send(to.getNode(), envelope.build(), urgent);
   }
 
+  void sendToOthers(Envelope.Builder envelope) {
+    others().forEach(other -> send(other, envelope, true));
+  }
+
   /** Returns false if the envelope shows that writes were forgotten. */
   boolean admit(Member sender, Envelope envelope) {
     long counter = ledger.counter();

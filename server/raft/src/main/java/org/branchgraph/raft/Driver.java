@@ -33,6 +33,7 @@ final class Driver {
   private final Post post;
   private final Wires wires;
   private final Cohorts cohorts;
+  private final Lateness lateness = new Lateness();
   private final Map<Integer, GroupMember> members = new LinkedHashMap<>();
 
   /** Those that do not rest. */
@@ -74,6 +75,10 @@ final class Driver {
     long tick = TICK_MILLIS * 1_000_000;
     return Math.clamp(
         Math.floorDiv(lane.nanos(), tick) - Math.floorDiv(nanos, tick), 0, MISSED_TICKS_MAX);
+  }
+
+  Lateness lateness() {
+    return lateness;
   }
 
   Cohorts cohorts() {
@@ -145,8 +150,8 @@ final class Driver {
     }
     // Before applying, which takes longest, so that the disk and the peers work meanwhile.
     if (storeKeepsUp) {
- sync();
- }
+      sync();
+    }
     post.flush(heartbeatDue);
     if (heartbeatDue) {
       heartbeatNanos = lane.nanos();
@@ -187,7 +192,7 @@ final class Driver {
     }
     List<GroupMember> batch = List.copyOf(unsynced);
     unsynced.clear();
-    long last = batch.stream().mapToLong(GroupMember::beginSync).reduce(0, Math::max);
+    long last = beginSync(batch);
     syncing = true;
     Runnable synced =
         () -> {
@@ -198,6 +203,14 @@ final class Driver {
     host.syncs()
         .start(lane, () -> host.wal().sync(last))
         .onDone(done -> host.alarm().guard(synced).run());
+  }
+
+  private static long beginSync(List<GroupMember> batch) {
+    long last = 0;
+    for (GroupMember member : batch) {
+      last = Math.max(last, member.beginSync());
+    }
+    return last;
   }
 
   private void heartbeat() {

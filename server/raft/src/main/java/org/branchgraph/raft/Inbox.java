@@ -2,7 +2,6 @@ package org.branchgraph.raft;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.net.Network;
@@ -17,21 +16,18 @@ record Inbox(
     implements Network.Listener {
   @Override
   public void received(String node, byte[] frame) {
-    Map<Driver, List<Runnable>> deliveries = new LinkedHashMap<>(2);
-    Packet.Builder absences = Packet.newBuilder();
+    List<Envelope> absences = new ArrayList<>();
     for (Envelope envelope : Protos.parseShared(Packet.parser(), frame, 0).getEnvelopesList()) {
       GroupMember member = members.get(envelope.getGroup());
       if (member != null && member.self().getIncarnation() == envelope.getTo()) {
-        deliveries
-            .computeIfAbsent(member.driver(), unused -> new ArrayList<>())
-            .add(() -> member.receive(node, envelope));
+        member.driver().execute(() -> member.receive(node, envelope));
       } else if (envelope.hasGreeting()) {
-        absences.addEnvelopes(absenceFor(envelope));
+        absences.add(absenceFor(envelope).build());
       }
     }
-    deliveries.forEach((driver, tasks) -> driver.execute(() -> tasks.forEach(Runnable::run)));
-    if (absences.getEnvelopesCount() > 0 && !alarm.silenced()) {
-      pulse.send(node, absences.build().toByteArray());
+
+    if (!absences.isEmpty() && !alarm.silenced()) {
+      pulse.send(node, Packet.newBuilder().addAllEnvelopes(absences).build().toByteArray());
     }
   }
 

@@ -12,7 +12,7 @@ import org.branchgraph.raft.wal.Wal;
  *
  * @param syncs for the log's syncs alone, which must never queue behind other work
  * @param salts is used by several threads
- * @param transferRate the bytes a second for all snapshots together
+ * @param transferRate the bytes a second for all snapshots together, while the log is busy
  */
 public record Platform(
     Folder folder,
@@ -21,7 +21,10 @@ public record Platform(
     Background workers,
     LongSupplier wallMillis,
     RandomGenerator salts,
-    long transferRate) {
+    long transferRate,
+    long quietTransferRate) {
+
+  private static final int QUIET_RATE_FACTOR = 16;
 
   static Platform local(LocalFolder folder, Alarm alarm) {
     // Loading 128 MiB a second takes most of a core, which a small node's clients would miss.
@@ -33,6 +36,7 @@ public record Platform(
         Threads.many("log-worker", alarm),
         System::currentTimeMillis,
         new SecureRandom(),
-        transferRate);
+        transferRate,
+        QUIET_RATE_FACTOR * transferRate);
   }
 }

@@ -91,8 +91,14 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public long closedAtRest() {
-    return member.closedAtRest();
+  public void announceClosed(long stamp) {
+    spread();
+    member.announceClosed(stamp);
+  }
+
+  @Override
+  public long closedOutsideLog() {
+    return member.closedOutsideLog();
   }
 
   @Override

@@ -106,7 +106,8 @@ public final class RaftReplication implements Replication, Closeable {
             platform.syncs(),
             platform.workers(),
             alarm,
-            new Transfers(platform.transferRate()));
+            new Transfers(
+                platform.transferRate(), platform.quietTransferRate(), wal::appendedRecords));
     try {
       recover();
     } catch (IOException e) {

@@ -45,12 +45,19 @@ final class SnapshotUploads {
     int idleTicks;
     Promise<Done> reading = Promise.of(Done.DONE);
 
+    /** The next chunk is read while the receiver stores the last. */
+    @Nullable Promise<Chunk.Builder> ahead;
+
     Upload(long transfer) {
       this.transfer = transfer;
     }
 
     void close() {
-      reading.onDone(unused -> scans.forEach(scan -> scan.cursor().close()));
+      reading.onDone(
+          _ -> {
+            Promise<?> last = ahead == null ? reading : ahead;
+            last.onDone(_ -> scans.forEach(scan -> scan.cursor().close()));
+          });
     }
   }
 
@@ -98,14 +105,19 @@ final class SnapshotUploads {
     } else {
       upload.nextNumber++;
       upload.idleTicks = 0;
-      upload.reading =
-          lane.start(
-              () -> {
-                Chunk.Builder chunk = host.workers().submit(lane, () -> read(upload.scans)).await();
-                host.transfers().pace(lane, chunk.build().getSerializedSize());
-                answer.accept(chunk);
-              });
+      upload.reading = lane.start(() -> answer.accept(takeChunk(upload)));
     }
+  }
+
+  private Chunk.Builder takeChunk(Upload upload) {
+    Chunk.Builder chunk = (upload.ahead == null ? readNext(upload) : upload.ahead).await();
+    upload.ahead = chunk.getLast() ? null : readNext(upload);
+    host.transfers().pace(lane, chunk.build().getSerializedSize());
+    return chunk;
+  }
+
+  private Promise<Chunk.Builder> readNext(Upload upload) {
+    return host.workers().submit(lane, () -> read(upload.scans));
   }
 
   /** A receiver asks for nothing while it loads, but it answers the leader's heartbeats. */

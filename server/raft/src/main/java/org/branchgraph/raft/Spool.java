@@ -34,6 +34,9 @@ final class Spool {
   /** One large sync at the end would hold up the log's syncs. */
   private static final int UNSYNCED_BYTES_MAX = 8 << 20;
 
+  private static final long AMPLE_BYTES = 4L << 30;
+  private static final int AMPLE_PER_SPOOLED = 16;
+
   private final Folder folder;
   private final String name;
   private final Store store;
@@ -80,8 +83,12 @@ final class Spool {
     }
   }
 
-  /** Compresses it only if the store will, since most chunks are not worth the time. */
+  /** Compresses it only if room may run short and the store will, since that is slow. */
   private Chunk packed(Chunk chunk) throws IOException {
+    long usable = folder.usableBytes();
+    if (usable > AMPLE_BYTES && writtenBytes < usable / AMPLE_PER_SPOOLED) {
+      return chunk.toBuilder().setStoreBytes(chunk.getSerializedSize()).build();
+    }
     long storeBytes = store.bytesToHold(rowsOf(chunk));
     if (2 * storeBytes > chunk.getSerializedSize()) {
       return chunk.toBuilder().setStoreBytes(storeBytes).build();
@@ -125,7 +132,7 @@ final class Spool {
     Chunk chunk = unpacked(spooled);
     Batch rows = new Batch();
     rowsOf(chunk).forEach(row -> rows.put(row.column(), row.key(), row.value()));
-    store.write(rows);
+    store.writeInBackground(rows);
     neededBytes -= storeBytes(spooled);
     transfers.noteUnloaded(ledger.group(), neededBytes);
     if (!chunk.getLast()) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.KeyRange;
@@ -20,14 +21,26 @@ final class Transfers {
   /** So long a snapshot that did not fit is not tried again. */
   private static final long REFUSAL_NANOS = 20_000_000_000L;
 
+  /** One lane of forks makes its replicas log more, and a node's part of main less. */
+  private static final long BUSY_RECORDS_PER_SECOND = 100;
+
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
   private final long bytesPerSecond;
+  private final long quietBytesPerSecond;
+  private final LongSupplier loggedRecords;
   private final Map<Integer, Long> unloadedBytes = new HashMap<>();
   private final Map<Integer, Long> refusedAtNanos = new TreeMap<>();
   private final Map<Integer, Holder> holders = new ConcurrentSkipListMap<>();
   private final Map<Integer, List<KeyRange>> claims = new HashMap<>();
   private long freeAtNanos = Long.MIN_VALUE;
+  private long countedAtNanos;
+  private long countedRecords;
+  private boolean busy;
 
-  Transfers(long bytesPerSecond) {
+  Transfers(long bytesPerSecond, long quietBytesPerSecond, LongSupplier loggedRecords) {
+    this.quietBytesPerSecond = quietBytesPerSecond;
+    this.loggedRecords = loggedRecords;
     this.bytesPerSecond = bytesPerSecond;
   }
 
@@ -45,8 +58,19 @@ final class Transfers {
   }
 
   private synchronized long reserve(long nowNanos, int bytes) {
+    long passed = Math.abs(nowNanos - countedAtNanos);
+    if (passed >= SECOND_NANOS / 4) {
+      long records = loggedRecords.getAsLong();
+      // An old count says nothing of the present.
+      busy =
+          passed > SECOND_NANOS
+              || records - countedRecords
+                  > BUSY_RECORDS_PER_SECOND * (double) passed / SECOND_NANOS;
+      countedRecords = records;
+      countedAtNanos = nowNanos;
+    }
     long start = Math.max(freeAtNanos, nowNanos);
-    freeAtNanos = start + bytes * 1_000_000_000L / bytesPerSecond;
+    freeAtNanos = start + bytes * SECOND_NANOS / (busy ? bytesPerSecond : quietBytesPerSecond);
     return start - nowNanos;
   }
 

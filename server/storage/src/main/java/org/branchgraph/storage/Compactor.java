@@ -1,10 +1,9 @@
 package org.branchgraph.storage;
 
-import java.util.function.BooleanSupplier;
-import org.rocksdb.RateLimiter;
 import java.io.File;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Room;
@@ -13,6 +12,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -48,7 +48,8 @@ final class Compactor {
   }
 
   /**
-   * Sets the pace of the compaction under way.  Any thread may call, and one must do so now and then.
+   * Sets the pace of the compaction under way. Any thread may call, and one must do so now and
+   * then.
    */
   void adjustPace() {
     boolean paced = rewriting && givesWay.getAsBoolean();

@@ -1,7 +1,5 @@
 package org.branchgraph.storage;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,6 +10,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * Hands out memory in huge pages, where the kernel has them. A look-up in a large cache otherwise
@@ -46,7 +46,8 @@ final class HugePages implements SegmentAllocator, AutoCloseable {
       if (block.address() == 0) {
         throw new OutOfMemoryError("cannot reserve %s MiB for rows".formatted(bytes >> 20));
       }
-      pages = block
+      pages =
+          block
               .reinterpret(bytes + PAGE_BYTES, arena, HugePages::free)
               .asSlice(Math.floorMod(-block.address(), PAGE_BYTES), bytes);
       advise(pages, MADV_HUGEPAGE);
@@ -84,7 +85,9 @@ final class HugePages implements SegmentAllocator, AutoCloseable {
   public synchronized MemorySegment allocate(long byteSize, long byteAlignment) {
     MemorySegment slice = slices.allocate(byteSize, byteAlignment);
     long wanted = slice.address() + byteSize + AHEAD_BYTES - pages.address();
-    for (; populatedBytes + PAGE_BYTES <= Math.min(wanted, pages.byteSize()); populatedBytes += PAGE_BYTES) {
+    for (;
+        populatedBytes + PAGE_BYTES <= Math.min(wanted, pages.byteSize());
+        populatedBytes += PAGE_BYTES) {
       MemorySegment page = pages.asSlice(populatedBytes, PAGE_BYTES);
       populator.execute(() -> advise(page, MADV_POPULATE_WRITE));
     }

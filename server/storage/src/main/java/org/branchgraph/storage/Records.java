@@ -188,7 +188,8 @@ final class Records implements AutoCloseable {
   /**
    * @param pause is run every few records
    */
-  @Nullable Piece write(Source source, List<Tier> older, long bytesMax, Runnable pause) throws IOException {
+  @Nullable Piece write(Source source, List<Tier> older, long bytesMax, Runnable pause)
+      throws IOException {
     byte[] first = nextToKeep(source, older);
     if (first == null) {
       return null;

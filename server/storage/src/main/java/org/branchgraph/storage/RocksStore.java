@@ -78,7 +78,8 @@ public final class RocksStore implements Store, AutoCloseable {
     compactor = new Compactor(db, this::room, tuning.compactionReads(), this::compactionsGiveWay);
     guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()), compactor::adjustPace);
     buffer = new WriteBuffer(tuning.logBytes(), this::takeOver);
-    merger = new TierMerger(records, tuning.tableBytes(), freeBytes, this::upkeepGivesWay, buffer::fail);
+    merger =
+        new TierMerger(records, tuning.tableBytes(), freeBytes, this::upkeepGivesWay, buffer::fail);
   }
 
   /**
@@ -256,6 +257,12 @@ public final class RocksStore implements Store, AutoCloseable {
   public void write(Batch batch) {
     buffer.write(batch);
     writeRate.note(batch.changes().size());
+  }
+
+  @Override
+  public void writeInBackground(Batch batch) {
+    buffer.awaitAmpleRoom();
+    buffer.write(batch);
   }
 
   @Override

@@ -1,15 +1,15 @@
 package org.branchgraph.storage;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.branchgraph.storage.Tier.Piece;
@@ -49,7 +49,12 @@ final class TierMerger implements AutoCloseable {
   private volatile boolean closed;
   private volatile boolean isMerging;
 
-  TierMerger(Records records, long tableBytes, LongSupplier freeBytes, BooleanSupplier givesWay, Consumer<Throwable> failed) {
+  TierMerger(
+      Records records,
+      long tableBytes,
+      LongSupplier freeBytes,
+      BooleanSupplier givesWay,
+      Consumer<Throwable> failed) {
     throttle =
         new Throttle(
             () -> dueAmong(records.tiers()).size() <= DUE_TIERS_TO_HURRY && givesWay.getAsBoolean(),
@@ -201,8 +206,8 @@ final class TierMerger implements AutoCloseable {
       records.replace(newest, oldest, keys.endingAt(reached), piece, batch);
       return keys.startingAt(reached);
     } finally {
- isMerging = false;
- layout.release();
+      isMerging = false;
+      layout.release();
     }
   }
 

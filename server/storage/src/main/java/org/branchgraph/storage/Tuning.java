@@ -1,7 +1,5 @@
 package org.branchgraph.storage;
 
-import org.rocksdb.RateLimiterMode;
-import org.rocksdb.RateLimiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOError;
@@ -21,6 +19,8 @@ import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBufferManager;
@@ -112,7 +112,8 @@ final class Tuning implements AutoCloseable {
 
   DBOptions database(boolean isNew) {
     return own(new DBOptions())
-        .setSstFileManager(files).setRateLimiter(compactionReads)
+        .setSstFileManager(files)
+        .setRateLimiter(compactionReads)
         .setCreateIfMissing(isNew)
         .setCreateMissingColumnFamilies(true)
         .setAtomicFlush(true)

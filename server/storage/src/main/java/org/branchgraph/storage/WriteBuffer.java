@@ -1,6 +1,5 @@
 package org.branchgraph.storage;
 
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOError;
 import java.util.Collections;
@@ -38,7 +37,7 @@ final class WriteBuffer implements AutoCloseable {
 
   private long opened;
   private long drains;
-  
+
   private @Nullable Throwable failure;
   private boolean closed;
 
@@ -70,7 +69,7 @@ final class WriteBuffer implements AutoCloseable {
         stalledNanos.add(System.nanoTime() - began);
       }
       memtables.getFirst().append(batch);
-      
+
       if (memtables.getFirst().isSortDue()) {
         work.signal();
       }
@@ -94,7 +93,19 @@ final class WriteBuffer implements AutoCloseable {
     }
   }
 
-  
+  /** Waits while a memtable is being drained and the open one is over half full. */
+  void awaitAmpleRoom() {
+    lock.lock();
+    try {
+      while (failure == null
+          && memtables.size() > 1
+          && !memtables.getFirst().hasRoom(logChanges / 2, logBytes / 2)) {
+        drained.awaitUninterruptibly();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
 
   /** Returns once the storage has every earlier write. Slow. */
   void drain() {

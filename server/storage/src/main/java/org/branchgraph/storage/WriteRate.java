@@ -3,7 +3,9 @@ package org.branchgraph.storage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** Tells whether the store is taking so many writes that its upkeep should give way. Thread-safe. */
+/**
+ * Tells whether the store is taking so many writes that its upkeep should give way. Thread-safe.
+ */
 final class WriteRate {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -200,7 +200,8 @@ class RocksStoreTest {
     KeyRange all = KeyRange.ofPositions(Column.META, 0, 1_000);
     try (RocksStore store = open()) {
       try (var _ =
-          new CompactionGuard(store.files().db(), () -> new Room(1L << 40, free.get(), 0), () -> {})) {
+          new CompactionGuard(
+              store.files().db(), () -> new Room(1L << 40, free.get(), 0), () -> {})) {
         fill(store, Column.META, 1_000);
         assertThat(store.reclaim(all)).isTrue();
         free.set(49 << 20);

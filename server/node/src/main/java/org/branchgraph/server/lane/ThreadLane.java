@@ -23,6 +23,7 @@ import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stopwatch;
 import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +41,11 @@ final class ThreadLane implements Lane {
   /** However many tasks wait, the sockets and timers get their turn after this long. */
   private static final long TURN_NANOS = 1_000_000;
 
+  private static final int UNFINISHED_TURNS_MAX = 3;
+
   private final Queue<Runnable> arrivals = new MpscUnboundedArrayQueue<>(1024);
   private final Queue<Runnable> ready = new ArrayDeque<>();
+  private final Queue<Runnable> last = new ArrayDeque<>();
   private final List<Runnable> preludes = new ArrayList<>();
   private final Timers timers = new Timers();
   private final FailingJobs failingJobs = new FailingJobs();
@@ -51,6 +55,7 @@ final class ThreadLane implements Lane {
   private final Thread thread;
   private final ManualIoEventLoop sockets;
   private volatile boolean running;
+  private int unfinishedTurns;
   private boolean waiting;
   private long waitingSince;
   private long wokeNanos;
@@ -66,7 +71,7 @@ final class ThreadLane implements Lane {
         new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return !running || (ready.isEmpty() && arrivals.isEmpty());
+            return !running || (ready.isEmpty() && last.isEmpty() && arrivals.isEmpty());
           }
         };
     thread.start();
@@ -112,6 +117,11 @@ final class ThreadLane implements Lane {
     } else {
       timers.add(nanos(), delayMillis, task);
     }
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable task) {
+    last.add(task);
   }
 
   @Override
@@ -195,9 +205,9 @@ final class ThreadLane implements Lane {
 
   /** Lets work gather until the tick after the last wake-up. Nothing wakes it meanwhile. */
   private void rest() {
-    if (ready.isEmpty() && pace.gathers()) {
+    long period = pace.tickNanos();
+    if (ready.isEmpty() && period > 0) {
       long now = nanos();
-      long period = pace.tickNanos();
       long tick = (Math.floorDiv(wokeNanos, period) + 1) * period;
       if (tick > now) {
         LockSupport.parkNanos(tick - now);
@@ -232,12 +242,25 @@ final class ThreadLane implements Lane {
     preludes.forEach(Runnable::run);
     long start = nanos();
     timers.moveDue(start, ready);
-    for (Runnable task = ready.poll(); task != null; task = ready.poll()) {
+    for (Runnable task = next(); task != null; task = next()) {
       task.run();
       if (nanos() - start > TURN_NANOS) {
+        if (++unfinishedTurns >= UNFINISHED_TURNS_MAX) {
+          ready.addAll(last);
+          last.clear();
+        }
         return false;
       }
     }
+    unfinishedTurns = 0;
     return true;
+  }
+
+  private @Nullable Runnable next() {
+    if (ready.isEmpty() && !last.isEmpty()) {
+      // Peers can work on what they were sent while the last tasks answer the clients.
+      sockets.runNonBlockingTasks(0);
+    }
+    return ready.isEmpty() ? last.poll() : ready.poll();
   }
 }

@@ -46,6 +46,28 @@ class LanesTest {
   }
 
   @Test
+  void aLaneThatNeverFinishesATurnStillRunsWhatWasLeftForItsEnd() {
+    CompletableFuture<String> ran = new CompletableFuture<>();
+    lane.execute(this::spin);
+    lane.execute(() -> lane.atEndOfTurn(() -> ran.complete("last")));
+
+    assertThat(ran.join()).isEqualTo("last");
+  }
+
+  @Test
+  void theEndOfATurnComesAfterWhatItsTasksQueue() {
+    List<String> order = new ArrayList<>();
+    CompletableFuture<List<String>> seen = new CompletableFuture<>();
+    lane.execute(
+        () -> {
+          lane.atEndOfTurn(() -> seen.complete(List.copyOf(order)));
+          lane.execute(() -> lane.execute(() -> order.add("queued later")));
+        });
+
+    assertThat(seen.join()).containsExactly("queued later");
+  }
+
+  @Test
   void losesNoWakeUp() {
     int rounds = 20_000;
     CompletableFuture<Integer> sum =

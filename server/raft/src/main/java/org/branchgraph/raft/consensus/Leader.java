@@ -1,6 +1,7 @@
 package org.branchgraph.raft.consensus;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ public final class Leader implements Role {
    * More would hold the follower's lane for long, and be slow to send if they are needed after all.
    */
   private static final int WAITING_ENTRIES_MAX = 6;
+
+  private static final int WAITING_SMALL_ENTRIES_MAX = 64;
+  private static final int SMALL_ENTRIES_BYTES = 64 << 10;
 
   /** After so long without an answer, a message is taken for lost, and a member for lagging. */
   private static final int RETRY_TICKS = 4;
@@ -50,6 +54,7 @@ public final class Leader implements Role {
   private boolean roundWanted;
   private boolean roundForAll;
   private boolean thrifty;
+  private boolean announcesCommits = true;
   private boolean catchUpDue;
 
   /** Thrift holds back neither the entries up to here nor the news of their commit. */
@@ -89,6 +94,9 @@ public final class Leader implements Role {
   /** Appends an entry, to be sent at the next {@link Raft#flush}, and returns its index. */
   public long append(LogEntry.Builder entry) {
     log.append(entry.setTerm(term).build());
+    for (Progress progress : others.values()) {
+      progress.waitingBytes += thrifty ? entry.getData().size() : 0;
+    }
     return log.lastIndex();
   }
 
@@ -119,10 +127,19 @@ public final class Leader implements Role {
    * most of their syncs. All learn of a commit with whatever they are sent next.
    */
   public void setThrifty(boolean value) {
-    if (thrifty && !value && confirmedRound < round) {
-      others.forEach(this::sendHeartbeat);
+    if (!value) {
+      turnToAll();
     }
     thrifty = value;
+    announcesCommits = !value;
+  }
+
+  /** Ends thrift, except that followers still learn of a commit with what they are sent next. */
+  public void turnToAll() {
+    if (thrifty && confirmedRound < round) {
+      others.forEach(this::sendHeartbeat);
+    }
+    thrifty = false;
   }
 
   /** Has every follower get the entries so far at once, and then hear of their commit at once. */
@@ -130,14 +147,22 @@ public final class Leader implements Role {
     spreadIndex = log.lastIndex();
   }
 
-  /** Thrift turns to other followers than those that still owe the entry or the round. */
-  public void passOverLate(long index, long wantedRound) {
-    for (Member member : others.keySet().stream().filter(this::isPrompt).toList()) {
-      Progress progress = Invariants.present(others.get(member), "a follower");
-      if (progress.match < index || progress.round < wantedRound) {
-        others.remove(member);
-        others.put(member, progress);
-      }
+  /** Those of the followers that thrift has turned to that still owe the entry or the round. */
+  public List<Member> owing(long index, long wantedRound) {
+    return others.entrySet().stream()
+        .filter(each -> each.getValue().match < index || each.getValue().round < wantedRound)
+        .map(Map.Entry::getKey)
+        .filter(this::isPrompt)
+        .toList();
+  }
+
+  /** Thrift turns to the followers in this order, and to those that lag last. */
+  public void rankFollowers(Comparator<Member> order) {
+    for (Member member :
+        others.keySet().stream()
+            .sorted(Comparator.comparing(this::lags).thenComparing(order))
+            .toList()) {
+      others.put(member, Invariants.present(others.remove(member), "a follower"));
     }
   }
 
@@ -283,21 +308,21 @@ public final class Leader implements Role {
       AppendReply.Builder stored = AppendReply.newBuilder().setIndex(log.lastIndex());
       outbox.sendWhenDurable(self, message().setAppendReply(stored).build());
     }
+    // One round at a time, so that rounds grow with the load.
+    if (roundWanted && confirmedRound == round) {
+      beginRound();
+    }
     others.forEach(
         (member, progress) -> {
           if (!mayWait(member, progress)) {
             replicate(member, progress);
           }
           long known = Math.min(commit, progress.match);
-          if (progress.announced < (thrifty ? Math.min(known, spreadIndex) : known)) {
+          if (progress.announced < (announcesCommits ? known : Math.min(known, spreadIndex))) {
             sendHeartbeat(member, progress);
           }
         });
     catchUpDue = false;
-    // One round at a time, so that rounds grow with the load.
-    if (roundWanted && confirmedRound == round) {
-      beginRound();
-    }
   }
 
   private void beginRound() {
@@ -358,7 +383,10 @@ public final class Leader implements Role {
     return thrifty
         && !catchUpDue
         && progress.next > spreadIndex
-        && log.lastIndex() - progress.next < WAITING_ENTRIES_MAX
+        && log.lastIndex() - progress.next
+            < (progress.waitingBytes < SMALL_ENTRIES_BYTES
+                ? WAITING_SMALL_ENTRIES_MAX
+                : WAITING_ENTRIES_MAX)
         && voters.contains(member)
         && !isPrompt(member);
   }
@@ -389,6 +417,9 @@ public final class Leader implements Role {
         bytes += ENTRY_OVERHEAD_BYTES + entry.getData().size();
       }
       progress.sent(index - 1, bytes);
+      if (!announcesCommits) {
+        progress.announced = Math.max(progress.announced, Math.min(commit, index - 1));
+      }
       outbox.send(member, message().setAppend(append).build());
     }
   }
@@ -411,11 +442,10 @@ public final class Leader implements Role {
   }
 
   private void sendHeartbeat(Member member, Progress progress) {
-    progress.announced = Math.min(commit, progress.match);
+    long known = Math.min(commit, progress.match);
+    progress.announced = Math.max(progress.announced, known);
     Heartbeat.Builder heartbeat =
-        Heartbeat.newBuilder()
-            .setCommit(progress.announced)
-            .setRound(confirmedRound < round ? round : 0);
+        Heartbeat.newBuilder().setCommit(known).setRound(confirmedRound < round ? round : 0);
     outbox.send(member, message().setHeartbeat(heartbeat).build());
   }
 

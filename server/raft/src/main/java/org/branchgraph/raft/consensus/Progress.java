@@ -23,7 +23,10 @@ final class Progress {
   /** Its log is durably the leader's up to here. */
   long match;
 
-  /** The commit index of the last heartbeat that it was sent. */
+  /** About how much has been appended since it was last sent entries. */
+  long waitingBytes;
+
+  /** The highest commit index that it was sent. */
   long announced;
 
   long next;
@@ -64,6 +67,7 @@ final class Progress {
 
   void sent(long lastIndex, int bytes) {
     next = lastIndex + 1;
+    waitingBytes = 0;
     inFlight.add(new Sent(lastIndex, bytes));
     bytesInFlight += bytes;
   }

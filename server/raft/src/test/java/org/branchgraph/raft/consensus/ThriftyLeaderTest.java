@@ -2,6 +2,7 @@ package org.branchgraph.raft.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +46,8 @@ class ThriftyLeaderTest extends TestGroup {
     long index = a.propose(1);
     settle(a, c);
     assertThat(a.raft.commit()).isLessThan(index);
-    a.leader().passOverLate(index, 0);
+    assertThat(a.leader().owing(index, 0)).containsExactly(b.self);
+    a.leader().rankFollowers(Comparator.comparing(b.self::equals));
     long next = a.propose(1);
     settle(a, c);
     assertThat(a.raft.commit()).isEqualTo(next);
@@ -60,6 +62,17 @@ class ThriftyLeaderTest extends TestGroup {
     a.leader().setThrifty(false);
     settle(a, c);
     assertThat(a.leader().confirmedRound()).isEqualTo(round);
+  }
+
+  @Test
+  void aLeaderThatTurnsToAllFollowersStillAnnouncesNoCommit() {
+    a.leader().turnToAll();
+    long index = a.propose(1);
+    settle(a, b, c);
+
+    assertThat(a.raft.commit()).isEqualTo(index);
+    assertThat(a.leader().sentIndex()).isEqualTo(index);
+    assertThat(c.raft.commit()).isLessThan(index);
   }
 
   @Test

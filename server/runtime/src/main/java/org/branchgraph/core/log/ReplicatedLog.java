@@ -39,8 +39,14 @@ public interface ReplicatedLog {
 
   void endRest();
 
+  /**
+   * For a leader that has applied all its proposals: tells every member at once that no later entry
+   * commits anything up to the stamp. That is not stored, so the log must have a ceiling above it.
+   */
+  void announceClosed(long stamp);
+
   /** No entry that this member has yet to apply commits anything up to this stamp. */
-  long closedAtRest();
+  long closedOutsideLog();
 
   /** As an entry's ceiling: no successor of this member starts below it. */
   long ceilingAtRest();

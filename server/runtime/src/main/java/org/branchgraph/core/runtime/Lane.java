@@ -20,6 +20,14 @@ public interface Lane extends Executor {
 
   void schedule(long delayMillis, Runnable task);
 
+  /**
+   * Queues a task behind all others of this turn, and behind what those queue in their turn. A lane
+   * that cannot finish its turn queues it as any other. Call it on the lane.
+   */
+  default void atEndOfTurn(Runnable task) {
+    execute(task);
+  }
+
   /** Runs the task when {@link #nanos} next reaches a multiple of so many milliseconds. */
   default void onMultipleOf(long millis, Runnable task) {
     schedule(millis - Math.floorMod(Math.floorDiv(nanos(), 1_000_000), millis), task);

@@ -14,14 +14,18 @@ import java.util.function.LongSupplier;
  */
 public final class Pace {
   /** A longer one would take the median edit past 10 ms: see journal/design/pace.md. */
-  public static final long BEAT_MILLIS = 6;
+  public static final long BEAT_MILLIS = 8;
 
   private static final long TICK_NANOS = 2_000_000;
 
-  /** An entry waits for a follower's tick twice: before its sync, and to be acknowledged. */
-  private static final long FOLLOWING_TICK_NANOS = 1_000_000;
+  /** For a lane that other lanes wait for: they should have its answer by their own next tick. */
+  private static final long SHORT_TICK_NANOS = 1_000_000;
 
-  private static final int FOLLOWED_ENTRIES_MIN = 10;
+  private static final int FOLLOWED_ENTRIES_MIN = 8;
+
+  /** With fewer calls in a window, a short tick would add more wake-ups than it saves. */
+  private static final int CALLS_MIN = 200;
+
   private static final long WINDOW_NANOS = 100_000_000;
 
   /** With fewer requests in a window, a tick would gather hardly more than one. */
@@ -43,6 +47,7 @@ public final class Pace {
 
   private final Demand all = new Demand(REQUESTS_MIN);
   private final Demand ofClients = new Demand(REQUESTS_MIN);
+  private final Demand ofPeers = new Demand(CALLS_MIN);
   private final Demand followed = new Demand(FOLLOWED_ENTRIES_MIN);
   private final LongSupplier clock;
   private int contended;
@@ -59,7 +64,9 @@ public final class Pace {
 
   public void notePeer(Urgency urgency) {
     if (urgency != Urgency.NEUTRAL) {
-      all.note(urgency, 1, clock.getAsLong());
+      long now = clock.getAsLong();
+      ofPeers.note(urgency, 1, now);
+      all.note(urgency, 1, now);
     }
   }
 
@@ -86,10 +93,15 @@ public final class Pace {
     followed.note(Urgency.PATIENT, 1, clock.getAsLong());
   }
 
-  /** How far apart its wake-ups are while it gathers. */
+  /** How far apart its wake-ups are to be; 0 if it wakes for each event. */
   public long tickNanos() {
-    boolean follows = followed.urgency(clock.getAsLong()) == Urgency.PATIENT;
-    return follows ? FOLLOWING_TICK_NANOS : TICK_NANOS;
+    long now = clock.getAsLong();
+    if (contended > 0 || all.urgency(now) != Urgency.PATIENT) {
+      return 0;
+    } else if (ofClients.urgency(now) != Urgency.PATIENT) {
+      return ofPeers.urgency(now) == Urgency.PATIENT ? SHORT_TICK_NANOS : 0;
+    }
+    return followed.urgency(now) == Urgency.PATIENT ? SHORT_TICK_NANOS : TICK_NANOS;
   }
 
   private static final class Demand {

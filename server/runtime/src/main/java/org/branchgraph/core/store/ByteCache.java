@@ -34,7 +34,11 @@ public final class ByteCache {
         new CacheStripe
             [Integer.highestOneBit(Math.clamp(bytes / STRIPE_BYTES_MIN, 1, STRIPES_MAX))];
     // All stripes fill at one rate, and must not all grow at one moment.
-    Arrays.setAll(stripes, i -> new CacheStripe(arena, bytes / stripes.length, longest, usual, 0.3 + 0.4 * i / stripes.length));
+    Arrays.setAll(
+        stripes,
+        i ->
+            new CacheStripe(
+                arena, bytes / stripes.length, longest, usual, 0.3 + 0.4 * i / stripes.length));
   }
 
   /** A number that nobody has had, to make keys with. Giving it up drops all its values at once. */

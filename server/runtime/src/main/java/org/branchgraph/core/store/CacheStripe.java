@@ -72,7 +72,8 @@ final class CacheStripe {
     int slotsPerBlock = Math.max(LONGEST_VALUES_PER_BLOCK, blockBytes / usual);
     // The arena takes no outgrown index back.
     int indexBytes = Math.ceilDiv(slotsPerBlock * Long.BYTES * INDEX_GROWTH, INDEX_GROWTH - 1);
-    int blockCount = Math.clamp(bytes / (blockBytes + indexBytes), 1, Integer.MAX_VALUE >> wordBits);
+    int blockCount =
+        Math.clamp(bytes / (blockBytes + indexBytes), 1, Integer.MAX_VALUE >> wordBits);
     int growth = 1;
     for (slots = blockCount * slotsPerBlock; slots > FIRST_SLOTS_MAX; slots /= INDEX_GROWTH) {
       growth *= INDEX_GROWTH;

@@ -48,6 +48,13 @@ public interface Store {
   /** Applies the batch atomically. */
   void write(Batch batch);
 
+  /**
+   * As {@link #write}, but it waits rather than take the room that the lanes' writes need. Slow.
+   */
+  default void writeInBackground(Batch batch) {
+    write(batch);
+  }
+
   /** Whether writes have run so far ahead of the disk that further ones may have to wait. */
   default boolean isBehind() {
     return false;

@@ -31,6 +31,18 @@ class PaceTest {
     assertThat(pace.gathers()).isFalse();
   }
 
+  @Test
+  void aLaneThatOnlyServesPeersWakesOnATickOnlyIfThatSavesWakeUps() {
+    for (int callsPerMilli : new int[] {1, 4}) {
+      for (int call = 0; call < 250 * callsPerMilli; call++) {
+        nanos += 1_000_000 / callsPerMilli;
+        pace.notePeer(Pace.Urgency.PATIENT);
+      }
+      assertThat(pace.gathers()).isTrue();
+      assertThat(pace.tickNanos()).isEqualTo(callsPerMilli == 1 ? 0 : 1_000_000);
+    }
+  }
+
   /** So many requests each millisecond, for a quarter of a second. */
   private void serve(int patient, int hurried) {
     for (int millis = 0; millis < 250; millis++) {

@@ -1,6 +1,5 @@
 package org.branchgraph.core.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,7 +82,8 @@ class ByteCacheTest {
       }
     }
 
-    assertThat(LongStream.rangeClosed(1, 1_000_000).filter(key -> cache.peek(key) == null)).isEmpty();
+    assertThat(LongStream.rangeClosed(1, 1_000_000).filter(key -> cache.peek(key) == null))
+        .isEmpty();
   }
 
   @Test

@@ -123,7 +123,7 @@ public final class Replica implements StateMachine {
         asked -> lane.offload(() -> stored.outcomes(asked)).await();
     shortSearches = new Batcher<>(lane, search);
     longSearches = new Batcher<>(lane, search);
-    state = new ShardState(store, keys, locks, () -> log == null ? 0 : log.closedAtRest());
+    state = new ShardState(store, keys, locks, () -> log == null ? 0 : log.closedOutsideLog());
     state.load();
   }
 

@@ -247,6 +247,7 @@ public final class SimReplication {
             process.background(),
             () -> host.wallMicros() / 1000,
             new SplittableRandom(world.random().nextLong()),
+            TRANSFER_RATE,
             TRANSFER_RATE);
     Checkpoints.Policy policy =
         new Checkpoints.Policy(

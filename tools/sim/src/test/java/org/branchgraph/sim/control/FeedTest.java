@@ -8,6 +8,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -39,6 +43,67 @@ class FeedTest {
 
           assertThat(cluster.client(alone).branch(last).weak().scan()).hasSize(21);
         });
+  }
+
+  @Test
+  void aCutOffNodeReadsTheLastOfAStreamOfForksWithTheCommitsBeforeIt() {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimNode alone = world.pick(cluster.nodes());
+          SimBranch main = cluster.client().branch("main");
+          SimBranch last = main;
+          for (int i = 0; i < 10; i++) {
+            Checks.create(main, i + "e", 1);
+            last = main.fork("f" + i);
+            world.sleep(100);
+          }
+          cluster.isolate(List.of(alone));
+          world.sleep(8000);
+
+          assertThat(cluster.client(alone).branch(last).weak().scan()).hasSize(11);
+        });
+  }
+
+  @Test
+  void aStreamOfForksLogsFewEntriesAndStaysExactThroughAPowerCut() {
+    Seeds.run(
+        8,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          SimBranch main = cluster.client().branch("main");
+          Checks.create(main, "early", 20);
+          long before = entriesOfMain(cluster, main);
+          SimBranch last = main;
+          for (int i = 0; i < 40; i++) {
+            world.sleep(50);
+            last = main.fork("f" + i);
+          }
+          assertThat(entriesOfMain(cluster, main) - before).isLessThan(25);
+
+          cluster.nodes().forEach(SimNode::cutPower);
+          cluster.nodes().forEach(SimNode::start);
+          cluster.awaitHealthy();
+          Checks.create(main, "late", 20);
+
+          assertThat(last.strong().scan()).hasSize(21);
+        });
+  }
+
+  private static long entriesOfMain(SimCluster cluster, SimBranch main) {
+    int shard = cluster.shardOf(main, Keys.ROOT).getId();
+    Router router = cluster.node(0).gateway().router();
+    Lane lane = router.lane();
+    StatusRequest request = StatusRequest.getDefaultInstance();
+    return cluster
+        .world()
+        .lane()
+        .on(
+            lane,
+            () -> router.leaderCall(shard, ShardCalls.LEADER_STATUS, request, lane.deadline(1000)))
+        .await()
+        .getAppliedIndex();
   }
 
   @Test

@@ -316,7 +316,7 @@ public final class Session {
         // A busy client gains more from fewer packets than it loses by the wait.
         lane.onMultipleOf(1, dueFlush);
       } else {
-        lane.execute(dueFlush);
+        lane.atEndOfTurn(dueFlush);
       }
     }
   }

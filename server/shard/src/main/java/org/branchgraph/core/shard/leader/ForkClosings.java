@@ -7,13 +7,16 @@ import org.branchgraph.core.shard.Replica;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what forks cost a shard that is taking commits. Each needs a log entry that all replicas
- * apply at once. Beyond a burst, the forks of a period share one, from however many gateways.
+ * Bounds what forks cost a shard that is taking commits. A single fork gets a log entry that all
+ * replicas apply at once. For one that follows within a second, the leader only promises the stamp
+ * under its ceiling, and tells its followers, which needs no disk. Beyond a burst, the forks of a
+ * period share one closing, from however many gateways.
  */
 final class ForkClosings {
   private static final long PERIOD_MILLIS = 50;
   private static final long PERIOD_NANOS = PERIOD_MILLIS * 1_000_000;
   private static final long BURST_NANOS = 10 * PERIOD_NANOS;
+  private static final long STREAM_GAP_NANOS = 1_000_000_000;
 
   private final Replica replica;
   private final Leader leader;
@@ -21,21 +24,32 @@ final class ForkClosings {
   /** When the closings so far would have ended, had each taken a period. */
   private long spentUntilNanos;
 
+  private long streamingUntilNanos;
   private @Nullable Promise<Done> nextTurn;
 
   ForkClosings(Replica replica, Leader leader) {
     this.replica = replica;
     this.leader = leader;
     spentUntilNanos = replica.lane.nanos();
+    streamingUntilNanos = spentUntilNanos;
   }
 
-  /** Waits until the stamp is closed. */
+  /** Waits until the stamp is closed, and a majority has shown that this replica still leads. */
   void close(long stamp) {
     if (replica.lastCommit() > leader.proposer.now() - Stamps.SECOND) {
       turn().await();
       leader.awaitSplit();
     }
-    leader.proposer.close(stamp).await();
+    long now = replica.lane.nanos();
+    boolean streaming = now - streamingUntilNanos < 0;
+    streamingUntilNanos = now + STREAM_GAP_NANOS;
+    if (streaming
+        && stamp <= replica.state.progress().getCeiling()
+        && leader.proposer.closeOutsideLog(stamp)) {
+      replica.log().confirmLead().await();
+    } else {
+      leader.proposer.close(stamp).await();
+    }
   }
 
   /** All of a node's shards take theirs at the same moment, and so share a sync. */

@@ -265,6 +265,21 @@ public final class Proposer {
     return nextEntry();
   }
 
+  /**
+   * As {@link #close}, without an entry, for a stamp under the applied ceiling. Returns false if
+   * anything is waiting to be logged or applied.
+   */
+  boolean closeOutsideLog(long stamp) {
+    if (!isIdle() || resting || ceilingWithdrawn || era != wall.era() || stages.inUse()) {
+      return false;
+    }
+    advance(stamp);
+    forkPoint = Math.max(forkPoint, stamp);
+    idleEntries = 0;
+    log.announceClosed(stamp);
+    return true;
+  }
+
   /** Has the followers apply the next entry as soon as they can. */
   void spreadNext() {
     spreads = true;
@@ -356,7 +371,7 @@ public final class Proposer {
   }
 
   private void restEnded() {
-    clock = Math.max(clock, log.closedAtRest());
+    clock = Math.max(clock, log.closedOutsideLog());
     ceiling = Math.max(ceiling, log.ceilingAtRest());
     idleEntries = 0;
     if (!keepingAlive) {
@@ -418,13 +433,14 @@ public final class Proposer {
       lane.execute(this::flush);
     } else if (!flushDue) {
       flushDue = true;
-      lane.onMultipleOf(
-          Pace.BEAT_MILLIS,
-          () -> {
-            flushDue = false;
-            flush();
-          });
+      lane.onMultipleOf(Pace.BEAT_MILLIS, () -> lane.atEndOfTurn(this::flushOnBeat));
     }
+  }
+
+  /** Last in its turn, or the commits that arrive on the same tick would wait a whole beat. */
+  private void flushOnBeat() {
+    flushDue = false;
+    flush();
   }
 
   private boolean mayFlush() {

@@ -48,7 +48,7 @@ public final class ShardState {
   private final Store store;
   private final MetaKeys keys;
   private final CommitIndexer indexer;
-  private final LongSupplier closedAtRest;
+  private final LongSupplier closedOutsideLog;
   private final Map<CommitId, Integer> refusals = new LinkedHashMap<>();
   private final Int2ObjectMap<LayerState> layers = new Int2ObjectOpenHashMap<>();
   private Progress progress = Progress.getDefaultInstance();
@@ -58,8 +58,8 @@ public final class ShardState {
 
   public long commitsApplied;
 
-  public ShardState(Store store, MetaKeys keys, Locks locks, LongSupplier closedAtRest) {
-    this.closedAtRest = closedAtRest;
+  public ShardState(Store store, MetaKeys keys, Locks locks, LongSupplier closedOutsideLog) {
+    this.closedOutsideLog = closedOutsideLog;
     this.store = store;
     this.keys = keys;
     indexer = new CommitIndexer(keys);
@@ -109,7 +109,7 @@ public final class ShardState {
 
   /** Nothing more commits up to this stamp, except what is prepared already. */
   public long closed() {
-    return Math.max(progress.getClosed(), closedAtRest.getAsLong());
+    return Math.max(progress.getClosed(), closedOutsideLog.getAsLong());
   }
 
   /** The last attempt of the commit that is refused, or 0. */
