@@ -38,8 +38,7 @@ final class S3Server implements AutoCloseable {
   private final AtomicInteger requests = new AtomicInteger();
 
   static boolean isInstalled() {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .anyMatch(folder -> Files.isExecutable(Path.of(folder, "weed")));
+    return Programs.isInstalled("weed");
   }
 
   S3Server(Path folder) throws IOException {
