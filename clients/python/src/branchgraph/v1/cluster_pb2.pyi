@@ -18,7 +18,7 @@ class Accepted(_message.Message):
     def __init__(self) -> None: ...
 
 class ClusterStatus(_message.Message):
-    __slots__ = ["branches", "changes", "cluster_id", "commit_latency", "healthy", "lag_millis", "nodes", "now", "problems", "read_latency", "recent", "replicas", "retention_millis", "shards", "sync_sent_ago_millis"]
+    __slots__ = ["branches", "changes", "cluster_id", "commit_latency", "healthy", "lag_millis", "nodes", "now", "problems", "read_latency", "recent", "replicas", "retention_millis", "shards", "sync_sent_ago_millis", "version"]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -34,6 +34,7 @@ class ClusterStatus(_message.Message):
     RETENTION_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
     SYNC_SENT_AGO_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     branches: int
     changes: int
     cluster_id: str
@@ -49,7 +50,8 @@ class ClusterStatus(_message.Message):
     retention_millis: int
     shards: _containers.RepeatedCompositeFieldContainer[ShardStatus]
     sync_sent_ago_millis: int
-    def __init__(self, healthy: bool = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., replicas: _Optional[int] = ..., retention_millis: _Optional[int] = ..., branches: _Optional[int] = ..., lag_millis: _Optional[int] = ..., changes: _Optional[int] = ..., now: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., recent: _Optional[_Iterable[str]] = ..., sync_sent_ago_millis: _Optional[int] = ...) -> None: ...
+    version: int
+    def __init__(self, healthy: bool = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., cluster_id: _Optional[str] = ..., replicas: _Optional[int] = ..., retention_millis: _Optional[int] = ..., branches: _Optional[int] = ..., lag_millis: _Optional[int] = ..., changes: _Optional[int] = ..., now: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., recent: _Optional[_Iterable[str]] = ..., sync_sent_ago_millis: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class DiskUse(_message.Message):
     __slots__ = ["beyond_repair", "damage", "free_bytes", "full", "log_bytes", "low", "reserve_bytes", "set_aside_bytes", "store_bytes", "total_bytes"]
@@ -99,7 +101,7 @@ class MoveRequest(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., to: _Optional[str] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ..., **kwargs) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ["address", "bytes", "clock_offset_millis", "commit_latency", "commits_per_second", "disk", "disk_use", "host", "leaders", "name", "overloaded", "peer_address", "read_latency", "reads_per_second", "refusals", "replicas", "state", "zone"]
+    __slots__ = ["address", "bytes", "clock_offset_millis", "commit_latency", "commits_per_second", "disk", "disk_use", "host", "leaders", "name", "newest_version", "overloaded", "peer_address", "read_latency", "reads_per_second", "refusals", "release", "replicas", "state", "zone"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -114,11 +116,13 @@ class NodeStatus(_message.Message):
     HOST_FIELD_NUMBER: _ClassVar[int]
     LEADERS_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_VERSION_FIELD_NUMBER: _ClassVar[int]
     OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     PEER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     READS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     READ_LATENCY_FIELD_NUMBER: _ClassVar[int]
     REFUSALS_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     RETIRED: NodeStatus.State
     RETIRING: NodeStatus.State
@@ -135,15 +139,17 @@ class NodeStatus(_message.Message):
     host: str
     leaders: int
     name: str
+    newest_version: int
     overloaded: bool
     peer_address: str
     read_latency: Latency
     reads_per_second: float
     refusals: int
+    release: str
     replicas: int
     state: NodeStatus.State
     zone: str
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., disk: _Optional[int] = ..., disk_use: _Optional[_Union[DiskUse, _Mapping]] = ..., refusals: _Optional[int] = ..., overloaded: bool = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., peer_address: _Optional[str] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., replicas: _Optional[int] = ..., leaders: _Optional[int] = ..., bytes: _Optional[int] = ..., commits_per_second: _Optional[float] = ..., reads_per_second: _Optional[float] = ..., clock_offset_millis: _Optional[int] = ..., commit_latency: _Optional[_Union[Latency, _Mapping]] = ..., read_latency: _Optional[_Union[Latency, _Mapping]] = ..., disk: _Optional[int] = ..., disk_use: _Optional[_Union[DiskUse, _Mapping]] = ..., refusals: _Optional[int] = ..., overloaded: bool = ..., release: _Optional[str] = ..., newest_version: _Optional[int] = ...) -> None: ...
 
 class QuarantinedBranch(_message.Message):
     __slots__ = ["kept_stamp", "name"]

@@ -15,7 +15,7 @@ from branchgraph.v1 import changes_pb2 as branchgraph_dot_v1_dot_changes__pb2
 from branchgraph.v1 import cluster_pb2 as branchgraph_dot_v1_dot_cluster__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x62ranchgraph/v1/settings.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/changes.proto\x1a\x1c\x62ranchgraph/v1/cluster.proto\"\x9d\x01\n\x0fSetQuotaRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\x15\n\x08\x62ranches\x18\x02 \x01(\x03H\x00\x88\x01\x01\x12\x12\n\x05\x62ytes\x18\x03 \x01(\x03H\x01\x88\x01\x01\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.TicketB\x0b\n\t_branchesB\x08\n\x06_bytes\"\x13\n\x11ListQuotasRequest\"\x86\x01\n\tUserQuota\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\x15\n\x08\x62ranches\x18\x02 \x01(\x03H\x00\x88\x01\x01\x12\x12\n\x05\x62ytes\x18\x03 \x01(\x03H\x01\x88\x01\x01\x12\x15\n\rbranches_used\x18\x04 \x01(\x03\x12\x12\n\nbytes_used\x18\x05 \x01(\x03\x42\x0b\n\t_branchesB\x08\n\x06_bytes\"6\n\tQuotaList\x12)\n\x06quotas\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.UserQuota\"q\n\x13SetRetentionRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0e\n\x06millis\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket2\xf1\x01\n\x08Settings\x12\x45\n\x08SetQuota\x12\x1f.branchgraph.v1.SetQuotaRequest\x1a\x18.branchgraph.v1.Accepted\x12O\n\nListQuotas\x12!.branchgraph.v1.ListQuotasRequest\x1a\x19.branchgraph.v1.QuotaList\"\x03\x90\x02\x01\x12M\n\x0cSetRetention\x12#.branchgraph.v1.SetRetentionRequest\x1a\x18.branchgraph.v1.AcceptedB&\n\x13org.branchgraph.apiB\rSettingsProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x62ranchgraph/v1/settings.proto\x12\x0e\x62ranchgraph.v1\x1a\x1c\x62ranchgraph/v1/changes.proto\x1a\x1c\x62ranchgraph/v1/cluster.proto\"\x9d\x01\n\x0fSetQuotaRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\x15\n\x08\x62ranches\x18\x02 \x01(\x03H\x00\x88\x01\x01\x12\x12\n\x05\x62ytes\x18\x03 \x01(\x03H\x01\x88\x01\x01\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.TicketB\x0b\n\t_branchesB\x08\n\x06_bytes\"\x13\n\x11ListQuotasRequest\"\x86\x01\n\tUserQuota\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\x15\n\x08\x62ranches\x18\x02 \x01(\x03H\x00\x88\x01\x01\x12\x12\n\x05\x62ytes\x18\x03 \x01(\x03H\x01\x88\x01\x01\x12\x15\n\rbranches_used\x18\x04 \x01(\x03\x12\x12\n\nbytes_used\x18\x05 \x01(\x03\x42\x0b\n\t_branchesB\x08\n\x06_bytes\"6\n\tQuotaList\x12)\n\x06quotas\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.UserQuota\"q\n\x13SetRetentionRequest\x12\x0e\n\x06\x62ranch\x18\x01 \x01(\t\x12\x0e\n\x06millis\x18\x02 \x01(\x03\x12\x12\n\nrequest_id\x18\x0e \x01(\x06\x12&\n\x06ticket\x18\x0f \x01(\x0b\x32\x16.branchgraph.v1.Ticket\"\'\n\x14\x46inishUpgradeRequest\x12\x0f\n\x07version\x18\x01 \x01(\r\" \n\rUpgradeResult\x12\x0f\n\x07version\x18\x01 \x01(\r2\xcc\x02\n\x08Settings\x12\x45\n\x08SetQuota\x12\x1f.branchgraph.v1.SetQuotaRequest\x1a\x18.branchgraph.v1.Accepted\x12O\n\nListQuotas\x12!.branchgraph.v1.ListQuotasRequest\x1a\x19.branchgraph.v1.QuotaList\"\x03\x90\x02\x01\x12M\n\x0cSetRetention\x12#.branchgraph.v1.SetRetentionRequest\x1a\x18.branchgraph.v1.Accepted\x12Y\n\rFinishUpgrade\x12$.branchgraph.v1.FinishUpgradeRequest\x1a\x1d.branchgraph.v1.UpgradeResult\"\x03\x90\x02\x02\x42&\n\x13org.branchgraph.apiB\rSettingsProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.settings_pb2', globals())
@@ -25,6 +25,8 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   DESCRIPTOR._serialized_options = b'\n\023org.branchgraph.apiB\rSettingsProtoP\001'
   _SETTINGS.methods_by_name['ListQuotas']._options = None
   _SETTINGS.methods_by_name['ListQuotas']._serialized_options = b'\220\002\001'
+  _SETTINGS.methods_by_name['FinishUpgrade']._options = None
+  _SETTINGS.methods_by_name['FinishUpgrade']._serialized_options = b'\220\002\002'
   _SETQUOTAREQUEST._serialized_start=110
   _SETQUOTAREQUEST._serialized_end=267
   _LISTQUOTASREQUEST._serialized_start=269
@@ -35,6 +37,10 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _QUOTALIST._serialized_end=481
   _SETRETENTIONREQUEST._serialized_start=483
   _SETRETENTIONREQUEST._serialized_end=596
-  _SETTINGS._serialized_start=599
-  _SETTINGS._serialized_end=840
+  _FINISHUPGRADEREQUEST._serialized_start=598
+  _FINISHUPGRADEREQUEST._serialized_end=637
+  _UPGRADERESULT._serialized_start=639
+  _UPGRADERESULT._serialized_end=671
+  _SETTINGS._serialized_start=674
+  _SETTINGS._serialized_end=1006
 # @@protoc_insertion_point(module_scope)

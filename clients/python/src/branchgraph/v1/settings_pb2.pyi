@@ -7,6 +7,12 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class FinishUpgradeRequest(_message.Message):
+    __slots__ = ["version"]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    def __init__(self, version: _Optional[int] = ...) -> None: ...
+
 class ListQuotasRequest(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
@@ -42,6 +48,12 @@ class SetRetentionRequest(_message.Message):
     request_id: int
     ticket: _changes_pb2.Ticket
     def __init__(self, branch: _Optional[str] = ..., millis: _Optional[int] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
+
+class UpgradeResult(_message.Message):
+    __slots__ = ["version"]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class UserQuota(_message.Message):
     __slots__ = ["branches", "branches_used", "bytes", "bytes_used", "user"]

@@ -1,5 +1,6 @@
 package org.branchgraph.server;
 
+import java.security.GeneralSecurityException;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -153,9 +154,18 @@ public final class Credentials {
     return Tokens.NODE_PREFIX + Tokens.hash("node-token\n" + Files.readString(keyFile));
   }
 
-  static TlsIdentity identity(Path hostFolder) {
-    return new TlsIdentity(
-        hostFolder.resolve(Certificates.NODE), hostFolder.resolve(Certificates.NODE_KEY));
+  static TlsIdentity identity(Path hostFolder) throws IOException {
+    TlsIdentity identity = new TlsIdentity();
+    load(hostFolder, identity);
+    return identity;
+  }
+
+  static void load(Path hostFolder, TlsIdentity into) throws IOException {
+    try {
+      into.use(Certificates.certificate(hostFolder), Certificates.key(hostFolder));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("unusable certificates in " + hostFolder + ": " + e.getMessage(), e);
+    }
   }
 
   private static Path folderOf(Path dir, Address node) {

@@ -1,5 +1,6 @@
 package org.branchgraph.server;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * uncaught exceptions and the signal to stop, and leaves its resources for the exit to free.
  */
 public final class NodeProcess {
-  public static final String RELEASE = "0.4.0";
+  public static final String RELEASE = ClusterVersion.RELEASE;
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
@@ -41,6 +42,7 @@ public final class NodeProcess {
   private static final int DRAIN_SECONDS_MAX = TRANSACTIONS_SECONDS_MAX + 10;
 
   private final ServerSettings settings;
+ private final LiveCredentials credentials;
   private final Lanes lanes;
   private final RocksStore store;
   private final Node node;
@@ -52,7 +54,7 @@ public final class NodeProcess {
   public static void start(ServerSettings settings) throws IOException {
     // Its sampling takes stack traces, and its wrappers slow every call on a buffer.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    Certificates certificates = Certificates.load(settings.credentials());
+    var credentials = new LiveCredentials(settings.credentials());
     Credentials.warnOfSecretToken(settings.credentials());
     DataFolder folder =
         DataFolder.open(
@@ -64,7 +66,7 @@ public final class NodeProcess {
     var emergencies = new Emergencies(folder);
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> emergencies.failed(error));
     try {
-      new NodeProcess(settings, certificates, folder, emergencies).run(folder, emergencies);
+      new NodeProcess(settings, credentials, folder, emergencies).run(folder, emergencies);
     } catch (IOException | IOError e) {
       if (Emergencies.isDamage(e)) {
         emergencies.failed(e);
@@ -107,11 +109,12 @@ public final class NodeProcess {
 
   private NodeProcess(
       ServerSettings settings,
-      Certificates certificates,
+      LiveCredentials credentials,
       DataFolder folder,
       Emergencies emergencies)
       throws IOException {
     this.settings = settings;
+ this.credentials = credentials;
     Address address = settings.address();
     folder.requireStoreAndLog();
     notes = new MachineNotes(settings.notesDir(), settings.credentials(), address.forPeers());
@@ -123,8 +126,7 @@ public final class NodeProcess {
     }
     Machinery machinery =
         Machinery.open(
-            address,
-            certificates,
+            address, credentials.forPeers,
             folder,
             new Tallies(
                 notes.tallyIn(settings.memoryDir()),
@@ -143,7 +145,7 @@ public final class NodeProcess {
     node.reportFolder(diskCare::use);
     Metrics metrics = metrics(folder);
     node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));
-    TlsIdentity tls = settings.clientTls() ? Credentials.identity(settings.credentials()) : null;
+    TlsIdentity tls = settings.clientTls() ? credentials.forClients : null;
     clients = new GrpcServer(address.clientSocket(), tls, node.frontends(), metrics, node.heap());
     new WebServer(
         address.httpSocket(),
@@ -172,7 +174,7 @@ public final class NodeProcess {
         founders,
         settings.rules(),
         founds ? Credentials.adminTokenHash(settings.credentials()) : "",
-        Tokens.hash(Credentials.nodeToken(settings.credentials().resolve(Certificates.NODE_KEY))),
+        credentials::nodeTokenHash,
         memory.heapCacheBytes(),
         settings.inheritedBytes(),
         settings.holderBytes());
@@ -220,6 +222,18 @@ public final class NodeProcess {
                   LOG.info("Serving");
                 });
     lanes.start();
+ credentials.follow(this::noteNewCertificate);
+  }
+
+  /** The note of membership goes by the certificate. */
+  private void noteNewCertificate() {
+    try {
+      if (node.isReady()) {
+        new MachineNotes(settings.notesDir(), settings.credentials(), settings.address().forPeers()).noteMembership();
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot note that the new certificate is a member's: {}", e.toString());
+    }
   }
 
   private void stop(DataFolder folder) {

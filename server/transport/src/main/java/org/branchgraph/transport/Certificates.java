@@ -1,5 +1,8 @@
 package org.branchgraph.transport;
 
+import java.time.Duration;
+import java.security.Signature;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -74,8 +77,9 @@ public final class Certificates {
   private static final Instant VALID_FROM = Instant.EPOCH;
   private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
 
-  private final SslContext server;
-  private final SslContext client;
+  private volatile SslContext server;
+  private volatile SslContext client;
+  private volatile long trustedSinceNanos = System.nanoTime();
 
   private Certificates(SslContext server, SslContext client) {
     this.server = server;
@@ -127,14 +131,8 @@ public final class Certificates {
   public static Certificates load(Path nodeFolder) throws IOException {
     File authority = existing(nodeFolder.resolve(AUTHORITY));
     try {
-      // Given the files, Netty would load all of Bouncy Castle to read the key, at every start.
-      X509Certificate node =
-          (X509Certificate)
-              CertificateFactory.getInstance("X.509")
-                  .generateCertificate(new ByteArrayInputStream(der(nodeFolder.resolve(NODE))));
-      PrivateKey key =
-          KeyFactory.getInstance("EC")
-              .generatePrivate(new PKCS8EncodedKeySpec(der(nodeFolder.resolve(NODE_KEY))));
+X509Certificate node = certificate(nodeFolder);
+ PrivateKey key = key(nodeFolder);
       return new Certificates(
           trusting(
               authority, SslContextBuilder.forServer(key, node).clientAuth(ClientAuth.REQUIRE)),
@@ -142,6 +140,52 @@ public final class Certificates {
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException("unusable certificates in " + nodeFolder + ": " + e.getMessage(), e);
     }
+  }
+
+  public static X509Certificate certificate(Path nodeFolder) throws IOException, GeneralSecurityException {
+    return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der(nodeFolder.resolve(NODE))));
+  }
+
+  /** Given the file, Netty would load all of Bouncy Castle to read it, at every start. */
+  public static PrivateKey key(Path nodeFolder) throws IOException, GeneralSecurityException {
+    return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(der(nodeFolder.resolve(NODE_KEY))));
+  }
+
+  /** Throws unless the folder's three files belong together, as they do not while it is copied. */
+  public static void requireConsistent(Path nodeFolder) throws IOException, GeneralSecurityException {
+    X509Certificate node = certificate(nodeFolder);
+    Signature proof = Signature.getInstance("SHA256withECDSA");
+    proof.initSign(key(nodeFolder));
+    byte[] signed = proof.sign();
+    proof.initVerify(node);
+    if (!proof.verify(signed)) {
+      throw new GeneralSecurityException("the key is not the certificate's");
+    }
+    var pem = new ByteArrayInputStream(Files.readAllBytes(nodeFolder.resolve(AUTHORITY)));
+    if (CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+        .map(authority -> ((X509Certificate) authority).getSubjectX500Principal())
+        .noneMatch(node.getIssuerX500Principal()::equals)) {
+      throw new GeneralSecurityException("the certificate's authority is not in " + AUTHORITY);
+    }
+  }
+
+  /** New connections use the other's key and authorities from now on. */
+  public void replaceWith(Certificates other) {
+    server = other.server;
+    client = other.client;
+  }
+
+  /**
+   * Ends the connections that the earlier authorities may have let in, each at its next frame. It
+   * first waits until their handshakes are over.
+   */
+  public void endEarlierConnections() {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Transport.HANDSHAKE_MILLIS_MAX));
+    trustedSinceNanos = System.nanoTime();
+  }
+
+  boolean trusts(Connection connection) {
+    return connection.bornNanos - trustedSinceNanos >= 0;
   }
 
   SSLEngine newServerEngine() {

@@ -11,7 +11,7 @@ final class Connection implements TlsSocket.User {
   private final Outbox outbox;
   private final long revival;
   private final FrameReader reader = new FrameReader();
-  private final long bornNanos = System.nanoTime();
+  final long bornNanos = System.nanoTime();
   private @Nullable TlsSocket socket;
 
   Connection(Links links, String node, Outbox outbox, long revival) {

@@ -56,7 +56,7 @@ final class Links {
       connections.put(node, connection);
       transport.dial(this, connection, failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0);
     }
-    if (network.hasLeft(connection.revival())) {
+    if (isOutdated(connection)) {
       loop.execute(connection::close);
       return;
     }
@@ -99,10 +99,11 @@ final class Links {
     return connection;
   }
 
-  /** Returns false if nobody listens yet, or this node has gone on to another revival. */
+  /** Returns false if nobody listens yet, or the connection is outdated. */
   boolean deliver(Connection connection, byte[] frame) {
-    return !network.hasLeft(connection.revival()) && network.deliver(connection.node(), frame);
-  }
+    return !isOutdated(connection) && network.deliver(connection.node(), frame); }
+
+ private boolean isOutdated(Connection connection) { return network.hasLeft(connection.revival()) || !transport.trusts(connection); }
 
   /** The end of one that has been replaced says nothing about the peer. */
   void closed(Connection connection) {

@@ -143,7 +143,9 @@ public final class Transport implements AutoCloseable {
     return Invariants.present(networks.get(traffic), "a network for all traffic");
   }
 
-  Outbox newOutbox() {
+  boolean trusts(Connection connection) { return certificates.trusts(connection); }
+
+ Outbox newOutbox() {
     return new Outbox(budget, queuedBytesMax);
   }
 

@@ -61,8 +61,8 @@ final class CertsCommand implements Callable<Integer> {
       output.result(
           new Result(changed.stream().map(Path::toString).toList(), config.toString()),
           """
-          Copy each folder under %s to its host, unless that has retired, and restart the nodes
-          one at a time. %s
+          Copy each folder under %s to its host, unless that has retired, and wait until each node has
+          logged "Reloaded the certificates", which takes up to 20 s. %s
           """
               .formatted(dir.resolve("hosts"), whatFollows(step, config)));
       return 0;

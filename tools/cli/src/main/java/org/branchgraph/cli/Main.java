@@ -36,7 +36,7 @@ public final class Main {
           StatusCommand.class,
           NodeCommand.class,
           CertsCommand.class,
-          RetireCommand.class,
+          UpgradeCommand.class, RetireCommand.class,
           ReviveCommand.class,
           TokenCommand.class,
           QuotaCommand.class,

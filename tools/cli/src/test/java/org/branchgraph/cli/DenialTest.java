@@ -81,7 +81,7 @@ class DenialTest {
               + " Release ResolveChange SendChunks",
           ADMIN,
           "CreateToken ListTokens RevokeToken RetireNode SplitShard MoveReplica Restore ForgetPartner"
-              + " PurgeBranch DeclareLost ReviveShards AcceptBranches FetchChunks SetQuota ListQuotas SetRetention",
+              + " PurgeBranch DeclareLost ReviveShards AcceptBranches FetchChunks SetQuota ListQuotas SetRetention FinishUpgrade",
           PARTNER,
           "GetHoldings ApplyChunks Spread Settle Prune MirrorSnapshots MirrorDigest");
 

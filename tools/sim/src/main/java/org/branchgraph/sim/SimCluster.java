@@ -115,7 +115,7 @@ public final class SimCluster {
             spec.nodes(),
             spec.rules(),
             Tokens.hash(ADMIN_TOKEN),
-            Tokens.hash(Tokens.NODE_PREFIX + name),
+            () -> Tokens.hash(Tokens.NODE_PREFIX + name),
             cacheBytes,
             inheritedBytes != 0 ? inheritedBytes : cacheBytes / 2,
             holderBytes);

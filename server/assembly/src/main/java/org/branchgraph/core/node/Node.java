@@ -64,7 +64,7 @@ public final class Node {
   private final InheritedCache cache;
   private final Images images;
   private final TokenCopy tokenCopy;
-  private final String nodeTokenHash;
+  private final Supplier<String> nodeTokenHash;
 
   private final List<Entrance> entrances = new ArrayList<>();
   private final List<Gatekeeper.Gate> gates = new ArrayList<>();

@@ -1,5 +1,6 @@
 package org.branchgraph.core.node;
 
+import org.branchgraph.core.cluster.Upgrades;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -39,6 +40,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   void registerOnEveryLane() {
     new BranchApi(gateway).register(api);
     new SettingsApi(gateway).register(api);
+ new Upgrades(gateway.catalog(), gateway.router()).register(api);
     new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets(), host.store())
         .register(api);
     new ChangeApi(gateway, host.secrets()).register(api);
@@ -63,6 +65,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   void registerOnControlLane() {
     Duties duties = membership.duties();
     new Janitor(gateway).register(duties);
+ new Upgrades(gateway.catalog(), gateway.router()).register(duties);
     SyncJanitor.register(gateway, duties);
     MergeJanitor.register(gateway, duties);
   }

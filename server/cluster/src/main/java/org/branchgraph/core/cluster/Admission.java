@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Done.DONE;
 
 import com.google.protobuf.Empty;
@@ -295,6 +296,7 @@ final class Admission {
     Catalog access = catalog.on(lane);
     Deadline deadline = lane.deadline(REGISTER_MILLIS);
     CatalogView view = access.refresh(deadline);
+ ClusterVersion.SPOKEN.requireReached(ClusterVersion.of(view));
     // Writing an unchanged row still stops a sign-off that is under way from the last life.
     if (!isKnown() || !Objects.equals(rowFor(view), view.get(Table.NODES, self.getAddress()))) {
       access.change(deadline, update -> Roster.put(update, rowFor(update).toBuilder()));

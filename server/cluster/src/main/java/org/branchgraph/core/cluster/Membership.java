@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -138,7 +139,7 @@ public final class Membership {
         .setClientAddress(settings.clientAddress())
         .setHost(settings.host())
         .setZone(settings.zone())
-        .setShardLanes(shardLanes)
+        .setShardLanes(shardLanes).setRelease(ClusterVersion.SPOKEN.release()).setNewestVersion(ClusterVersion.SPOKEN.newest())
         .setDisk(new NodeState(parts.store()).disk(parts.rpc().lane().random()))
         .build();
   }
@@ -196,7 +197,9 @@ public final class Membership {
 
   /** Runs in a fiber of the control lane. A node in service needs no catalog to start again. */
   public void join() {
-    rejoining.start();
+    parts.catalog().watch(List.of(ClusterVersion.TABLE), this::requireKnownVersion);
+ requireKnownVersion();
+ rejoining.start();
     Delta charter = admission.findCluster();
     if (charter != null) {
       hosting.found(charter);
@@ -217,7 +220,9 @@ public final class Membership {
     LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));
   }
 
-  /** A revived catalog may have missed that this node joined, or changed its disk. */
+  private void requireKnownVersion() { ClusterVersion.SPOKEN.requireKnown(ClusterVersion.of(parts.catalog().view())); }
+
+ /** A revived catalog may have missed that this node joined, or changed its disk. */
   private void registerIfForgotten() {
     if (registered.isDone()
         && !Roster.hasDisk(parts.catalog().view(), self.getAddress(), self.getDisk())) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.cluster;
 
+import java.util.function.Supplier;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.List;
@@ -29,7 +30,7 @@ public record NodeSettings(
     int founders,
     Rules rules,
     String adminTokenHash,
-    String nodeTokenHash,
+    Supplier<String> nodeTokenHash,
     long cacheBytes,
     long inheritedBytes,
     long holderBytes) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.access;
 
+import java.util.function.Supplier;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -27,10 +28,10 @@ public final class Authenticator {
   private final Lane lane;
   private final Catalog catalog;
   private final TokenCopy copy;
-  private final String nodeTokenHash;
+  private final Supplier<String> nodeTokenHash;
   private final Batcher<Done, CatalogView> refreshes;
 
-  public Authenticator(Lane lane, Catalog catalog, TokenCopy copy, String nodeTokenHash) {
+  public Authenticator(Lane lane, Catalog catalog, TokenCopy copy, Supplier<String> nodeTokenHash) {
     this.lane = lane;
     this.catalog = catalog;
     this.copy = copy;
@@ -52,7 +53,7 @@ public final class Authenticator {
     if (secret.isEmpty()) {
       throw DENIED.because("this call needs a token; ask an admin for a client.json with one");
     } else if (secret.startsWith(Tokens.NODE_PREFIX)) {
-      if (!Tokens.hash(secret).equals(nodeTokenHash)) {
+      if (!Tokens.hash(secret).equals(nodeTokenHash.get())) {
         // No denial, so that the client tries its other nodes.
         throw UNAVAILABLE.because(
             "that is not this node's key; name a node of its host with --via");

@@ -140,7 +140,7 @@ public final class GrpcServer {
   private static ServerCredentials credentials(@Nullable TlsIdentity identity) throws IOException {
     return identity == null
         ? InsecureServerCredentials.create()
-        : TlsServerCredentials.create(identity.certificate().toFile(), identity.key().toFile());
+        : TlsServerCredentials.newBuilder().keyManager(identity.keys()).build();
   }
 
   private List<ServerServiceDefinition> services() {

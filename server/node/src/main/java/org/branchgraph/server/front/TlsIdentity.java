@@ -1,21 +1,30 @@
 package org.branchgraph.server.front;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.nio.file.Path;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslContext;
+import javax.net.ssl.KeyManager;
+import java.security.cert.X509Certificate;
+import java.security.PrivateKey;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+/** The certificate and key with which a node proves itself to clients. Each handshake asks anew. */
+public final class TlsIdentity {
+  private final AdvancedTlsX509KeyManager keys = new AdvancedTlsX509KeyManager();
 
-/** The PEM files with which a node proves itself to clients. */
-public record TlsIdentity(Path certificate, Path key) {
+  public void use(X509Certificate certificate, PrivateKey key) {
+    keys.updateIdentityCredentials(new X509Certificate[] {certificate}, key);
+  }
+
+  public KeyManager keys() {
+    return keys;
+  }
+
   SslContext serverContext() throws IOException {
-    return SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build();
+    return SslContextBuilder.forServer(keys).build();
   }
 
   SslContext sessionContext() throws IOException {
-    return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-        .sslProvider(SslProvider.OPENSSL)
-        .protocols("TLSv1.3")
-        .build();
+    return SslContextBuilder.forServer(keys).sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
   }
 }

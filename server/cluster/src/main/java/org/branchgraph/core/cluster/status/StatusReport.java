@@ -1,5 +1,7 @@
 package org.branchgraph.core.cluster.status;
 
+import org.branchgraph.core.cluster.Upgrades;
+import org.branchgraph.core.catalog.ClusterVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,7 +80,7 @@ public final class StatusReport {
         .setClusterId(Roster.clusterId(census.view))
         .setReplicas(census.rules.getReplicas())
         .setRetentionMillis(census.view.retention() / Stamps.MILLISECOND)
-        .setBranches(census.view.countNames())
+        .setBranches(census.view.countNames()).setVersion(ClusterVersion.of(census.view))
         .setLagMillis(shards.stream().mapToLong(ShardStatus::getLagMillis).max().orElse(0))
         .setChanges(census.view.rows(Changes.TABLE, "").size())
         .setNow(now)
@@ -95,7 +97,7 @@ public final class StatusReport {
             .setAddress(row.getClientAddress())
             .setPeerAddress(row.getAddress())
             .setHost(row.getHost())
-            .setZone(row.getZone())
+            .setZone(row.getZone()).setRelease(row.getRelease()).setNewestVersion(Upgrades.newestOf(row))
             .setDisk(row.getDisk())
             .setState(stateOf(row, report));
     if (report != null) {

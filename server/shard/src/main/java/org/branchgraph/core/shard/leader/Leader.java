@@ -400,7 +400,7 @@ public final class Leader {
       }
       case SPLIT -> split(upkeep.getSplit().getChild());
       case STAGING -> stage(upkeep.getStaging());
-      case HORIZON, DRAIN -> log(upkeep.toBuilder());
+      case HORIZON, DRAIN, VERSION -> log(upkeep.toBuilder());
       case KIND_NOT_SET -> throw UNAVAILABLE.because("this node does not know that command");
     }
   }

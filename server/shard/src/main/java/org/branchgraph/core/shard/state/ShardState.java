@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.state;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -86,6 +87,7 @@ public final class ShardState {
     byte[] stored = store.get(Column.META, keys.progress());
     if (stored != null) {
       progress = Protos.parse(Progress.parser(), stored);
+ ClusterVersion.SPOKEN.requireKnown(progress.getVersion());
       each(MetaKeys.PREPARED, Prepared.parser(), prepares::add);
       each(MetaKeys.STAGE, Stage.parser(), stages::load);
       each(MetaKeys.REFUSAL, Refusal.parser(), row -> refusals.put(row.getId(), row.getAttempt()));
@@ -348,7 +350,8 @@ public final class ShardState {
             next.setSent(Math.max(next.getSent(), upkeep.getSent().getStamp()));
           }
         }
-        case CLOSE -> {}
+        case VERSION -> { ClusterVersion.SPOKEN.requireKnown(upkeep.getVersion()); next.setVersion(Math.max(next.getVersion(), upkeep.getVersion())); }
+ case CLOSE -> {}
         case KIND_NOT_SET -> throw ofLaterRelease();
       }
     }

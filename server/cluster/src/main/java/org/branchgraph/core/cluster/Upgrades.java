@@ -1,0 +1,94 @@
+package org.branchgraph.core.cluster;
+
+import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.api.UpgradeResult;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.api.SettingsGrpc;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.catalog.NodeRow;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.List;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import org.branchgraph.api.FinishUpgradeRequest;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.api.Api;
+import com.google.protobuf.UInt32Value;
+/** Raises the {@link ClusterVersion}: first in the catalog, and then in every shard's log. */
+public record Upgrades(Catalog catalog, Router router) {
+  private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
+  private static final long RETRY_MILLIS = 30_000;
+  private static final int SHARDS_AT_ONCE = 128;
+
+  public void register(Api api) {
+    api.serve(SettingsGrpc.getFinishUpgradeMethod(), Caller.Role.ADMIN, this::finish);
+  }
+
+  /** For shards that the call could not reach. */
+  public void register(Duties duties) {
+    duties.every(RETRY_MILLIS, () -> tellShards(router.lane().deadline(RETRY_MILLIS)));
+  }
+
+  static int spokenByAll(List<NodeRow> nodes) {
+    return nodes.stream().mapToInt(Upgrades::newestOf).min().orElseThrow();
+  }
+
+  /** A node that has not started since there are versions is taken to have the first. */
+  public static int newestOf(NodeRow node) {
+    return Math.max(1, node.getNewestVersion());
+  }
+
+  static void setVersion(Catalog.Update update, int version) {
+    update.put(ClusterVersion.TABLE, "", UInt32Value.of(version));
+  }
+
+  private UpgradeResult finish(Caller caller, FinishUpgradeRequest request, Deadline deadline) {
+    int version = catalog.update(deadline, update -> raise(update, caller, request.getVersion()));
+    LOG.info("User '{}' has finished the upgrade to version {}", caller.user(), version);
+    tellShards(deadline);
+    return UpgradeResult.newBuilder().setVersion(version).build();
+  }
+
+  private static int raise(Catalog.Update update, Caller caller, int version) {
+    if (version <= ClusterVersion.of(update)) {
+      return ClusterVersion.of(update);
+    }
+    Census census = new Census(update.unguarded(), List.of());
+    List<String> behind =
+        Roster.all(update).stream().filter(node -> !census.isRetired(node) && newestOf(node) < version).map(NodeRow::getName).toList();
+    if (!behind.isEmpty()) {
+      throw INVALID_ARGUMENT.because(
+          "%s of the nodes last ran a release without version %s, among them %s; upgrade or retire them first"
+              .formatted(behind.size(), version, behind.getFirst()));
+    }
+    Revoked.guardAgainst(update, caller.token());
+    setVersion(update, version);
+    return version;
+  }
+
+  private void tellShards(Deadline deadline) {
+    int version = ClusterVersion.of(catalog.view());
+    Upkeep entry = Upkeep.newBuilder().setVersion(version).build();
+    // A shard that is split off meanwhile takes another round.
+    while (version > Math.max(1, Figure.VERSION_LOGGED.in(catalog.view()))) {
+      List<Shard> shards = List.copyOf(catalog.refresh(deadline).shards());
+      List<Boolean> unsplit =
+          Parallel.map(router.lane(), shards, SHARDS_AT_ONCE,
+              shard -> router.leaderCall(shard.getId(), ShardCalls.UPKEEP, entry, deadline).getShard().getTo() == shard.getTo());
+      if (unsplit.contains(false)) {
+        deadline.backOff(Integer.MAX_VALUE, UNAVAILABLE.because("a shard is being split; try again"));
+      } else {
+        catalog.change(deadline, update -> Figure.VERSION_LOGGED.set(update, version));
+      }
+    }
+  }
+}

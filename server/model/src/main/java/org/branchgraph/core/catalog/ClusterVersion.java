@@ -1,0 +1,45 @@
+package org.branchgraph.core.catalog;
+
+import com.google.protobuf.UInt32Value;
+/**
+ * Lets two releases share a cluster. The version says what all nodes understand, so a release uses
+ * a new log entry, field, call or file format only once the version that brought it is in force.
+ * Until an admin raises it, any node can go back to the earlier release.
+ *
+ * <p>Whoever sends or proposes asks {@link #of}. A replica that applies an entry asks its shard's
+ * {@code Progress.version}, which comes through the log, since copies of the catalog differ.
+ *
+ * @param release this build's name
+ * @param oldest the lowest version of a cluster that it can run in
+ * @param newest the highest
+ */
+public record ClusterVersion(String release, int oldest, int newest) {
+  public static final String RELEASE = "0.4.0";
+  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 1);
+
+  /** One row. */
+ public static final Table<UInt32Value> TABLE = new Table<>("cluster-version", UInt32Value.parser());
+
+  /** Data from before there were versions has the first. */
+  public static int of(CatalogView catalog) {
+    return catalog.get(TABLE, "") instanceof UInt32Value version ? version.getValue() : 1;
+  }
+
+  /** Halts the node unless this build knows all that the version may have brought. */
+  public void requireKnown(int version) {
+    if (version > newest) {
+      throw new AssertionError(
+          "the cluster has version %s, and release %s knows only up to %s; run a later release"
+              .formatted(version, release, newest));
+    }
+  }
+
+  /** Halts the node if this build would use what other nodes may not know. */
+  public void requireReached(int version) {
+    if (version < oldest) {
+      throw new AssertionError(
+          "the cluster has version %s, and release %s needs %s; finish the upgrade to an earlier release first"
+              .formatted(version, release, oldest));
+    }
+  }
+}
