@@ -1,17 +1,18 @@
 package org.branchgraph.server;
 
-import org.branchgraph.core.access.Tokens;
-import org.branchgraph.server.front.TlsIdentity;
-import java.util.Set;
-import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
-import org.branchgraph.transport.Certificates;
-import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Set;
+import org.branchgraph.core.access.Tokens;
+import org.branchgraph.server.front.TlsIdentity;
+import org.branchgraph.transport.Certificates;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** A running node's certificates and key, which follow the files in its host's folder. */
 final class LiveCredentials {
   private static final Logger LOG = LoggerFactory.getLogger(LiveCredentials.class);
@@ -38,16 +39,23 @@ final class LiveCredentials {
   }
 
   void follow(Runnable afterReload) {
-    Thread.ofPlatform().name("credentials").daemon().start(() -> {
-      while (true) {
-        Uninterruptibles.sleepUninterruptibly(PERIOD);
-        try {
-          reloadIfChanged(afterReload);
-        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-          LOG.warn("Keeping the earlier certificates, since {} is unusable: {}", folder, e.toString());
-        }
-      }
-    });
+    Thread.ofPlatform()
+        .name("credentials")
+        .daemon()
+        .start(
+            () -> {
+              while (true) {
+                Uninterruptibles.sleepUninterruptibly(PERIOD);
+                try {
+                  reloadIfChanged(afterReload);
+                } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+                  LOG.warn(
+                      "Keeping the earlier certificates, since {} is unusable: {}",
+                      folder,
+                      e.toString());
+                }
+              }
+            });
   }
 
   private void reloadIfChanged(Runnable afterReload) throws IOException, GeneralSecurityException {

@@ -1,6 +1,5 @@
 package org.branchgraph.server;
 
-import org.branchgraph.core.catalog.ClusterVersion;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
@@ -10,7 +9,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.node.Node;
 import org.branchgraph.raft.wal.Tallies;
@@ -22,7 +21,6 @@ import org.branchgraph.server.front.WebServer;
 import org.branchgraph.server.lane.Lanes;
 import org.branchgraph.storage.NativeLibrary;
 import org.branchgraph.storage.RocksStore;
-import org.branchgraph.transport.Certificates;
 import org.branchgraph.transport.PacketCount;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +40,7 @@ public final class NodeProcess {
   private static final int DRAIN_SECONDS_MAX = TRANSACTIONS_SECONDS_MAX + 10;
 
   private final ServerSettings settings;
- private final LiveCredentials credentials;
+  private final LiveCredentials credentials;
   private final Lanes lanes;
   private final RocksStore store;
   private final Node node;
@@ -114,7 +112,7 @@ public final class NodeProcess {
       Emergencies emergencies)
       throws IOException {
     this.settings = settings;
- this.credentials = credentials;
+    this.credentials = credentials;
     Address address = settings.address();
     folder.requireStoreAndLog();
     notes = new MachineNotes(settings.notesDir(), settings.credentials(), address.forPeers());
@@ -126,7 +124,8 @@ public final class NodeProcess {
     }
     Machinery machinery =
         Machinery.open(
-            address, credentials.forPeers,
+            address,
+            credentials.forPeers,
             folder,
             new Tallies(
                 notes.tallyIn(settings.memoryDir()),
@@ -222,14 +221,15 @@ public final class NodeProcess {
                   LOG.info("Serving");
                 });
     lanes.start();
- credentials.follow(this::noteNewCertificate);
+    credentials.follow(this::noteNewCertificate);
   }
 
   /** The note of membership goes by the certificate. */
   private void noteNewCertificate() {
     try {
       if (node.isReady()) {
-        new MachineNotes(settings.notesDir(), settings.credentials(), settings.address().forPeers()).noteMembership();
+        new MachineNotes(settings.notesDir(), settings.credentials(), settings.address().forPeers())
+            .noteMembership();
       }
     } catch (IOException e) {
       LOG.warn("Cannot note that the new certificate is a member's: {}", e.toString());

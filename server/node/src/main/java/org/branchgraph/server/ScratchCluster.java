@@ -113,7 +113,8 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             List.of(seed),
             NODES,
             RULES,
-            Tokens.hash(token), () -> "",
+            Tokens.hash(token),
+            () -> "",
             CACHE_BYTES,
             CACHE_BYTES,
             0);

@@ -1,13 +1,11 @@
 package org.branchgraph.transport;
 
-import java.time.Duration;
-import java.security.Signature;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -31,9 +29,11 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
@@ -131,8 +131,8 @@ public final class Certificates {
   public static Certificates load(Path nodeFolder) throws IOException {
     File authority = existing(nodeFolder.resolve(AUTHORITY));
     try {
-X509Certificate node = certificate(nodeFolder);
- PrivateKey key = key(nodeFolder);
+      X509Certificate node = certificate(nodeFolder);
+      PrivateKey key = key(nodeFolder);
       return new Certificates(
           trusting(
               authority, SslContextBuilder.forServer(key, node).clientAuth(ClientAuth.REQUIRE)),
@@ -142,17 +142,22 @@ X509Certificate node = certificate(nodeFolder);
     }
   }
 
-  public static X509Certificate certificate(Path nodeFolder) throws IOException, GeneralSecurityException {
-    return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der(nodeFolder.resolve(NODE))));
+  public static X509Certificate certificate(Path nodeFolder)
+      throws IOException, GeneralSecurityException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(der(nodeFolder.resolve(NODE))));
   }
 
   /** Given the file, Netty would load all of Bouncy Castle to read it, at every start. */
   public static PrivateKey key(Path nodeFolder) throws IOException, GeneralSecurityException {
-    return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(der(nodeFolder.resolve(NODE_KEY))));
+    return KeyFactory.getInstance("EC")
+        .generatePrivate(new PKCS8EncodedKeySpec(der(nodeFolder.resolve(NODE_KEY))));
   }
 
   /** Throws unless the folder's three files belong together, as they do not while it is copied. */
-  public static void requireConsistent(Path nodeFolder) throws IOException, GeneralSecurityException {
+  public static void requireConsistent(Path nodeFolder)
+      throws IOException, GeneralSecurityException {
     X509Certificate node = certificate(nodeFolder);
     Signature proof = Signature.getInstance("SHA256withECDSA");
     proof.initSign(key(nodeFolder));

@@ -101,9 +101,12 @@ final class Links {
 
   /** Returns false if nobody listens yet, or the connection is outdated. */
   boolean deliver(Connection connection, byte[] frame) {
-    return !isOutdated(connection) && network.deliver(connection.node(), frame); }
+    return !isOutdated(connection) && network.deliver(connection.node(), frame);
+  }
 
- private boolean isOutdated(Connection connection) { return network.hasLeft(connection.revival()) || !transport.trusts(connection); }
+  private boolean isOutdated(Connection connection) {
+    return network.hasLeft(connection.revival()) || !transport.trusts(connection);
+  }
 
   /** The end of one that has been replaced says nothing about the peer. */
   void closed(Connection connection) {

@@ -143,9 +143,11 @@ public final class Transport implements AutoCloseable {
     return Invariants.present(networks.get(traffic), "a network for all traffic");
   }
 
-  boolean trusts(Connection connection) { return certificates.trusts(connection); }
+  boolean trusts(Connection connection) {
+    return certificates.trusts(connection);
+  }
 
- Outbox newOutbox() {
+  Outbox newOutbox() {
     return new Outbox(budget, queuedBytesMax);
   }
 

@@ -1,27 +1,29 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.branchgraph.api.StatusQuery;
-import org.branchgraph.local.Ports;
-import org.branchgraph.local.Poll;
-import java.nio.file.Path;
-import org.branchgraph.local.LocalNode;
-import org.branchgraph.local.LocalCluster;
-import java.util.List;
-import java.nio.file.Files;
-import java.time.Duration;
-import org.branchgraph.client.Database;
-import org.branchgraph.client.Config;
-import org.branchgraph.local.ClusterSpec;
-import org.branchgraph.api.ClusterGrpc;
-import java.net.InetAddress;
-import javax.net.ssl.SSLSocket;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.SslContextBuilder;
+
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLSocket;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.client.Config;
+import org.branchgraph.client.Database;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.LocalNode;
+import org.branchgraph.local.Poll;
+import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The authority is replaced under running nodes. */
 @Timeout(600)
 class CertificateReloadTest {
@@ -31,7 +33,8 @@ class CertificateReloadTest {
 
   @Test
   void everyPortShowsTheNewCertificateAndNoCallFails() throws Exception {
-    ClusterSpec spec = ClusterSpec.defaults().withPort(Ports.freeFor(3)).withNodeOptions(List.of("--tls"));
+    ClusterSpec spec =
+        ClusterSpec.defaults().withPort(Ports.freeFor(3)).withNodeOptions(List.of("--tls"));
     try (LocalCluster cluster = LocalCluster.temporary(dir, spec)) {
       List<Long> pids = cluster.nodes().stream().map(LocalNode::pid).toList();
       Config config = Config.load(cluster.clientConfig()).withTimeout(PATIENCE);
@@ -45,15 +48,20 @@ class CertificateReloadTest {
         Modelers modelers = new Modelers(List.of(db.branch("main")));
         take(cluster, "switch", 2);
         take(cluster, "drop", 3);
-        
+
         modelers.stopAndCheck();
       }
 
       assertThat(cluster.nodes()).extracting(LocalNode::pid).isEqualTo(pids);
-      var trust = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(host("ca.pem").toFile());
+      var trust =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(host("ca.pem").toFile());
       var sockets = ((JdkSslContext) trust.build()).context().getSocketFactory();
       for (int offset : List.of(0, 2, 3)) {
-        try (var socket = (SSLSocket) sockets.createSocket(InetAddress.getLoopbackAddress(), spec.port() + offset)) {
+        try (var socket =
+            (SSLSocket)
+                sockets.createSocket(InetAddress.getLoopbackAddress(), spec.port() + offset)) {
           socket.startHandshake();
         }
       }
@@ -61,7 +69,13 @@ class CertificateReloadTest {
       cluster.node(0).kill();
       cluster.node(0).start();
       try (Database db = Database.connect(config.withCa(Files.readString(host("ca.pem"))))) {
-        assertThat(Poll.until(PATIENCE, () -> db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()).getHealthy())).isTrue();
+        assertThat(
+                Poll.until(
+                    PATIENCE,
+                    () ->
+                        db.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())
+                            .getHealthy()))
+            .isTrue();
       }
     }
   }
@@ -77,7 +91,8 @@ class CertificateReloadTest {
 
   private static void awaitInLogs(LocalCluster cluster, String words, int times) throws Exception {
     for (LocalNode node : cluster.nodes()) {
-      while (Files.readAllLines(node.log()).stream().filter(line -> line.contains(words)).count() < times) {
+      while (Files.readAllLines(node.log()).stream().filter(line -> line.contains(words)).count()
+          < times) {
         Thread.sleep(200);
       }
     }

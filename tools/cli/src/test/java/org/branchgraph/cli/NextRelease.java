@@ -1,10 +1,12 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
+
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import javax.tools.ToolProvider;
+
 /**
  * Builds what a later release might be: this one with a cluster version 2, which adds a kind of log
  * entry. Nodes that take {@link #jvmOption} run whichever build was chosen when they start.
@@ -21,9 +23,16 @@ final class NextRelease {
   NextRelease(Path dir) throws IOException {
     this.dir = Files.createDirectories(dir);
     String[] arguments = {
-      "-proc:none", "-cp", CLASS_PATH, "-d", dir.toString(),
+      "-proc:none",
+      "-cp",
+      CLASS_PATH,
+      "-d",
+      dir.toString(),
       patched("model", "catalog/ClusterVersion", "(RELEASE, 1, 1)", "(\"" + NAME + "\", 1, 2)"),
-      patched("cluster", "cluster/Upgrades", "tellShards(deadline);",
+      patched(
+          "cluster",
+          "cluster/Upgrades",
+          "tellShards(deadline);",
           """
           tellShards(deadline);
           var field = com.google.protobuf.UnknownFieldSet.newBuilder().mergeVarintField(999, 1);
@@ -32,15 +41,23 @@ final class NextRelease {
             router.leaderCall(shard.getId(), ShardCalls.UPKEEP, novelty, deadline);
           }
           """),
-      patched("shard", "shard/leader/Leader", "throw UNAVAILABLE.because(\"this node does not know that command\")", "log(upkeep.toBuilder())"),
- patched("shard", "shard/state/ShardState", "switch (upkeep.getKindCase()) {",
+      patched(
+          "shard",
+          "shard/leader/Leader",
+          "throw UNAVAILABLE.because(\"this node does not know that command\")",
+          "log(upkeep.toBuilder())"),
+      patched(
+          "shard",
+          "shard/state/ShardState",
+          "switch (upkeep.getKindCase()) {",
           """
           if (upkeep.getUnknownFields().hasField(999) && next.getVersion() >= 2) {
             System.err.println("%s");
             return;
           }
           switch (upkeep.getKindCase()) {
-          """.formatted(APPLIED))
+          """
+              .formatted(APPLIED))
     };
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
     choose(false);
@@ -55,10 +72,12 @@ final class NextRelease {
     Files.writeString(dir.resolve("options"), "-cp \"" + first + CLASS_PATH + "\"");
   }
 
-  private String patched(String module, String name, String old, String replacement) throws IOException {
+  private String patched(String module, String name, String old, String replacement)
+      throws IOException {
     Path source = SERVER.resolve(module, "src/main/java/org/branchgraph/core", name + ".java");
     String text = Files.readString(source);
     assertThat(text).as("%s", source).containsOnlyOnce(old);
-    return Files.writeString(dir.resolve(source.getFileName()), text.replace(old, replacement)).toString();
+    return Files.writeString(dir.resolve(source.getFileName()), text.replace(old, replacement))
+        .toString();
   }
 }

@@ -1,6 +1,5 @@
 package org.branchgraph.core.node;
 
-import org.branchgraph.core.cluster.Upgrades;
 import org.branchgraph.core.access.TokenApi;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.branch.BranchApi;
@@ -10,6 +9,7 @@ import org.branchgraph.core.branch.SettingsApi;
 import org.branchgraph.core.cluster.ClusterApi;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.Membership;
+import org.branchgraph.core.cluster.Upgrades;
 import org.branchgraph.core.collector.CollectorApi;
 import org.branchgraph.core.commits.CommitsApi;
 import org.branchgraph.core.compare.ChangeService;
@@ -40,7 +40,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   void registerOnEveryLane() {
     new BranchApi(gateway).register(api);
     new SettingsApi(gateway).register(api);
- new Upgrades(gateway.catalog(), gateway.router()).register(api);
+    new Upgrades(gateway.catalog(), gateway.router()).register(api);
     new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets(), host.store())
         .register(api);
     new ChangeApi(gateway, host.secrets()).register(api);
@@ -65,7 +65,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   void registerOnControlLane() {
     Duties duties = membership.duties();
     new Janitor(gateway).register(duties);
- new Upgrades(gateway.catalog(), gateway.router()).register(duties);
+    new Upgrades(gateway.catalog(), gateway.router()).register(duties);
     SyncJanitor.register(gateway, duties);
     MergeJanitor.register(gateway, duties);
   }

@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster;
 
-import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Done.DONE;
 
 import com.google.protobuf.Empty;
@@ -18,6 +17,7 @@ import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
 import org.branchgraph.core.catalog.NodeRow;
@@ -296,7 +296,7 @@ final class Admission {
     Catalog access = catalog.on(lane);
     Deadline deadline = lane.deadline(REGISTER_MILLIS);
     CatalogView view = access.refresh(deadline);
- ClusterVersion.SPOKEN.requireReached(ClusterVersion.of(view));
+    ClusterVersion.SPOKEN.requireReached(ClusterVersion.of(view));
     // Writing an unchanged row still stops a sign-off that is under way from the last life.
     if (!isKnown() || !Objects.equals(rowFor(view), view.get(Table.NODES, self.getAddress()))) {
       access.change(deadline, update -> Roster.put(update, rowFor(update).toBuilder()));

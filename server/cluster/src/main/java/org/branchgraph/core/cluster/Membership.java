@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster;
 
-import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Table;
@@ -139,7 +139,9 @@ public final class Membership {
         .setClientAddress(settings.clientAddress())
         .setHost(settings.host())
         .setZone(settings.zone())
-        .setShardLanes(shardLanes).setRelease(ClusterVersion.SPOKEN.release()).setNewestVersion(ClusterVersion.SPOKEN.newest())
+        .setShardLanes(shardLanes)
+        .setRelease(ClusterVersion.SPOKEN.release())
+        .setNewestVersion(ClusterVersion.SPOKEN.newest())
         .setDisk(new NodeState(parts.store()).disk(parts.rpc().lane().random()))
         .build();
   }
@@ -198,8 +200,8 @@ public final class Membership {
   /** Runs in a fiber of the control lane. A node in service needs no catalog to start again. */
   public void join() {
     parts.catalog().watch(List.of(ClusterVersion.TABLE), this::requireKnownVersion);
- requireKnownVersion();
- rejoining.start();
+    requireKnownVersion();
+    rejoining.start();
     Delta charter = admission.findCluster();
     if (charter != null) {
       hosting.found(charter);
@@ -220,9 +222,11 @@ public final class Membership {
     LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));
   }
 
-  private void requireKnownVersion() { ClusterVersion.SPOKEN.requireKnown(ClusterVersion.of(parts.catalog().view())); }
+  private void requireKnownVersion() {
+    ClusterVersion.SPOKEN.requireKnown(ClusterVersion.of(parts.catalog().view()));
+  }
 
- /** A revived catalog may have missed that this node joined, or changed its disk. */
+  /** A revived catalog may have missed that this node joined, or changed its disk. */
   private void registerIfForgotten() {
     if (registered.isDone()
         && !Roster.hasDisk(parts.catalog().view(), self.getAddress(), self.getDisk())) {

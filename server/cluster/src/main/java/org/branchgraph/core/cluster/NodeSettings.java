@@ -1,9 +1,9 @@
 package org.branchgraph.core.cluster;
 
-import java.util.function.Supplier;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What an operator tells a node.

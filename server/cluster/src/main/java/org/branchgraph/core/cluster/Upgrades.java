@@ -1,28 +1,30 @@
 package org.branchgraph.core.cluster;
 
-import org.branchgraph.core.shard.Upkeep;
-import org.branchgraph.api.UpgradeResult;
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
-import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.api.SettingsGrpc;
-import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.catalog.Revoked;
-import org.branchgraph.core.runtime.Parallel;
-import org.branchgraph.core.catalog.NodeRow;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import org.branchgraph.api.FinishUpgradeRequest;
-import org.branchgraph.core.catalog.Figure;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.catalog.ClusterVersion;
-import org.branchgraph.core.cluster.status.Census;
-import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.api.Api;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import com.google.protobuf.UInt32Value;
+import java.util.List;
+import org.branchgraph.api.FinishUpgradeRequest;
+import org.branchgraph.api.SettingsGrpc;
+import org.branchgraph.api.UpgradeResult;
+import org.branchgraph.core.api.Api;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.Upkeep;
+import org.branchgraph.core.shard.route.Router;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Raises the {@link ClusterVersion}: first in the catalog, and then in every shard's log. */
 public record Upgrades(Catalog catalog, Router router) {
   private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
@@ -64,7 +66,10 @@ public record Upgrades(Catalog catalog, Router router) {
     }
     Census census = new Census(update.unguarded(), List.of());
     List<String> behind =
-        Roster.all(update).stream().filter(node -> !census.isRetired(node) && newestOf(node) < version).map(NodeRow::getName).toList();
+        Roster.all(update).stream()
+            .filter(node -> !census.isRetired(node) && newestOf(node) < version)
+            .map(NodeRow::getName)
+            .toList();
     if (!behind.isEmpty()) {
       throw INVALID_ARGUMENT.because(
           "%s of the nodes last ran a release without version %s, among them %s; upgrade or retire them first"
@@ -82,10 +87,19 @@ public record Upgrades(Catalog catalog, Router router) {
     while (version > Math.max(1, Figure.VERSION_LOGGED.in(catalog.view()))) {
       List<Shard> shards = List.copyOf(catalog.refresh(deadline).shards());
       List<Boolean> unsplit =
-          Parallel.map(router.lane(), shards, SHARDS_AT_ONCE,
-              shard -> router.leaderCall(shard.getId(), ShardCalls.UPKEEP, entry, deadline).getShard().getTo() == shard.getTo());
+          Parallel.map(
+              router.lane(),
+              shards,
+              SHARDS_AT_ONCE,
+              shard ->
+                  router
+                          .leaderCall(shard.getId(), ShardCalls.UPKEEP, entry, deadline)
+                          .getShard()
+                          .getTo()
+                      == shard.getTo());
       if (unsplit.contains(false)) {
-        deadline.backOff(Integer.MAX_VALUE, UNAVAILABLE.because("a shard is being split; try again"));
+        deadline.backOff(
+            Integer.MAX_VALUE, UNAVAILABLE.because("a shard is being split; try again"));
       } else {
         catalog.change(deadline, update -> Figure.VERSION_LOGGED.set(update, version));
       }

@@ -1,6 +1,7 @@
 package org.branchgraph.core.catalog;
 
 import com.google.protobuf.UInt32Value;
+
 /**
  * Lets two releases share a cluster. The version says what all nodes understand, so a release uses
  * a new log entry, field, call or file format only once the version that brought it is in force.
@@ -18,7 +19,8 @@ public record ClusterVersion(String release, int oldest, int newest) {
   public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 1);
 
   /** One row. */
- public static final Table<UInt32Value> TABLE = new Table<>("cluster-version", UInt32Value.parser());
+  public static final Table<UInt32Value> TABLE =
+      new Table<>("cluster-version", UInt32Value.parser());
 
   /** Data from before there were versions has the first. */
   public static int of(CatalogView catalog) {

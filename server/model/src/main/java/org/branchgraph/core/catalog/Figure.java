@@ -13,8 +13,8 @@ public enum Figure {
   /** From this stamp on, sweeps leave remains. Those of data formats 1 and 2 left none. */
   REMAINS_SINCE,
   LAST_SHARD_ID,
- /** The highest {@link ClusterVersion} that every shard has logged; 0 for the first. */
- VERSION_LOGGED,
+  /** The highest {@link ClusterVersion} that every shard has logged; 0 for the first. */
+  VERSION_LOGGED,
   /** How many deleted branches have been purged. */
   PURGES,
   /** How many times a partner has been forgotten. */

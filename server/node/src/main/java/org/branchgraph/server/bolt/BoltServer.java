@@ -84,8 +84,7 @@ public final class BoltServer {
 
   /** Blocking sockets need the JDK's TLS. */
   private static SSLContext tls(TlsIdentity identity) throws IOException {
-    var builder =
-        SslContextBuilder.forServer(identity.keys());
+    var builder = SslContextBuilder.forServer(identity.keys());
     return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
   }
 

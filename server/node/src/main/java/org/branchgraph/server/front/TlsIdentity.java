@@ -1,13 +1,14 @@
 package org.branchgraph.server.front;
 
-import java.io.IOException;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslContext;
-import javax.net.ssl.KeyManager;
-import java.security.cert.X509Certificate;
-import java.security.PrivateKey;
 import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManager;
+
 /** The certificate and key with which a node proves itself to clients. Each handshake asks anew. */
 public final class TlsIdentity {
   private final AdvancedTlsX509KeyManager keys = new AdvancedTlsX509KeyManager();
@@ -25,6 +26,9 @@ public final class TlsIdentity {
   }
 
   SslContext sessionContext() throws IOException {
-    return SslContextBuilder.forServer(keys).sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
+    return SslContextBuilder.forServer(keys)
+        .sslProvider(SslProvider.OPENSSL)
+        .protocols("TLSv1.3")
+        .build();
   }
 }

@@ -53,6 +53,8 @@ class RealClusterTest {
       browser.visit("usage?filter=many");
       browser.awaitText("Last write", "many", "admin", " UTC");
       assertThat(browser.count("tbody tr")).isOne();
+      browser.visit("activity");
+      browser.awaitText("Processor time", "admin", "Running now", "Slowest requests");
       browser.visit("jobs");
       browser.awaitText("Last collection", "No other cluster has synced");
       assertThat(browser.errors()).isEmpty();

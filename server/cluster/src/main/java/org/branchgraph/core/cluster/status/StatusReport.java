@@ -1,7 +1,5 @@
 package org.branchgraph.core.cluster.status;
 
-import org.branchgraph.core.cluster.Upgrades;
-import org.branchgraph.core.catalog.ClusterVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +16,7 @@ import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.WallTimes;
@@ -29,6 +28,7 @@ import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.cluster.Timings;
+import org.branchgraph.core.cluster.Upgrades;
 import org.branchgraph.core.cluster.placement.Absences;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Invariants;
@@ -80,7 +80,8 @@ public final class StatusReport {
         .setClusterId(Roster.clusterId(census.view))
         .setReplicas(census.rules.getReplicas())
         .setRetentionMillis(census.view.retention() / Stamps.MILLISECOND)
-        .setBranches(census.view.countNames()).setVersion(ClusterVersion.of(census.view))
+        .setBranches(census.view.countNames())
+        .setVersion(ClusterVersion.of(census.view))
         .setLagMillis(shards.stream().mapToLong(ShardStatus::getLagMillis).max().orElse(0))
         .setChanges(census.view.rows(Changes.TABLE, "").size())
         .setNow(now)
@@ -97,7 +98,9 @@ public final class StatusReport {
             .setAddress(row.getClientAddress())
             .setPeerAddress(row.getAddress())
             .setHost(row.getHost())
-            .setZone(row.getZone()).setRelease(row.getRelease()).setNewestVersion(Upgrades.newestOf(row))
+            .setZone(row.getZone())
+            .setRelease(row.getRelease())
+            .setNewestVersion(Upgrades.newestOf(row))
             .setDisk(row.getDisk())
             .setState(stateOf(row, report));
     if (report != null) {

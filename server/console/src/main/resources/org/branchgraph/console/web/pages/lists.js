@@ -24,6 +24,7 @@ const NODE_COLUMNS = [
   textColumn('Address', (node) => node.address),
   textColumn('Host', (node) => orNone(node.host)),
   textColumn('Zone', (node) => orNone(node.zone)),
+  textColumn('Release', (node) => orNone(node.release)),
   numberColumn('Replicas', (node) => node.replicas),
   numberColumn('Leads', (node) => node.leaders),
   ...LOAD_COLUMNS,

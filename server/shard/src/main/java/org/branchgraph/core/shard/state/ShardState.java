@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.state;
 
-import org.branchgraph.core.catalog.ClusterVersion;
 import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
@@ -87,7 +87,7 @@ public final class ShardState {
     byte[] stored = store.get(Column.META, keys.progress());
     if (stored != null) {
       progress = Protos.parse(Progress.parser(), stored);
- ClusterVersion.SPOKEN.requireKnown(progress.getVersion());
+      ClusterVersion.SPOKEN.requireKnown(progress.getVersion());
       each(MetaKeys.PREPARED, Prepared.parser(), prepares::add);
       each(MetaKeys.STAGE, Stage.parser(), stages::load);
       each(MetaKeys.REFUSAL, Refusal.parser(), row -> refusals.put(row.getId(), row.getAttempt()));
@@ -350,8 +350,11 @@ public final class ShardState {
             next.setSent(Math.max(next.getSent(), upkeep.getSent().getStamp()));
           }
         }
-        case VERSION -> { ClusterVersion.SPOKEN.requireKnown(upkeep.getVersion()); next.setVersion(Math.max(next.getVersion(), upkeep.getVersion())); }
- case CLOSE -> {}
+        case VERSION -> {
+          ClusterVersion.SPOKEN.requireKnown(upkeep.getVersion());
+          next.setVersion(Math.max(next.getVersion(), upkeep.getVersion()));
+        }
+        case CLOSE -> {}
         case KIND_NOT_SET -> throw ofLaterRelease();
       }
     }
