@@ -56,7 +56,7 @@ final class Session implements Connection.Listener {
   // Silence is counted in ticks, so that a pause of this process is not held against the node.
   private static final int LATE_TICKS = 3;
   private static final int SECOND_LINE_TICKS = 5;
-  private static final int SILENT_TICKS = 16;
+  private static final int SILENT_TICKS = 12;
   private static final int CALM_TICKS = 100;
   private static final int DEAD_TICKS = 600;
 

@@ -23,6 +23,7 @@ import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.sim.client.Server;
 import org.branchgraph.sim.log.SimReplication;
 import org.branchgraph.sim.world.Host;
+import org.branchgraph.sim.world.Machine;
 import org.branchgraph.sim.world.SimProcess;
 import org.branchgraph.sim.world.Traffic;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,9 @@ public final class SimNode implements Server {
                 secrets),
             settings);
     process.identify(node.identity());
+    if (host.machine() instanceof Machine machine) {
+      node.reportPackets(machine::sentPackets);
+    }
     host.setAside().startAfreshBy(() -> process.newLane().execute(this::startAfresh));
     if (warmUp != null) {
       node.warmUpWith(warmUp);

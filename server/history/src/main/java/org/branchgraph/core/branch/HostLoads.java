@@ -1,11 +1,20 @@
 package org.branchgraph.core.branch;
 
+import static java.util.function.Predicate.not;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.cluster.Groups;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.shard.route.Router;
 
@@ -19,6 +28,16 @@ final class HostLoads {
   private static final int FOLLOWING = 1;
   private static final int SERVING_INHERITED_READS = 2;
 
+  /** The catalog's leader surveys all nodes each second, and tells them of each change. */
+  private static final int NODES_STEWARDED_PER_UNIT = 100;
+
+  /** Of the followers of a full lane, the last whose machine leads none can take half its load. */
+  private static final int STANDING_BY = 4;
+
+  /** For each machine, those that follow the same full lanes. */
+  private final ListMultimap<String, String> fellowFollowers = ArrayListMultimap.create();
+
+  private final Set<String> leading = new HashSet<>();
   private final CatalogView view;
   private final Map<String, String> hosts = new HashMap<>();
   private final Map<String, Integer> loads = new HashMap<>();
@@ -29,6 +48,9 @@ final class HostLoads {
         .map(HostLoads::poolingNodeOf)
         .distinct()
         .forEach(node -> add(node, SERVING_INHERITED_READS));
+    add(
+        Groups.require(view, CatalogMachine.GROUP).getMembers(0).getNode(),
+        view.rows(Table.NODES, "").size() / NODES_STEWARDED_PER_UNIT);
   }
 
   /** The member that serves the inherited reads of the shard's copyset. */
@@ -44,11 +66,35 @@ final class HostLoads {
     return loads.getOrDefault(hostOf(shard.getMembers(0).getNode()), 0);
   }
 
+  /** Of the idlest machine that follows it. */
+  int atFollowerOf(Shard shard) {
+    return followersOf(shard).stream()
+        .mapToInt(host -> loads.getOrDefault(host, 0))
+        .min()
+        .orElse(0);
+  }
+
+  /** Whether the machine that leads the shard leads a full lane already. */
+  boolean leadsFullLane(Shard shard) {
+    return leading.contains(hostOf(shard.getMembers(0).getNode()));
+  }
+
   /** Counts a lane full of forks on that shard. */
   void fill(Shard shard) {
-    for (int i = 0; i < shard.getMembersCount(); i++) {
-      add(shard.getMembers(i).getNode(), i == 0 ? LEADING : FOLLOWING);
+    String leader = hostOf(shard.getMembers(0).getNode());
+    loads.merge(leader, LEADING, Integer::sum);
+    if (leading.add(leader)) {
+      fellowFollowers.get(leader).forEach(host -> loads.merge(host, STANDING_BY, Integer::sum));
     }
+    List<String> spare = followersOf(shard).stream().filter(not(leading::contains)).toList();
+    for (String host : followersOf(shard)) {
+      loads.merge(host, FOLLOWING + (spare.equals(List.of(host)) ? STANDING_BY : 0), Integer::sum);
+      spare.stream().filter(not(host::equals)).forEach(other -> fellowFollowers.put(host, other));
+    }
+  }
+
+  private List<String> followersOf(Shard shard) {
+    return shard.getMembersList().stream().skip(1).map(each -> hostOf(each.getNode())).toList();
   }
 
   private void add(String node, int load) {

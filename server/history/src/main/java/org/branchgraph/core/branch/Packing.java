@@ -41,7 +41,7 @@ final class Packing {
    * A scenario makes about 70 commits a second, and the busiest of some hundred many times that. So
    * many leave a slow core room for those, and for the reads that miss its cache.
    */
-  static final int FORKS_PER_LANE = 40;
+  static final int FORKS_PER_LANE = 48;
 
   /**
    * Longer than a night, and over before the next. By then a fork shows its load, if it has any.
@@ -118,18 +118,28 @@ final class Packing {
    * in one place, and then those that have forks already. Of the rest, one node of each replica set
    * leads before a second one of any does: its followers can then carry all its load if it fails,
    * or a part if it is overloaded. The last to lead is the one that serves the set's inherited
-   * reads. Among equals, the lane whose machine has the least work comes first.
+   * reads. Among equals, the lane whose machine has the least work comes first, and then one with a
+   * follower on an idle machine.
    */
   private final class Lanes extends AbstractIterator<List<Layers.Room>> {
     /** A lane's place when it was last looked at. Filling others can only move it back. */
-    private record Rank(int inUse, int round, boolean pooling, int hostLoad, int index) {}
+    private record Rank(
+        int inUse,
+        int round,
+        boolean hostLeads,
+        boolean pooling,
+        int hostLoad,
+        int followerLoad,
+        int index) {}
 
     private final PriorityQueue<Rank> queue =
         new PriorityQueue<>(
             Comparator.comparingInt((Rank rank) -> -rank.inUse())
                 .thenComparingInt(Rank::round)
+                .thenComparing(Rank::hostLeads)
                 .thenComparing(Rank::pooling)
                 .thenComparingInt(Rank::hostLoad)
+                .thenComparingInt(Rank::followerLoad)
                 .thenComparingInt(Rank::index));
     private final List<List<Layers.Room>> lanes;
     private final HostLoads hostLoads = new HostLoads(view);
@@ -193,7 +203,14 @@ final class Packing {
       shard.getMembersList().forEach(member -> others.addAll(worksFor.get(member.getNode())));
       others.remove(leader);
       boolean pooling = HostLoads.poolingNodeOf(shard).equals(leader);
-      return new Rank(inUse, others.size(), pooling, hostLoads.atLeaderOf(shard), index);
+      return new Rank(
+          inUse,
+          others.size(),
+          hostLoads.leadsFullLane(shard),
+          pooling,
+          hostLoads.atLeaderOf(shard),
+          hostLoads.atFollowerOf(shard),
+          index);
     }
 
     private void fill(Shard shard) {

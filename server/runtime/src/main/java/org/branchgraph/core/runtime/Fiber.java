@@ -73,10 +73,6 @@ public final class Fiber implements Runnable {
     }
   }
 
-  static <T> Promise<T> start(Lane lane, Supplier<T> body) {
-    return start(lane, stopwatch(), body);
-  }
-
   static @Nullable Stopwatch stopwatch() {
     Fiber running = RUNNING.get().fiber;
     return running == null ? null : running.stopwatch;

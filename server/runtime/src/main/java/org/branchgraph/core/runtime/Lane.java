@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop. Other threads may call only {@link #execute}, {@link #submit} and {@link #nanos}.
@@ -63,7 +64,12 @@ public interface Lane extends Executor {
 
   /** Starts a fiber, which runs at once, up to its first wait. */
   default <T> Promise<T> spawn(Supplier<T> body) {
-    return Fiber.start(this, body);
+    return spawn(Fiber.stopwatch(), body);
+  }
+
+  /** As the other, on this watch instead of the calling fiber's. */
+  default <T> Promise<T> spawn(@Nullable Stopwatch stopwatch, Supplier<T> body) {
+    return Fiber.start(this, stopwatch, body);
   }
 
   /** Starts a fiber that has no result. */

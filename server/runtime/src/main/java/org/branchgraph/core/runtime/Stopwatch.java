@@ -18,7 +18,7 @@ public final class Stopwatch {
 
   /** As {@link Lane#spawn}, on this watch. */
   public <T> Promise<T> spawn(Supplier<T> body) {
-    return Fiber.start(lane, this, body);
+    return lane.spawn(this, body);
   }
 
   /** For a step on the lane that has run without a fiber. */

@@ -3,6 +3,8 @@ package org.branchgraph.sim.world;
 import static org.branchgraph.sim.world.World.MICROSECOND;
 import static org.branchgraph.sim.world.World.MILLISECOND;
 
+import org.branchgraph.core.cluster.status.SentPackets;
+
 /**
  * Hardware that several {@link Host}s share: cores, a network card and a disk. Each is a queue, so
  * work takes longer the more there is of it. A host without a machine has no such limits.
@@ -37,6 +39,8 @@ public final class Machine {
   private long lateNanos;
   private long computedNanos;
   private long packets;
+  private long sent;
+  private long lost;
 
   public Machine(World world, String name, int cores, double slowdown) {
     this.world = world;
@@ -106,7 +110,14 @@ public final class Machine {
   /** As {@link #receivePacket}. */
   public long sendPacket() {
     long wait = receivePacket();
-    return wait == DROPPED || world.chance(lossChance) ? DROPPED : wait + lateNanos;
+    boolean dropped = wait == DROPPED || world.chance(lossChance);
+    sent++;
+    lost += dropped ? 1 : 0;
+    return dropped ? DROPPED : wait + lateNanos;
+  }
+
+  public SentPackets sentPackets() {
+    return new SentPackets(sent, lost);
   }
 
   /** Takes the first free core for work of a real core's so many nanoseconds. Returns the wait. */

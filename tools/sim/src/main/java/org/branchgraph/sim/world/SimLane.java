@@ -16,6 +16,8 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Stopwatch;
+import org.jspecify.annotations.Nullable;
 
 /** Runs its tasks in order, a few at a turn, with a random wait before each turn. */
 final class SimLane implements Lane {
@@ -64,9 +66,9 @@ final class SimLane implements Lane {
   }
 
   @Override
-  public <T> Promise<T> spawn(Supplier<T> body) {
+  public <T> Promise<T> spawn(@Nullable Stopwatch stopwatch, Supplier<T> body) {
     owedNanos += process.host().messageMicros() * MICROSECOND;
-    return process.heap().watchFiber(body, Lane.super.spawn(body));
+    return process.heap().watchFiber(body, Lane.super.spawn(stopwatch, body));
   }
 
   @Override

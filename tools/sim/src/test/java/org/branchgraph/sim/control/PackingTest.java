@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PackingTest {
-  private static final int FORKS_PER_LANE = 40;
+  private static final int FORKS_PER_LANE = 48;
 
   private static SimCluster start(World world, int nodes) {
     return SimCluster.start(world, SimSpec.of(nodes).withLanes(2));
@@ -92,7 +92,7 @@ class PackingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 30, 1", "18, 90, 3", "60, 300, 8"})
+  @CsvSource({"6, 30, 1", "18, 90, 2", "60, 300, 7"})
   void aNightsForksStartOnFewLanes(int nodes, int forks, int lanes) {
     Seeds.run(
         1,

@@ -116,9 +116,6 @@ class ContainmentTest {
 
   /** With more cores each is slower, so the lanes are nearly full before the burst. */
   @Test
-  @KnownIssue(
-      cause = "parts are gathered only into a lane with room to spare",
-      failsWith = "the cost of a commit")
   void afterABurstThatFillsTheLanesACommitCostsWhatItDid() {
     burst(6);
   }

@@ -44,7 +44,7 @@ final class Scenarios {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long TICK_MILLIS = 50;
   private static final long LATE_MILLIS = 300;
-  private static final long SILENT_MILLIS = 1000;
+  private static final long SILENT_MILLIS = 800;
   private static final long RETRANSMISSION_MILLIS = 200;
 
   private record Line(SimNode node, SimClient client) {}
@@ -61,14 +61,24 @@ final class Scenarios {
 
     void turnTo(SimNode node) {
       if (lines.isEmpty() || lines.getLast().node() != node) {
-        Line line =
-            lines.stream()
-                .filter(each -> each.node() == node)
-                .findAny()
-                .orElseGet(() -> new Line(node, clientOf(node)));
+        Line line = lineTo(node);
         lines.remove(line);
         lines.add(line);
       }
+    }
+
+    /** Work on a fork that has been divided goes to the leader of its first entity. */
+    Line lineFor(BranchInfo branch, String id) {
+      return branch.equals(fork) && map.onlyShardOf(fork.getId()) == null
+          ? lineTo(bestNodeFor(map.shardAt(Keys.position(fork.getId(), Keys.header(id)))))
+          : lines.getLast();
+    }
+
+    private Line lineTo(SimNode node) {
+      if (lines.stream().noneMatch(each -> each.node() == node)) {
+        lines.addFirst(new Line(node, clientOf(node)));
+      }
+      return lines.stream().filter(each -> each.node() == node).findAny().orElseThrow();
     }
 
     /** It asks another node what became of a commit, if that one is lost. */
@@ -118,6 +128,22 @@ final class Scenarios {
   /** Each commit comes with about one read. */
   void offer(double rate) {
     commitsPerSecond = rate;
+  }
+
+  /** Raises one fork's rate to this, and leaves the others' as they are. */
+  void heat(int fork, double rate) {
+    double total = weightsUpTo[weightsUpTo.length - 1];
+    double own = weightsUpTo[fork] - (fork == 0 ? 0 : weightsUpTo[fork - 1]);
+    double more = rate / commitsPerSecond * total - own;
+    for (int i = fork; i < weightsUpTo.length; i++) {
+      weightsUpTo[i] += more;
+    }
+    commitsPerSecond *= (total + more) / total;
+  }
+
+  /** Each fork's shards, the busiest fork's first. */
+  List<List<Shard>> shardsOfForks() {
+    return scenarios.stream().map(each -> map.shardsOf(each.fork.getId())).toList();
   }
 
   List<Operation> operations() {
@@ -219,7 +245,7 @@ final class Scenarios {
 
   private void persist(Operation operation, Scenario by, BranchInfo branch, List<String> ids) {
     for (int tries = 0; operation.endedMillis == Long.MAX_VALUE; tries++) {
-      Line line = by.lines.getLast();
+      Line line = by.lineFor(branch, ids.getFirst());
       long deadline = operation.beganMillis + TIMEOUT_MILLIS;
       try {
         passCard(Objects.requireNonNull(line.node().host().machine()));

@@ -133,7 +133,11 @@ public final class ShardSite implements Site {
       long undecided = clock.now() - replica.state.prepares.below(0);
       report.setUndecidedMillis(Math.max(0, undecided) / Stamps.MILLISECOND);
       if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
-        report.setLoadSplit(SplitPoints.byLoad(replica.shard(), replica.load().recentPositions()));
+        long[] samples = replica.load().recentPositions();
+        long cut = SplitPoints.byLoad(replica.shard(), samples);
+        report
+            .setLoadSplit(cut)
+            .setLoadAboveSplit(SplitPoints.shareAbove(replica.shard(), samples, cut));
       }
       if (meter.bytes > rules.getSplitBytes()) {
         report.setSizeSplit(SplitPoints.bySize(replica.shard(), this::bytes));

@@ -134,7 +134,7 @@ final class Balancer {
             each ->
                 to.canTake(each.bytes()) && to.seats.stream().allMatch(seat -> hasTime(seat, each)))
         .sorted(Comparator.comparingLong(each -> -each.bytes()))
-        .anyMatch(each -> plan.rehome(each, to, false, "to even the copysets"));
+        .anyMatch(each -> plan.rehome(each, to.seats, false, "to even the copysets"));
   }
 
   private void evenReplicas(Seat from) {

@@ -13,7 +13,9 @@ import org.branchgraph.core.cluster.status.Census;
 public final class Cooldowns {
   private static final long AFTER_CHANGE_NANOS = 4_000_000_000L;
   private static final long AFTER_ABSENCE_NANOS = 15_000_000_000L;
+  private static final long AFTER_HANDOVER_NANOS = 60_000_000_000L;
 
+  private final Map<Integer, Long> handedOverNanos = new HashMap<>();
   private final Map<String, Long> changedNanos = new HashMap<>();
   private final Map<String, Long> missedNanos = new HashMap<>();
   private long nowNanos;
@@ -24,11 +26,20 @@ public final class Cooldowns {
         .filter(node -> census.report(node.getAddress()) == null)
         .forEach(node -> missedNanos.put(node.getAddress(), nanos));
     changedNanos.values().removeIf(since -> nanos - since > AFTER_CHANGE_NANOS);
+    handedOverNanos.values().removeIf(since -> nanos - since > AFTER_HANDOVER_NANOS);
     missedNanos.values().removeIf(since -> nanos - since > AFTER_ABSENCE_NANOS);
   }
 
   void noteChange(Seat... involved) {
     Stream.of(involved).forEach(seat -> changedNanos.put(seat.node.getAddress(), nowNanos));
+  }
+
+  void noteHandover(int shard) {
+    handedOverNanos.put(shard, nowNanos);
+  }
+
+  boolean wasJustHandedOver(int shard) {
+    return handedOverNanos.containsKey(shard);
   }
 
   /** If so, changes that can wait do. */

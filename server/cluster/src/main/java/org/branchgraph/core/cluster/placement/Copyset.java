@@ -27,8 +27,8 @@ final class Copyset {
   }
 
   /** The sum over the lanes that would have the shard. */
-  double busy(Census.Group shard) {
-    return seats.stream().mapToDouble(seat -> seat.lanes.busy(shard)).sum();
+  double strain(Census.Group shard) {
+    return seats.stream().mapToDouble(seat -> seat.strain(seat.lanes.busy(shard))).sum();
   }
 
   /** Those that take new forks. */

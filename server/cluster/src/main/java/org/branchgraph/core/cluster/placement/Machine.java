@@ -1,6 +1,9 @@
 package org.branchgraph.core.cluster.placement;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.status.Census;
 
 /**
  * The nodes with one {@code --host}, which share its cores.
@@ -17,14 +20,35 @@ final class Machine {
   /** The times of lanes with less work than this are mostly noise. */
   private static final double BUSY_MIN = 0.25;
 
+  private final List<LaneLoads> nodes = new ArrayList<>();
+  private double forkCommits;
   private double busy;
   private double computing;
 
-  void add(NodeReport node) {
+  void add(NodeReport node, LaneLoads lanes) {
+    nodes.add(lanes);
     if (node.hasLanesComputing()) {
       busy += node.getLanesBusyList().stream().mapToDouble(share -> share).sum();
       computing += node.getLanesComputing();
     }
+  }
+
+  /**
+   * The mean time of its lanes, once the changes begun are done. That counts whatever they do, such
+   * as serving an image.
+   */
+  double load() {
+    return nodes.stream().mapToDouble(LaneLoads::mean).average().orElseThrow();
+  }
+
+  /** Notes that it comes to lead this share of the group, or with a negative one ceases to. */
+  void lead(Census.Group group, double share) {
+    forkCommits += group.isPacked() ? share * group.commitsPerSecond() : 0;
+  }
+
+  /** A second, of the forks that it leads. Most of a machine's packets are for those. */
+  double forkCommits() {
+    return forkCommits;
   }
 
   boolean hasWork() {

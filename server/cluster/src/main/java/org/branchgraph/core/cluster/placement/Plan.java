@@ -161,6 +161,10 @@ public final class Plan {
     return !busy || !(cooldowns.hasJustChanged(seat.node.getAddress()) || seat.machine.isStarved());
   }
 
+  boolean hasJustMoved(Census.Group group) {
+    return cooldowns.wasJustHandedOver(group.id());
+  }
+
   /** Whether the group has just regained its majority. */
   boolean hasBacklog(Census.Group group) {
     List<Member> members = group.row.getMembersList();
@@ -169,17 +173,10 @@ public final class Plan {
   }
 
   /** Of those that have enough work to tell. */
-  boolean haveMostMachinesCores() {
-    return 2 * atWork().filter(Machine::isStarved).count() < atWork().count();
-  }
-
   boolean areMostOthersStarved(Machine one) {
-    List<Machine> others = atWork().filter(other -> !other.equals(one)).toList();
+    List<Machine> others =
+        machines.values().stream().filter(other -> other.hasWork() && !other.equals(one)).toList();
     return 2 * others.stream().filter(Machine::isStarved).count() > others.size();
-  }
-
-  private Stream<Machine> atWork() {
-    return machines.values().stream().filter(Machine::hasWork);
   }
 
   /** How many nodes are not being retired. */
@@ -217,7 +214,8 @@ public final class Plan {
 
   /**
    * The lightest of these nodes that can take the member's place now, if the leader can send a
-   * copy. Those that are short of disk, or warming up, come last.
+   * copy. Those that are short of disk, or warming up, come last. Forks at work go to the idlest
+   * machine.
    */
   @Nullable Seat target(
       Census.Group group, @Nullable Member leaving, boolean urgent, Collection<Seat> among) {
@@ -231,14 +229,15 @@ public final class Plan {
         .min(
             Comparator.<Seat, Boolean>comparing(seat -> !seat.hasDiskFor(group.bytes()))
                 .thenComparing(seat -> !seat.ready)
+                .thenComparingDouble(seat -> group.isPacked() ? seat.machine.load() : 0)
                 .thenComparingDouble(seat -> seat.weight))
         .orElse(null);
   }
 
-  /** Begins to move the shard to another copyset, if that can be done now. */
-  boolean rehome(Census.Group group, Copyset to, boolean urgent, String reason) {
+  /** Begins to move the shard to the copyset of these nodes, one of which will lead it. */
+  boolean rehome(Census.Group group, List<Seat> to, boolean urgent, String reason) {
     Member first = group.row.getMembers(0);
-    Seat seat = target(group, first, urgent, to.seats);
+    Seat seat = target(group, first, urgent, to);
     if (seat != null) {
       move(group, first, seat, reason);
     }
@@ -287,14 +286,22 @@ public final class Plan {
   private void carry(Seat seat, Census.Group group, @Nullable Member member, int count) {
     seat.weight += count * weight(group);
     seat.bytes += count * group.bytes();
-    seat.leaders += Objects.equals(group.row.getMembers(0), member) ? count : 0;
+    if (Objects.equals(group.row.getMembers(0), member)) {
+      seat.leaders += count;
+      seat.machine.lead(group, count);
+    }
   }
 
   void prefer(Census.Group group, Member leader) {
     Seat former = seat(group.row.getMembers(0));
     shift(group, former.lanes, seat(leader).lanes, former.lanes.leading(group));
     former.leaders--;
+    former.machine.lead(group, -1);
+    seat(leader).machine.lead(group, 1);
     cooldowns.noteChange(former, seat(leader));
+    if (group.isPacked()) {
+      cooldowns.noteHandover(group.id());
+    }
     seat(leader).leaders++;
     decide(
         group,
@@ -311,25 +318,40 @@ public final class Plan {
         .filter(seat -> seat.ready && isAtHome(group, seat));
   }
 
+  void split(Census.Group group, long position, String reason) {
+    split(group, position, seat(group.row.getMembers(0)), sender(group), reason);
+  }
+
   /**
-   * The node leads the new shard from its birth, on its idlest lane. Does nothing if the position
-   * is not inside the shard: its report may be older than its row.
+   * The second node leads the new, upper shard from its birth, on its idlest lane. Does nothing if
+   * the position is not inside the shard: its report may be older than its row.
    */
-  void split(Census.Group group, long position, Seat to, String reason) {
+  void split(Census.Group group, long position, Seat below, Seat above, String reason) {
     boolean inside = position > group.row.getFrom() && position < group.row.getTo();
-    int lane = to.lanes.idlest();
-    int child = inside ? shardIds.next(id -> group.isIdle() || to.lanes.laneOf(id) == lane) : 0;
-    if (child != 0) {
-      Member leader = to.memberOf(group);
-      cooldowns.noteChange(sender(group), to);
-      double half = sender(group).lanes.leading(group) / 2;
-      sender(group).lanes.add(group.id(), -half);
-      to.lanes.add(child, half);
-      decide(
-          group,
-          "Splitting shard " + group.id() + ": " + reason,
-          update -> Changes.beginSplit(update, group.id(), position, child, leader));
+    int lane = above.lanes.idlest();
+    int child = inside ? shardIds.next(id -> group.isIdle() || above.lanes.laneOf(id) == lane) : 0;
+    if (child == 0) {
+      return;
     }
+    LaneLoads from = sender(group).lanes;
+    double whole = from.leading(group);
+    double upper = whole * group.leading().getLoadAboveSplit();
+    cooldowns.noteChange(sender(group), below, above);
+    sender(group).machine.lead(group, -1);
+    below.machine.lead(group, 1 - group.leading().getLoadAboveSplit());
+    above.machine.lead(group, group.leading().getLoadAboveSplit());
+    from.add(group.id(), -whole);
+    below.lanes.add(group.id(), whole - upper);
+    above.lanes.add(child, upper);
+    decide(
+        group,
+        "Splitting shard " + group.id() + ": " + reason,
+        update -> {
+          Changes.beginSplit(update, group.id(), position, child, above.memberOf(group));
+          if (!below.isPreferredBy(group)) {
+            Groups.put(update, Groups.preferring(group.row, below.memberOf(group)));
+          }
+        });
   }
 
   void setAbsent(NodeRow node, boolean absent) {
@@ -340,6 +362,7 @@ public final class Plan {
   }
 
   void setSlow(NodeRow node, boolean slow) {
+    seat(node).ready &= !slow;
     rewrite(
         node,
         "Node " + node.getName() + (slow ? " answers late" : " answers in time again"),

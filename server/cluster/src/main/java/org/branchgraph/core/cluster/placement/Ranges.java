@@ -52,7 +52,7 @@ public final class Ranges {
             "Dropping the empty shard " + shard.getId(),
             update -> update.remove(Table.SHARDS, Integer.toString(shard.getId())));
       } else if (group.isWhole() && group.leading().getSizeSplit() != 0) {
-        plan.split(group, group.leading().getSizeSplit(), plan.sender(group), "it has grown large");
+        plan.split(group, group.leading().getSizeSplit(), "it has grown large");
       }
     }
     closeSurplus(census, plan);
@@ -131,7 +131,8 @@ public final class Ranges {
       spare(plan)
           .filter(group -> isMovable(plan, group))
           .min(Comparator.comparingLong(Census.Group::bytes))
-          .ifPresent(group -> plan.rehome(group, set, false, "its nodes have no shard for forks"));
+          .ifPresent(
+              group -> plan.rehome(group, set.seats, false, "its nodes have no shard for forks"));
     }
     List<Census.Group> open =
         plan.copysets().stream().flatMap(set -> set.openShards().stream()).toList();
@@ -142,12 +143,7 @@ public final class Ranges {
           .sorted(Comparator.comparingInt(group -> -wholeLayers(group.row)))
           .limit(plan.copysets().size() - open.size())
           .forEach(
-              group ->
-                  plan.split(
-                      group,
-                      SplitPoints.middle(group.row),
-                      plan.sender(group),
-                      "the cluster has grown"));
+              group -> plan.split(group, SplitPoints.middle(group.row), "the cluster has grown"));
     }
   }
 

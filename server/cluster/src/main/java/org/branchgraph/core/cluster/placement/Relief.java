@@ -1,187 +1,111 @@
 package org.branchgraph.core.cluster.placement;
 
+import com.google.common.math.Quantiles;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.cluster.status.Census;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Takes work off the nodes that are short of something, by the cheapest of the {@link Remedies}
- * that helps. It leaves all other load where it is, however uneven, because a commit is the cheaper
- * the more share its lane.
+ * Decides when a node is short of time or disk, and has work taken off it. It leaves all other load
+ * where it is, however uneven, because a commit is the cheaper the more share its lane.
  *
- * <p>A lane's score is the share of its time in which it has work. Work goes only where the
- * receiver's score stays clearly below the giver's, and never to a {@link Machine} that is short of
- * cores. So when the whole cluster is overloaded nothing changes, and it is as it was afterwards.
+ * <p>A change costs a cold cache and new connections, so the question is whether an overload will
+ * pass by itself. The other busy lanes tell. One that has far more requests than they, or waits far
+ * longer for a core, has a trouble of its own, and is helped at once. If most are overloaded
+ * together, it is a burst or a cold start, which is given time to end.
  */
 final class Relief {
+  private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
+
   /** Beyond this, bursts queue for longer than a request may take. */
   static final double OVERLOADED = 0.8;
 
   private static final double SATURATED = 0.95;
 
-  /** A shard with more of its lane's time would only overload the next lane if it went whole. */
-  private static final double DOMINANT = 0.6;
-
   /** A new leader has cold caches and code, and for so long seems busier than it will be. */
   private static final long WARMING_MILLIS = 30_000;
 
-  /** A burst passes, and so do the first slow seconds of a JVM; another one would be as cold. */
-  private static final long PATIENCE_MILLIS = 7500;
+  private static final double DISK_FULL = 0.8;
 
-  /** For a lane that is very hot, or alone in waiting for a core. Its backlog grows fast. */
-  private static final long SHORT_PATIENCE_MILLIS = 500;
+  /**
+   * Why a lane is overloaded, and for how many rounds of a second that is left to pass by itself.
+   */
+  private enum Cause {
+    HOT(2),
+    SLOWED(3),
+    UNKNOWN(9),
+    COMMON(25);
+
+    final int patience;
+
+    Cause(int patience) {
+      this.patience = patience;
+    }
+  }
+
+  /** Of the others' requests. A saturated lane serves little more, however much it is offered. */
+  private static final double HOT = 1.3;
 
   /** A lane that serves so many times {@code split_load} is not merely cold. */
   private static final double VERY_HOT = 5;
 
-  /** The receiver must stay below this share of what the giver carries, or they might swap back. */
-  private static final double RECEIVER_BELOW = 0.85;
+  /** Of the others' {@link Machine#stretch}. */
+  private static final double SLOWED = 2;
 
-  /** A smaller share of a lane is not worth the trouble. */
-  private static final double SHARE_MIN = 0.05;
+  /** Figures are noisy, so one calm second does not end an overload. It undoes this much of one. */
+  private static final double FADING = 0.25;
 
-  private static final double DISK_FULL = 0.8;
+  private record Overload(BusyLane.Name lane, Cause cause) {}
 
-  /** A split falls where it halves the commits, which does nothing for a job's burst of reads. */
-  private static final double READS_PER_COMMIT_MAX = 3;
+  /** For how many rounds each has lasted, less the calm ones' part. */
+  private final Map<Overload, Double> lasted = new HashMap<>();
 
-  /** Of {@code split_load}. A lane's time for reads and sessions would not leave with the shard. */
-  private static final double COPIED_COMMITS_MIN = 0.1;
-
-  private static final long HANDED_OVER_MILLIS = 60_000;
-
-  private record LaneOf(String node, int lane) {}
-
-  private final Streaks<LaneOf> overloaded;
-  private final Streaks<LaneOf> leading;
-
-  private final Map<Integer, Deadline> handedOver = new HashMap<>();
+  private final Streaks<BusyLane.Name> leading;
   private final Lane clock;
   private long strainedUntilNanos = Long.MIN_VALUE;
 
   Relief(Lane lane) {
     clock = lane;
-    overloaded = new Streaks<>(lane);
     leading = new Streaks<>(lane);
   }
 
   void plan(Census census, Plan plan) {
-    overloaded.beginRound();
+    lasted.replaceAll((overload, rounds) -> rounds - FADING);
+    lasted.values().removeIf(rounds -> rounds <= 0);
     leading.beginRound();
-    handedOver.values().removeIf(Deadline::passed);
+    List<BusyLane> lanes = new ArrayList<>();
     for (Seat seat : plan.working()) {
-      for (int lane = 0; lane < seat.lanes.count(); lane++) {
-        relieveIfDue(census, plan, seat, lane);
-      }
+      IntStream.range(0, seat.lanes.count()).forEach(i -> lanes.add(BusyLane.of(seat, i)));
       if (seat.diskShare() > DISK_FULL) {
         freeDisk(plan, seat);
       }
     }
-  }
-
-  private void relieveIfDue(Census census, Plan plan, Seat seat, int lane) {
-    LaneOf key = new LaneOf(seat.node.getAddress(), lane);
-    List<Census.Group> shards = seat.shardsAtWorkOn(lane);
-    double requests =
-        shards.stream().filter(seat::isPreferredBy).mapToDouble(Relief::requests).sum();
-    boolean warming =
-        requests > census.rules.getSplitLoad() / 2.0 && leading.extend(key) < WARMING_MILLIS;
-    if (!isOverloaded(plan, seat, lane, shards, warming ? SATURATED : OVERLOADED)) {
-      return;
+    List<BusyLane> leaders = lanes.stream().filter(lane -> leadsMuch(lane, census.rules)).toList();
+    // All are judged before any is helped, which changes the figures.
+    List<Runnable> due = new ArrayList<>();
+    for (BusyLane lane : lanes) {
+      if (isOverloaded(plan, census.rules, lane)) {
+        strainedUntilNanos = clock.nanos() + WARMING_MILLIS * 1_000_000;
+        List<BusyLane> others =
+            leaders.stream().filter(other -> !other.name().equals(lane.name())).toList();
+        Cause cause = causeOf(plan, census.rules, lane, others);
+        if (lasted.merge(new Overload(lane.name(), cause), 1 + FADING, Double::sum)
+            >= cause.patience) {
+          due.add(() -> relieve(plan, census.rules, lane, cause));
+        }
+      }
     }
-    strainedUntilNanos = clock.nanos() + WARMING_MILLIS * 1_000_000;
-    boolean pressing =
-        requests > VERY_HOT * census.rules.getSplitLoad()
-            || (seat.machine.isStarved()
-                && plan.haveMostMachinesCores()
-                && shards.stream()
-                    .filter(seat::isPreferredBy)
-                    .noneMatch(each -> handedOver.containsKey(each.id())));
-    if (overloaded.extend(key) >= (pressing ? SHORT_PATIENCE_MILLIS : PATIENCE_MILLIS)
-        && shards.stream().anyMatch(group -> relieve(census, plan, seat, group))) {
-      overloaded.end(key);
-    }
-  }
-
-  private static double requests(Census.Group group) {
-    double commits = group.commitsPerSecond();
-    return commits + Math.min(group.readsPerSecond(), READS_PER_COMMIT_MAX * commits);
-  }
-
-  private static boolean isOverloaded(
-      Plan plan, Seat seat, int lane, List<Census.Group> shards, double busyMax) {
-    double takeover =
-        shards.stream()
-            .filter(group -> !seat.isPreferredBy(group))
-            .collect(
-                Collectors.groupingBy(
-                    plan::sender,
-                    Collectors.summingDouble(group -> plan.sender(group).costOfLeading(group))))
-            .values()
-            .stream()
-            .reduce(0.0, Math::max);
-    double busy = seat.lanes.busy(lane);
-    boolean leadsForks =
-        shards.stream().anyMatch(each -> each.isPacked() && seat.isPreferredBy(each));
-    return busy > busyMax || (leadsForks && busy + LaneLoads.JOINING_COST * takeover > 1);
-  }
-
-  private boolean relieve(Census census, Plan plan, Seat from, Census.Group group) {
-    double share = from.share(group);
-    if (!plan.isFree(group)
-        || !group.hasMajority()
-        || plan.hasBacklog(group)
-        || !from.isPreferredBy(group)
-        || !from.equals(plan.sender(group))
-        || share < SHARE_MIN) {
-      return false;
-    }
-    boolean starved = from.machine.isStarved();
-    if (starved && plan.areMostOthersStarved(from.machine)) {
-      // Idle nodes cannot show that they would wait for the same cores.
-      return false;
-    }
-    Remedies remedies = new Remedies(plan, from, group);
-    if (starved) {
-      return group.isPacked() && relieveStarved(census, plan, from, group);
-    }
-    boolean dominant = share > DOMINANT * from.lanes.busy(group);
-    return (dominant && split(census, plan, from, group))
-        || remedies.handOver(hasRoomFor(from.costOfLeading(group), from, group))
-        || (group.isWhole()
-            && !plan.isRepairing()
-            && group.commitsPerSecond() > COPIED_COMMITS_MIN * census.rules.getSplitLoad()
-            && LaneLoads.isWorthCopying(group, share)
-            && remedies.move(
-                hasRoomFor(share / from.machine.stretch(), from, group),
-                Comparator.comparingDouble(set -> set.busy(group)),
-                "its node is overloaded"))
-        || split(census, plan, from, group);
-  }
-
-  /**
-   * A copy would cost the machine more of what it lacks. And a shard that starves its next machine
-   * too is itself the cause, so it is divided and not handed round.
-   */
-  private boolean relieveStarved(Census census, Plan plan, Seat from, Census.Group group) {
-    if (handedOver.containsKey(group.id())) {
-      return plan.haveMostMachinesCores() && split(census, plan, from, group);
-    }
-    boolean planned =
-        new Remedies(plan, from, group)
-            .handOver(hasRoomFor(from.costOfLeading(group), from, group));
-    if (planned) {
-      handedOver.put(group.id(), clock.deadline(HANDED_OVER_MILLIS));
-    }
-    return planned;
+    due.forEach(Runnable::run);
   }
 
   /** Whether some lane was short of time lately. Changes that can wait would only add to that. */
@@ -189,36 +113,55 @@ final class Relief {
     return clock.nanos() < strainedUntilNanos;
   }
 
-  private static Predicate<Seat> hasRoomFor(double cost, Seat from, Census.Group group) {
-    return to -> fits(to, to.lanes.busy(group), cost, from.lanes.busy(group));
+  private static boolean leadsMuch(BusyLane lane, Rules rules) {
+    return lane.requests() > rules.getSplitLoad() / 2.0;
   }
 
-  private static boolean fits(Seat to, double score, double cost, double giversScore) {
-    return !to.machine.isStarved()
-        && score + cost * to.machine.stretch() < RECEIVER_BELOW * giversScore;
+  private boolean isOverloaded(Plan plan, Rules rules, BusyLane lane) {
+    boolean warming = leadsMuch(lane, rules) && leading.extend(lane.name()) < WARMING_MILLIS;
+    return lane.busy() > (warming ? SATURATED : OVERLOADED) || lane.lacksReserve(plan);
   }
 
-  /** Only if some lane in the cluster has room for a half. */
-  private static boolean split(Census census, Plan plan, Seat from, Census.Group group) {
-    long position = group.leading().getLoadSplit();
-    // A branch on several shards commits in two rounds, which only further nodes make up for.
-    boolean betweenBranches = position == Keys.firstPosition(Keys.layerAt(position));
-    boolean worthwhile = betweenBranches || plan.working().size() > census.rules.getReplicas();
-    double half = from.costOfLeading(group) / 2;
-    if (position == 0
-        || requests(group) <= census.rules.getSplitLoad()
-        || !worthwhile
-        || plan.working().stream()
-            .noneMatch(seat -> fits(seat, seat.lanes.least(), half, from.lanes.busy(group)))) {
-      return false;
+  private static Cause causeOf(Plan plan, Rules rules, BusyLane lane, List<BusyLane> others) {
+    boolean alone = others.isEmpty();
+    boolean common = !alone && median(others, BusyLane::busy) > OVERLOADED;
+    boolean busiest =
+        !alone && !common && lane.requests() > HOT * median(others, BusyLane::requests);
+    boolean veryBusy = lane.requests() > VERY_HOT * rules.getSplitLoad();
+    if (lane.busy() > SATURATED && (busiest || (veryBusy && (alone || lane.servesOneBranch())))) {
+      return Cause.HOT;
+    } else if (!common
+        && lane.stretch() > SLOWED * (alone ? 1 : median(others, BusyLane::stretch))
+        && lane.shards().stream()
+            .filter(lane.seat()::isPreferredBy)
+            .noneMatch(plan::hasJustMoved)) {
+      return Cause.SLOWED;
     }
-    Seat to =
-        plan.successors(group)
-            .filter(seat -> !seat.machine.isStarved())
-            .min(Comparator.comparingDouble(seat -> seat.lanes.mean()))
-            .orElse(from);
-    plan.split(group, position, to, "it is too busy for one lane");
-    return true;
+    return common ? Cause.COMMON : Cause.UNKNOWN;
+  }
+
+  private static double median(List<BusyLane> lanes, ToDoubleFunction<BusyLane> figure) {
+    return Quantiles.median().computeInPlace(lanes.stream().mapToDouble(figure).toArray());
+  }
+
+  private void relieve(Plan plan, Rules rules, BusyLane lane, Cause cause) {
+    Machine machine = lane.seat().machine;
+    if (cause != Cause.HOT && machine.isStarved() && plan.areMostOthersStarved(machine)) {
+      // Idle nodes cannot show that they would wait for the same cores.
+      return;
+    }
+    long percent = Math.round(100 * lane.busy());
+    Unloading unloading = new Unloading(plan, rules, lane);
+    if (cause == Cause.SLOWED ? unloading.byHandover() : unloading.byAnyMeans()) {
+      lasted.keySet().removeIf(overload -> overload.lane().equals(lane.name()));
+      LOG.info(
+          "Relieving {} ({}): a lane is {}% busy with {} requests a second, stretched {} times",
+          lane.seat().node.getName(),
+          cause,
+          percent,
+          Math.round(lane.requests()),
+          Math.round(10 * lane.stretch()) / 10.0);
+    }
   }
 
   private static void freeDisk(Plan plan, Seat from) {

@@ -26,7 +26,7 @@ final class Remedies {
     return handOver(
         hasRoom,
         Comparator.<Seat, Boolean>comparing(seat -> seat.machine.isStarved())
-            .thenComparingDouble(seat -> seat.lanes.busy(group)));
+            .thenComparingDouble(seat -> seat.strain(seat.lanes.busy(group))));
   }
 
   boolean handOver(Predicate<Seat> hasRoom, Comparator<Seat> bestFirst) {
@@ -51,13 +51,20 @@ final class Remedies {
     return to != null;
   }
 
-  /** Within its copyset if it can, or else to the best other set all of whose nodes have room. */
+  /** Within its copyset if it can, or else to the best other set with a node that has room. */
   boolean move(Predicate<Seat> hasRoom, Comparator<Copyset> bestFirst, String reason) {
     return moveWithinCopyset(hasRoom, true, reason)
         || plan.copysets().stream()
             .filter(set -> !set.equals(plan.home(group)) && set.canTake(group.bytes()))
-            .filter(set -> set.seats.stream().allMatch(hasRoom))
+            .filter(set -> set.seats.stream().allMatch(this::canFollow))
             .sorted(bestFirst)
-            .anyMatch(set -> plan.rehome(group, set, true, reason));
+            .anyMatch(
+                set ->
+                    plan.rehome(group, set.seats.stream().filter(hasRoom).toList(), true, reason));
+  }
+
+  private boolean canFollow(Seat seat) {
+    return !seat.machine.isStarved()
+        && seat.lanes.busy(group) + from.lanes.following(group) < Relief.OVERLOADED;
   }
 }

@@ -23,6 +23,9 @@ public final class Seat {
   /** Beyond this share of its disk, a node is given nothing that another could take. */
   private static final double DISK_CROWDED = 0.7;
 
+  /** With five nodes to a machine, a neighbour's busy lane then counts a third of the own. */
+  private static final double MACHINE_WEIGHT = 2.5;
+
   public final NodeRow node;
 
   /** It answers, and means to stay. */
@@ -32,7 +35,7 @@ public final class Seat {
   final boolean working;
 
   /** It is working, has been there for a while and is not slow, so it may be given more. */
-  final boolean ready;
+  boolean ready;
 
   final List<Census.Group> groups = new ArrayList<>();
   final LaneLoads lanes;
@@ -64,8 +67,8 @@ public final class Seat {
     available = report != null && !said.getDraining() && !node.getRetiring() && !node.getAbsent();
     working = available && !said.getWarming();
     ready = working && !returning && !node.getSlow();
-    machine.add(said);
     lanes = new LaneLoads(said, census.groupsOn(node));
+    machine.add(said, lanes);
     double held = said.getReplicasList().stream().mapToDouble(ReplicaReport::getBytes).sum();
     diskBytes = Math.max(1, held + said.getDiskUse().getFreeBytes());
   }
@@ -91,6 +94,11 @@ public final class Seat {
   /** The share of a lane's time that leading it would take, if that lane had a core to itself. */
   double costOfLeading(Census.Group group) {
     return lanes.leading(group) / machine.stretch();
+  }
+
+  /** Work goes where this is lowest: to an idle lane, and of those to one on an idle machine. */
+  double strain(double laneBusy) {
+    return laneBusy + MACHINE_WEIGHT * machine.load();
   }
 
   double diskShare() {

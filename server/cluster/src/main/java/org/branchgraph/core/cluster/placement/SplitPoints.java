@@ -2,6 +2,8 @@ package org.branchgraph.core.cluster.placement;
 
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.LongStream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 
@@ -11,20 +13,40 @@ import org.branchgraph.core.graph.Keys;
  */
 public final class SplitPoints {
   private static final double SMALLEST_SHARE = 0.2;
+
+  /** Of the commits. A busy branch sheds even so few neighbours before it is divided itself. */
+  private static final double SMALLEST_NEIGHBOURS = 0.08;
+
   private static final int SAMPLES_MIN = 32;
 
   private SplitPoints() {}
 
   public static long byLoad(Shard shard, long[] samples) {
-    long[] within =
-        Arrays.stream(samples).filter(at -> at >= shard.getFrom() && at < shard.getTo()).toArray();
-    return within.length < SAMPLES_MIN
+    return countBelow(shard, samples, shard.getTo()) < SAMPLES_MIN
         ? 0
-        : bySize(shard, (from, to) -> Arrays.stream(within).filter(at -> at < to).count());
+        : cut(shard, (from, to) -> countBelow(shard, samples, to), SMALLEST_NEIGHBOURS);
+  }
+
+  /** The share of the shard's samples that lie at the position or above. */
+  public static float shareAbove(Shard shard, long[] samples, long position) {
+    float all = Math.max(1, countBelow(shard, samples, shard.getTo()));
+    return 1 - countBelow(shard, samples, position) / all;
+  }
+
+  private static long countBelow(Shard shard, long[] samples, long position) {
+    return Arrays.stream(samples).filter(at -> at >= shard.getFrom() && at < position).count();
+  }
+
+  static boolean isBetweenBranches(long position) {
+    return position == Keys.firstPosition(Keys.layerAt(position));
   }
 
   /** The measure gives the weight of the positions from the shard's first up to another. */
   public static long bySize(Shard shard, LongBinaryOperator measure) {
+    return cut(shard, measure, SMALLEST_SHARE);
+  }
+
+  private static long cut(Shard shard, LongBinaryOperator measure, double smallestBranches) {
     long from = shard.getFrom();
     double total = measure.applyAsLong(from, shard.getTo());
     long median = from;
@@ -36,17 +58,20 @@ public final class SplitPoints {
         above = middle;
       }
     }
-    int layer = Keys.layerAt(median);
-    long[] cuts = {Keys.firstPosition(layer), Keys.firstPosition(layer + 1), median, median + 1};
-    for (long cut : cuts) {
-      if (cut > from && cut < shard.getTo()) {
-        double share = measure.applyAsLong(from, cut) / total;
-        if (share >= SMALLEST_SHARE && share <= 1 - SMALLEST_SHARE) {
-          return cut;
-        }
-      }
-    }
-    return 0;
+    LongToDoubleFunction smallerPart =
+        cut ->
+            cut > from && cut < shard.getTo()
+                ? (total - Math.abs(total - 2.0 * measure.applyAsLong(from, cut))) / (2 * total)
+                : 0;
+    long start = Keys.firstPosition(Keys.layerAt(median));
+    long end = Keys.firstPosition(Keys.layerAt(median) + 1);
+    long between = smallerPart.applyAsDouble(start) >= smallerPart.applyAsDouble(end) ? start : end;
+    return smallerPart.applyAsDouble(between) >= smallestBranches
+        ? between
+        : LongStream.of(median, median + 1)
+            .filter(cut -> smallerPart.applyAsDouble(cut) >= SMALLEST_SHARE)
+            .findFirst()
+            .orElse(0);
   }
 
   /** The middle of the range, without regard to what it holds. */

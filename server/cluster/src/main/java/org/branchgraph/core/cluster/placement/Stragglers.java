@@ -8,18 +8,25 @@ import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 
 /**
- * Marks the nodes whose messages keep taking much longer than their peers', and takes their
- * leaderships away. A majority does without a slow follower, but every request waits for its
- * leader.
+ * Marks the nodes whose messages keep taking much longer than their peers', or are often lost, and
+ * takes their leaderships away. A majority does without a slow follower, but every request waits
+ * for its leader.
  */
 final class Stragglers {
   /** With this much more, a node cannot answer a strong transaction in time. */
   private static final long LATE_MILLIS = 30;
 
+  /** A strong transaction has so many packets that one in a hundred then loses two. */
+  private static final double RESENT_SHARE = 0.02;
+
   /** Where all machines are short of processors, some node is always that much behind. */
   private static final int TIMES_USUAL = 5;
 
   private static final long SLOW_AFTER_MILLIS = 2500;
+
+  /** The next steward has yet to begin its own watch. */
+  private static final long SUSPECTED_AFTER_MILLIS = 1500;
+
   private static final long RECOVERED_AFTER_MILLIS = 15_000;
 
   private static final String EVERYONE = "";
@@ -36,12 +43,20 @@ final class Stragglers {
   void plan(Census census, Plan plan) {
     changed.beginRound();
     suspectSelf(census, plan);
+    double[] resent =
+        plan.working().stream()
+            .mapToDouble(seat -> reportOf(census, seat).getResentShare())
+            .sorted()
+            .toArray();
     for (Seat seat : plan.working()) {
       String node = seat.node.getAddress();
       boolean slow = seat.node.getSlow();
       NodeReport report = reportOf(census, seat);
       long usual = report.getTravelMillis() - report.getLateMillis();
-      boolean late = report.getLateMillis() > Math.max(LATE_MILLIS, TIMES_USUAL * usual);
+      boolean late =
+          report.getLateMillis() > Math.max(LATE_MILLIS, TIMES_USUAL * usual)
+              || report.getResentShare()
+                  > Math.max(RESENT_SHARE, TIMES_USUAL * resent[resent.length / 2]);
       if (late != slow
           && changed.extend(node) >= (slow ? RECOVERED_AFTER_MILLIS : SLOW_AFTER_MILLIS)
           && !seat.rowChanged) {
@@ -68,7 +83,7 @@ final class Stragglers {
     if (travel.isPresent()) {
       travelMillisMin = Math.min(travelMillisMin, travel.getAsLong());
       if (travel.getAsLong() - travelMillisMin > LATE_MILLIS
-          && changed.extend(EVERYONE) >= SLOW_AFTER_MILLIS) {
+          && changed.extend(EVERYONE) >= SUSPECTED_AFTER_MILLIS) {
         travelMillisMin = Long.MAX_VALUE;
         handOver(plan, self, catalog);
       }

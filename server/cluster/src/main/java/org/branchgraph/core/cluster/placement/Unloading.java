@@ -1,0 +1,194 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.branchgraph.core.cluster.Rules;
+import org.branchgraph.core.cluster.status.Census;
+
+/**
+ * Finds the cheapest way to take work off one overloaded lane. Work goes only where the receiver
+ * stays clearly less busy than the giver was, and never to a {@link Machine} that is short of
+ * cores.
+ *
+ * <p>Say a lane leads 48 forks, of which one makes half of the commits. The others are split off
+ * and handed to a follower, and the busy fork keeps its warm lane. It is divided only if that is
+ * not enough, since a branch on several shards commits in two rounds.
+ */
+final class Unloading {
+  /** A shard with more of its lane's time would only overload the next lane if it went whole. */
+  private static final double DOMINANT = 0.6;
+
+  /** The receiver must stay below this share of what the giver carries, or they might swap back. */
+  private static final double RECEIVER_BELOW = 0.85;
+
+  /** Three copies take half a minute, and until they are done the lane has more work, not less. */
+  private static final double WORTH_A_COPY = 0.9;
+
+  /** A smaller share of a lane is not worth the trouble. */
+  private static final double SHARE_MIN = 0.05;
+
+  /** Of {@code split_load}. A lane's time for reads and sessions would not leave with the shard. */
+  private static final double COPIED_COMMITS_MIN = 0.1;
+
+  private final Plan plan;
+  private final Rules rules;
+  private final BusyLane lane;
+  private final Seat from;
+
+  /** A machine that leads no more commits a second counts as leading none. */
+  private final double little;
+
+  /** While there is such a machine, no other is filled beyond the mean of those that lead. */
+  private final double forkCommitsMax;
+
+  /** Those that it leads, and that may be changed now. */
+  private final List<Census.Group> shards;
+
+  Unloading(Plan plan, Rules rules, BusyLane lane) {
+    this.plan = plan;
+    this.rules = rules;
+    this.lane = lane;
+    from = lane.seat();
+    double[] led =
+        plan.working().stream()
+            .filter(seat -> seat.ready)
+            .map(seat -> seat.machine)
+            .distinct()
+            .mapToDouble(Machine::forkCommits)
+            .toArray();
+    little = SHARE_MIN * from.machine.forkCommits();
+    forkCommitsMax =
+        Arrays.stream(led).allMatch(commits -> commits > little)
+            ? Double.POSITIVE_INFINITY
+            : Arrays.stream(led).filter(commits -> commits > little).average().orElse(0);
+    shards =
+        lane.shards().stream()
+            .filter(group -> plan.isFree(group) && group.hasMajority() && !plan.hasBacklog(group))
+            .filter(group -> from.isPreferredBy(group) && from.equals(plan.sender(group)))
+            .filter(group -> from.share(group) >= SHARE_MIN)
+            // What forks inherit is read from the same replica, whoever leads.
+            .filter(
+                group ->
+                    Ranges.holdsForks(group.row)
+                        || BusyLane.requestsOf(group) >= SHARE_MIN * lane.requests())
+            .toList();
+  }
+
+  /** Returns whether it has planned a change. */
+  boolean byAnyMeans() {
+    return Stream.<Predicate<Census.Group>>of(
+            group -> !isDominant(group) && handOver(group),
+            group -> isDominant(group) && cutsNoBranch(group) && splitWithinSet(group),
+            group -> !isDominant(group) && move(group),
+            this::splitWithinSet,
+            this::handOver,
+            this::move,
+            this::splitForCopy)
+        .anyMatch(remedy -> shards.stream().anyMatch(remedy));
+  }
+
+  /** For a machine that lacks cores, which a copy would cost more of. */
+  boolean byHandover() {
+    return shards.stream()
+        .anyMatch(
+            group ->
+                group.isPacked()
+                    && new Remedies(plan, from, group)
+                        .handOver(to -> fits(to, to.lanes.busy(group), from.costOfLeading(group))));
+  }
+
+  private boolean isDominant(Census.Group group) {
+    return from.share(group) > DOMINANT * lane.busy();
+  }
+
+  private static boolean cutsNoBranch(Census.Group group) {
+    return SplitPoints.isBetweenBranches(group.leading().getLoadSplit());
+  }
+
+  /** A shard that overloads its next leader too is itself the cause, and is not handed round. */
+  private boolean handOver(Census.Group group) {
+    return !plan.hasJustMoved(group)
+        && new Remedies(plan, from, group).handOver(hasRoomFor(from.costOfLeading(group), group));
+  }
+
+  private boolean move(Census.Group group) {
+    return lane.busy() > (isDominant(group) ? WORTH_A_COPY : Relief.OVERLOADED)
+        && group.isWhole()
+        && !plan.isRepairing()
+        && group.commitsPerSecond() > COPIED_COMMITS_MIN * rules.getSplitLoad()
+        && LaneLoads.isWorthCopying(group, from.share(group))
+        && new Remedies(plan, from, group)
+            .move(
+                hasRoomFor(from.share(group) / lane.stretch(), group),
+                Comparator.comparingDouble(set -> set.strain(group)),
+                "its node is overloaded");
+  }
+
+  private boolean splitWithinSet(Census.Group group) {
+    return split(group, seat -> hasRoomForPart(seat, group));
+  }
+
+  /** So that a part can then be copied to another set. */
+  private boolean splitForCopy(Census.Group group) {
+    return lane.busy() > WORTH_A_COPY
+        && isDominant(group)
+        && plan.working().stream().anyMatch(seat -> hasRoomForPart(seat, group))
+        && split(
+            group,
+            seat ->
+                seat.equals(from)
+                    || !(seat.machine.isStarved()
+                        || wouldCrowd(seat, group.commitsPerSecond() / 2)));
+  }
+
+  /** A part that is much the larger keeps its warm node. */
+  private boolean split(Census.Group group, Predicate<Seat> takesPart) {
+    Optional<Seat> to =
+        plan.successors(group)
+            .filter(seat -> canSplit(group) && takesPart.test(seat))
+            .min(Comparator.comparingDouble(seat -> seat.strain(seat.lanes.mean())));
+    boolean upperStays = group.leading().getLoadAboveSplit() > DOMINANT;
+    long position = group.leading().getLoadSplit();
+    to.ifPresent(
+        seat ->
+            plan.split(
+                group,
+                position,
+                upperStays ? seat : from,
+                upperStays ? from : seat,
+                "it is too busy for one lane"));
+    return to.isPresent();
+  }
+
+  private boolean canSplit(Census.Group group) {
+    return group.leading().getLoadSplit() != 0
+        && BusyLane.requestsOf(group) > rules.getSplitLoad()
+        // Only further nodes make up for the second round.
+        && (cutsNoBranch(group) || plan.working().size() > rules.getReplicas());
+  }
+
+  private boolean hasRoomForPart(Seat seat, Census.Group group) {
+    double above = group.leading().getLoadAboveSplit();
+    double part = Math.min(above, 1 - above);
+    return fits(seat, seat.lanes.least(), part * from.costOfLeading(group))
+        && !wouldCrowd(seat, part * group.commitsPerSecond());
+  }
+
+  private Predicate<Seat> hasRoomFor(double cost, Census.Group group) {
+    return to -> fits(to, to.lanes.busy(group), cost) && !wouldCrowd(to, group.commitsPerSecond());
+  }
+
+  private boolean wouldCrowd(Seat to, double commits) {
+    double led = to.machine.forkCommits();
+    return !to.machine.equals(from.machine) && led > little && led + commits > forkCommitsMax;
+  }
+
+  private boolean fits(Seat to, double busy, double cost) {
+    return !to.machine.isStarved()
+        && busy + cost * to.machine.stretch() < RECEIVER_BELOW * lane.busy();
+  }
+}
