@@ -22,6 +22,7 @@
 | [lost-history-replaces-mirror](lost-history-replaces-mirror.md) | A source that went back in time replaced mirrors unasked, by files or through a reused name |
 | [main-restored-twice](main-restored-twice.md) | A later whole backup of main split main from its forks in a restore |
 | [manifest-readable-by-all](manifest-readable-by-all.md) | A backup's manifest was readable by everyone |
+| [merge-during-backup](merge-during-backup.md) | A merge during a backup's planning broke the chain |
 | [mirror-read-before-its-check](mirror-read-before-its-check.md) | A partner that was put back served a mirror that lacked records |
 | [old-command-restores-new-backup](old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
 | [old-pin-outlives-writers-syncs](old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |

@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.HexFormat;
 import java.util.List;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.LostCommits;
@@ -22,7 +23,21 @@ public final class BackupLog {
     BackupContents contents = catalog.get(TABLE, key(stamp));
     return contents == null || LostCommits.mayBeIn(catalog, stamp)
         ? BackupContents.getDefaultInstance()
-        : contents;
+        : withoutLaterSnapshots(catalog, contents, stamp);
+  }
+
+  /** Release 0.3.2 could put them into a backup, and no restore would build on them. */
+  private static BackupContents withoutLaterSnapshots(
+      CatalogView catalog, BackupContents contents, long stamp) {
+    BackupContents.Builder sound = BackupContents.newBuilder();
+    for (BackupContents.Chain chain : contents.getChainsList()) {
+      if (chain.getStopsList().stream().allMatch(stop -> stop <= stamp)
+          || (catalog.branch(chain.getBranch().getId()) instanceof Branch branch
+              && branch.getMirror())) {
+        sound.addChains(chain);
+      }
+    }
+    return sound.build();
   }
 
   /** The backup that this one goes on from stays too, for others that may do the same. */

@@ -164,7 +164,10 @@ public final class ManifestWriter {
 
   private boolean isAfterGoal(Layer layer) {
     Manifest.Entry.Builder known = entries.get(layer.id());
-    return known != null && known.getStamp() != 0 && layer.stamp() > known.getStamp();
+    // A fork that was made during the planning is no goal, and is bound by the stamp all the same.
+    return known != null && known.getStamp() != 0
+        ? layer.stamp() > known.getStamp()
+        : layer.stamp() > stamp && !Snapshots.branch(catalog, layer.id()).getMirror();
   }
 
   /** Returns the branch in whose layer the snapshot lies. */
