@@ -10,7 +10,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>branchgraph-image</artifactId>
-  <description>Compact copies of the links that forks inherit, for walks.</description>
+  <description>Compact copies of what forks inherit, in the memory of a few nodes.</description>
 
   <dependencies>
     <dependency>

@@ -86,6 +86,11 @@ public final class BranchReader {
     return reader.bodyBytes(reader.below(catalog.view(), opened), id, span);
   }
 
+  /** See {@link ViewReader#inheritedOwned}. */
+  public InheritedRead inheritedOwned(Span range, int limit, Deadline deadline) {
+    return reader.inheritedOwned(reader.below(catalog.view(), opened), range, limit, deadline);
+  }
+
   public boolean hasShardsAtMost(int most) {
     return catalog.view().firstShardsOf(id(), most + 1).size() <= most;
   }

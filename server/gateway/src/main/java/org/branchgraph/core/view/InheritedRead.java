@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read of the layers below a branch. It asks them for what the cache lacks: for a few entities
- * by point reads, all in one round, and otherwise by scans.
+ * by point reads, all in one round, and otherwise by scans, of an image if there is one.
  */
 public final class InheritedRead {
   /** In a larger read, such as an import's checks, the rest of each entity is unlikely to help. */
@@ -45,6 +45,9 @@ public final class InheritedRead {
     void missed(Layer layer);
 
     Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit);
+
+    /** As {@link LayerImages#scan}, or null if no image has these. */
+    @Nullable Promise<List<Page>> fromImage(Layer layer, List<Span> spans, int limit);
 
     /** Whether the caller has, or can at once draw, the memory to hold so much in all. */
     boolean tryCover(long weight);
@@ -78,6 +81,9 @@ public final class InheritedRead {
 
   /** Says whether the point reads have given all pages. Null if none were made. */
   private @Nullable Promise<Boolean> points;
+
+  /** An image's pages of the last layer, for which the scans wait. */
+  private @Nullable Promise<List<Page>> imaged;
 
   private final Queue<Asked> asked = new ArrayDeque<>(0);
 
@@ -131,7 +137,12 @@ public final class InheritedRead {
 
     if (listPoints() instanceof List<Point> listed) {
       points = readPoints(listed);
-    } else {
+    } else if (!missingInLast.isEmpty()) {
+      imaged =
+          source.fromImage(
+              layers.get(last), missingInLast.stream().map(index -> spans[index]).toList(), limit);
+    }
+    if (points == null && imaged == null) {
       startScans();
     }
     if (cache != null
@@ -200,6 +211,22 @@ public final class InheritedRead {
     return true;
   }
 
+  private void foldImaged(List<Page> found) {
+    int last = layers.size() - 1;
+    List<Integer> left = new ArrayList<>(0);
+    for (int i = 0; i < found.size(); i++) {
+      int index = missingInLast.get(i);
+      if (found.get(i).isUnread(spans[index])) {
+        left.add(index);
+      } else {
+        pages[index] = found.get(i);
+        repliedBytes += pages[index].bytes();
+        remember(last, index, layers.get(last).stamp(), layers.get(last).stamp());
+      }
+    }
+    missingInLast = left;
+  }
+
   private void startScans() {
     Iterator<ScanQueue.Scan> scans =
         new AbstractIterator<>() {
@@ -253,6 +280,11 @@ public final class InheritedRead {
   public List<Page> await() {
     if (points != null && !points.await()) {
       points = null;
+      startScans();
+    }
+    if (imaged != null) {
+      foldImaged(imaged.await());
+      imaged = null;
       startScans();
     }
     while (replies != null && replies.hasNext()) {

@@ -13,7 +13,6 @@ import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -60,7 +59,7 @@ final class PointReader {
 
   Promise<PointAnswer> read(
       Layer layer, Span span, boolean liveOnly, int limit, Deadline deadline) {
-    boolean isImaged = liveOnly && layer.pinned() && span.parts() < 1 << Part.IN.code();
+    boolean isImaged = liveOnly && LayerImages.mayHave(layer) && LayerImages.isOwnedPoint(span);
     // This lane's own replica is dearer than a share in a call, but spares a lone client the wait.
     return images != null
             && isImaged

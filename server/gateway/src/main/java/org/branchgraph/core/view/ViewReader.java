@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * also be empty and yet not the last; of the spans read together, at least the first moves on.
  */
 public final class ViewReader {
+  private static final int IMAGE_ROOM_PER_SPAN = 4 << 10;
+  private static final int IMAGE_ROOM_MAX = 1 << 20;
+
   private final LayerReader layers;
   private final InheritedCache cache;
   private final SpareReader spare;
@@ -176,23 +179,35 @@ public final class ViewReader {
   /** Starts reading a view's inherited layers. */
   public InheritedRead inherited(
       List<Layer> below, List<Span> spans, int limit, boolean content, Deadline deadline) {
+    return inherited(below, spans, limit, new Replicas(below.size(), content, false, deadline));
+  }
+
+  /** As {@link #inherited}, for a range of which only bodies and outgoing links are needed. */
+  InheritedRead inheritedOwned(List<Layer> below, Span range, int limit, Deadline deadline) {
+    return inherited(
+        below, List.of(range), limit, new Replicas(below.size(), false, true, deadline));
+  }
+
+  private InheritedRead inherited(List<Layer> below, List<Span> spans, int limit, Replicas source) {
     Fiber.giveWayIfDue();
-    Replicas source = new Replicas(below.size(), content, deadline);
-    return deadline
+    return source
+        .deadline
         .account()
         .fetch(
-            () -> new InheritedRead(below, spans, limit, content ? null : cache, source),
+            () -> new InheritedRead(below, spans, limit, source.content ? null : cache, source),
             InheritedRead::cachedWeight,
-            deadline);
+            source.deadline);
   }
 
   /** The way to the replicas, for one read. */
   private final class Replicas implements InheritedRead.Source {
     private final int depth;
     private final boolean content;
+    private final boolean ownedRange;
     private final Deadline deadline;
 
-    Replicas(int depth, boolean content, Deadline deadline) {
+    Replicas(int depth, boolean content, boolean ownedRange, Deadline deadline) {
+      this.ownedRange = ownedRange;
       this.depth = depth;
       this.content = content;
       this.deadline = deadline;
@@ -211,6 +226,25 @@ public final class ViewReader {
     @Override
     public Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit) {
       return points.read(layer, span, liveOnly, limit, deadline);
+    }
+
+    @Override
+    public @Nullable Promise<List<Page>> fromImage(Layer layer, List<Span> spans, int limit) {
+      if (images == null
+          || content
+          || !LayerImages.mayHave(layer)
+          || !images.canScan(layer, ownedRange)
+          || !(ownedRange || Iterables.all(spans, LayerImages::isOwnedPoint))) {
+        return null;
+      }
+      int room =
+          (int)
+              Math.min(
+                  IMAGE_ROOM_MAX,
+                  ownedRange ? IMAGE_ROOM_MAX : (long) IMAGE_ROOM_PER_SPAN * spans.size());
+      return deadline.account().tryCoverSpare((long) Pages.COPIES * room)
+          ? images.scan(layer, spans, limit, room, deadline)
+          : null;
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.PointAnswer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class InheritedReadTest {
@@ -50,6 +51,11 @@ class InheritedReadTest {
     @Override
     public Promise<PointAnswer> point(Layer layer, Span span, boolean liveOnly, int limit) {
       throw new AssertionError("the cache has all that there is");
+    }
+
+    @Override
+    public @Nullable Promise<List<Page>> fromImage(Layer layer, List<Span> spans, int limit) {
+      return null;
     }
 
     @Override

@@ -136,11 +136,13 @@ final class Directory {
     return reply;
   }
 
-  Promise<PartLists> walk(String holder, WalkPart request, Deadline deadline) {
+  /** A {@link #call} that counts as one remote read. */
+  <Q extends MessageLite, R extends MessageLite> Promise<R> read(
+      String holder, Method<Q, R> method, Q request, Deadline deadline) {
     if (isUsable(holder)) {
       router.countRead(holder);
     }
-    return call(holder, ImageCalls.WALK, request, deadline);
+    return call(holder, method, request, deadline);
   }
 
   /** For reads that gain from the image, but would not pay for another. */

@@ -1,12 +1,9 @@
 package org.branchgraph.core.image;
 
-import com.google.common.primitives.Shorts;
 import com.google.protobuf.BytesValue;
 import java.nio.ByteBuffer;
 import org.branchgraph.core.graph.CompactPage;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +22,6 @@ final class EntityCall {
   private static final int PAGE_BYTES_MAX = 16 << 10;
 
   private static final int NAME_BYTES = Long.BYTES + Integer.BYTES;
-  private static final int ID_AT = Short.BYTES + Keys.HASH_BYTES + Short.BYTES;
   private static final int USUAL_ANSWER_BYTES = 384;
   private static final int USUAL_READ_BYTES = 24;
   private static final int NO_ANSWER = -1;
@@ -72,18 +68,15 @@ final class EntityCall {
 
   private static void answer(EntityPart part, int window, byte[] bounds, Output reply) {
     Span span = Span.unpack(bounds);
-    int wrongFrom = part.wrongFrom(span.hash());
-    int idEnd = ID_AT + Shorts.fromBytes(bounds[ID_AT - 2], bounds[ID_AT - 1]);
-    Page owned =
-        window < wrongFrom
-            ? part.recordsOf(span.hash(), bounds, ID_AT, idEnd, PAGE_BYTES_MAX)
-            : null;
+    Page owned = part.point(span, window, PAGE_BYTES_MAX);
     if (owned == null) {
       reply.room(Integer.BYTES).putInt(NO_ANSWER);
     } else {
-      CompactPage page = CompactPage.of(Pages.within(owned, span), span);
+      CompactPage page = CompactPage.of(owned, span);
       ByteBuffer out = reply.room(Integer.BYTES + 1 + page.bytes());
-      page.copyTo(out.putInt(page.bytes()).put((byte) Math.min(WINDOW_MAX, wrongFrom - 1)));
+      page.copyTo(
+          out.putInt(page.bytes())
+              .put((byte) Math.min(WINDOW_MAX, part.wrongFrom(span.hash()) - 1)));
     }
   }
 

@@ -1,11 +1,17 @@
 package org.branchgraph.core.image;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +24,8 @@ public final class EntityPart extends HeldPart {
   /** The number after each chunk's last row. */
   private int[] ends = {};
 
+  private long[] omitted = {};
+
   EntityPart(ImageMemory memory) {
     super(memory);
   }
@@ -27,7 +35,13 @@ public final class EntityPart extends HeldPart {
     chunks = all.stream().map(RowChunk::new).toList();
     ends = new int[chunks.size()];
     Arrays.setAll(ends, i -> chunks.get(i).rows + firstOf(i));
-    chunks.forEach(chunk -> chunk.omittedHashes().forEach(hash -> mark(hash, 0)));
+    omitted =
+        chunks.stream()
+            .flatMapToInt(RowChunk::omittedHashes)
+            .distinct()
+            .mapToLong(Integer::toUnsignedLong)
+            .toArray();
+    LongStream.of(omitted).forEach(hash -> mark((int) hash, 0));
   }
 
   public int size() {
@@ -39,11 +53,7 @@ public final class EntityPart extends HeldPart {
    * read from the shards. Any other entity that has no row does not exist.
    */
   public long[] omittedHashes() {
-    return chunks.stream()
-        .flatMapToInt(RowChunk::omittedHashes)
-        .distinct()
-        .mapToLong(Integer::toUnsignedLong)
-        .toArray();
+    return omitted.clone();
   }
 
   /** It starts before the first entity. */
@@ -51,14 +61,54 @@ public final class EntityPart extends HeldPart {
     return new Cursor();
   }
 
-  /** What the entity with this hash and id owns. Null if that takes more than so many bytes. */
-  @Nullable Page recordsOf(long hash, byte[] id, int from, int to, int bytesMax) {
-    RowReader row = new RowReader(chunks.get(chunkOf(hash)));
-    if (!row.find(hash, id, from, to)) {
+  /** Null if it is wrong in this window, or its entity takes more than so many bytes. */
+  @Nullable Page point(Span span, int window, int bytesMax) {
+    RowReader row = new RowReader(chunks.get(chunkOf(span.hash())));
+    if (window >= wrongFrom(span.hash())) {
+      return null;
+    } else if (!row.find(span.getFrom())) {
       return Pages.EMPTY;
     }
     Page records = row.rowBytes() <= bytesMax ? row.records() : null;
-    return records != null && records.bytes() <= bytesMax ? records : null;
+    return records != null && records.bytes() <= bytesMax ? Pages.within(records, span) : null;
+  }
+
+  /**
+   * The first page of a span, in the first window. It ends before an omitted hash, and with the
+   * part.
+   */
+  Page range(Span span, int limit, int bytesMax) {
+    long knownBelow =
+        LongStream.of(omitted).filter(hash -> hash >= span.hash()).findFirst().orElse(hashesEnd());
+    if (knownBelow == span.hash()) {
+      return Pages.unread(span);
+    }
+    Span known = Spans.before(span, 0, knownBelow);
+    PageWriter page = new PageWriter();
+    for (Cursor entities = cursorBefore(span.hash()); entities.next(); ) {
+      Page records = entities.records();
+      ByteString first = PageCursor.of(records).key();
+      if (Spans.ORDER.compare(first, known.getTo()) >= 0) {
+        break;
+      }
+      Page wanted = Pages.within(records, known);
+      if (page.bytes() + wanted.bytes() > bytesMax || (limit > 0 && page.count() >= limit)) {
+        return page.count() == 0 ? Pages.unread(span) : page.build(first);
+      }
+      page.addAll(wanted);
+    }
+    return page.build(known.equals(span) ? ByteString.EMPTY : known.getTo());
+  }
+
+  private Cursor cursorBefore(long hash) {
+    int chunk = chunkOf(hash);
+    int first =
+        firstOf(chunk) + RowFormat.ROWS_PER_BLOCK * chunks.get(chunk).blocks().blockOf(hash);
+    Cursor cursor = cursor();
+    if (first > 0) {
+      cursor.moveTo(first - 1);
+    }
+    return cursor;
   }
 
   private int firstOf(int chunk) {

@@ -37,6 +37,7 @@ abstract class HeldPart {
   private long usedBytes;
   private boolean released;
   private long[] chunkStarts = {};
+  private long hashesEnd;
   private volatile boolean sealed;
   private volatile int lastWindow;
 
@@ -94,6 +95,7 @@ abstract class HeldPart {
       chain.addFirst(chunk);
     }
     arrived.clear();
+    hashesEnd = whole.getTo();
     chunkStarts = chain.stream().mapToLong(Stored::from).toArray();
     open(chain.stream().map(Stored::bytes).toList());
     sealed = true;
@@ -114,6 +116,10 @@ abstract class HeldPart {
   /** The first window in which it is wrong about the entities with this hash. */
   synchronized int wrongFrom(long hash) {
     return marks.getOrDefault((int) hash, NEVER);
+  }
+
+  long hashesEnd() {
+    return hashesEnd;
   }
 
   /** The index of the chunk that has the hash. */

@@ -17,9 +17,12 @@ import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
@@ -42,7 +45,7 @@ final class Holder {
     this.memory = memory;
   }
 
-  void serve(Rpc rpc, Catalog catalog, Replicas replicas) {
+  void serve(Rpc rpc, Catalog catalog, Replicas replicas, HeapBudget heap) {
     Lane lane = rpc.lane();
     hosted.add(new Hosted(lane, replicas));
     rpc.serveSteps(
@@ -50,6 +53,7 @@ final class Holder {
         (slot, walk) ->
             Promise.of(readable(walk.getName(), walk.getWindow(), LinkPart.class).walk(walk)));
     rpc.serveSteps(ImageCalls.READ, (slot, call) -> Promise.of(EntityCall.serve(call, this)));
+    rpc.serve(ImageCalls.SCAN, (slot, request) -> scan(request, lane, heap));
     serve(rpc, ImageCalls.PROBE, name -> part(name).requireServes(0));
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
       serve(rpc, ImageCalls.RESERVE, request -> reserve(request, lane, catalog));
@@ -83,6 +87,17 @@ final class Holder {
       throw NOT_FOUND.because("this node does not hold that part of the image");
     }
     return part;
+  }
+
+  private PartPages scan(ScanPart request, Lane lane, HeapBudget heap) {
+    EntityPart part = readable(request.getName(), request.getWindow(), EntityPart.class);
+    try (Account account = heap.openForExtras()) {
+      ScanPart paid =
+          account.tryCover((long) Pages.COPIES * request.getRoom())
+              ? request
+              : request.toBuilder().setRoom(0).build();
+      return lane.offload(() -> EntityScans.serve(part, paid)).await();
+    }
   }
 
   private void reserve(ReservePart request, Lane lane, Catalog catalog) {

@@ -20,6 +20,9 @@ public final class ImageCalls {
   public static final Method<BytesValue, BytesValue> READ =
       new Method<>("image.read", BytesValue.parser(), BytesValue.parser());
 
+  public static final Method<ScanPart, PartPages> SCAN =
+      new Method<>("image.scan", ScanPart.parser(), PartPages.parser());
+
   static final Method<ImageSubject, RosterMessage> ROSTER =
       new Method<>("image.roster", ImageSubject.parser(), RosterMessage.parser());
   static final Method<PartName, Empty> PROBE =

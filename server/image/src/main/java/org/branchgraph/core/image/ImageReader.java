@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
@@ -9,6 +10,8 @@ import java.util.function.Supplier;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -89,6 +92,33 @@ public final class ImageReader implements LayerImages {
     return readsOf(layer.id()) instanceof EntityReads reads
         ? reads.read(layer.stamp(), span, deadline, fromShards)
         : fromShards.get();
+  }
+
+  @Override
+  public boolean canScan(Layer layer, boolean range) {
+    int window =
+        readsOf(layer.id()) instanceof EntityReads reads
+            ? Directory.windowOf(reads.directory().layout(), layer.stamp())
+            : -1;
+    // In later windows, nearly every range has an entity that has changed.
+    return range ? window == 0 : window >= 0;
+  }
+
+  @Override
+  public Promise<List<Page>> scan(
+      Layer layer, List<Span> spans, int limit, int room, Deadline deadline) {
+    if (!(readsOf(layer.id()) instanceof EntityReads reads)
+        || reads.directory().layout().getHoldersCount() == 0) {
+      return Promise.of(Lists.transform(spans, Pages::unread));
+    }
+    Directory directory = reads.directory();
+
+    ScanPart.Builder shell =
+        ScanPart.newBuilder().setWindow(Directory.windowOf(directory.layout(), layer.stamp()));
+    Promise<List<Page>> pages =
+        EntityScans.start(directory, shell.setLimit(limit).setRoom(room).build(), spans, deadline);
+    directory.keepInUse(spans.size());
+    return pages;
   }
 
   @Override

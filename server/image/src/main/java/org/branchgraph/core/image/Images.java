@@ -35,7 +35,7 @@ public final class Images {
     gateway.transactions().walkWith(reader::linksFor);
     gateway.reader().useImages(reader);
     rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc, replicas, gateway.heap())::extract);
-    holder.serve(rpc, gateway.catalog(), replicas);
+    holder.serve(rpc, gateway.catalog(), replicas, gateway.heap());
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
       serveAsKeeper(gateway);
     }

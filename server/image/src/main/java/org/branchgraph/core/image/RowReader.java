@@ -1,9 +1,9 @@
 package org.branchgraph.core.image;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
-import java.util.Arrays;
 import org.branchgraph.api.Prop;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -49,15 +49,17 @@ final class RowReader {
     }
   }
 
-  /** Moves to the row of the entity with this hash and id, and says whether there is one. */
-  boolean find(long hash, byte[] id, int from, int to) {
+  /** Moves to the row of the entity that has this key, and says whether there is one. */
+  boolean find(ByteString anyKey) {
+    long hash = Keys.hash(anyKey);
+    Slice id = Slice.of(anyKey.substring(ID_AT, Keys.partOffset(anyKey)));
     int block = chunk.blocks().blockOf(hash);
     end = chunk.blocks().startOf(block);
     for (int limit = chunk.blocks().endOf(hash, block); end < limit && next(); ) {
       openForm();
       form.next();
       readId();
-      if (Arrays.equals(key.array(), ID_AT, key.size(), id, from, to)) {
+      if (id.matches(key.array(), ID_AT, key.size())) {
         return true;
       }
     }

@@ -196,7 +196,7 @@ final class Scout {
       request.addAhead(
           Math.clamp(Math.min(ahead, progress.levelsLeft() - stop.level), 0, ENTITIES_AHEAD_MAX));
     }
-    return directory.walk(layout.getHolders(part), request.build(), deadline);
+    return directory.read(layout.getHolders(part), ImageCalls.WALK, request.build(), deadline);
   }
 
   private void receive(List<Stop> asked, Promise<PartLists> reply) {

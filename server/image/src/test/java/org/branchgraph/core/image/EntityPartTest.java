@@ -1,6 +1,5 @@
 package org.branchgraph.core.image;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,10 +100,12 @@ class EntityPartTest {
                                 ByteString.EMPTY))));
     RowReader rows = new RowReader(new RowChunk(chunk.asReadOnlyByteBuffer()));
     for (String id : ids) {
-      byte[] bytes = id.getBytes(UTF_8);
-      long hash = Keys.hash(Keys.header(id));
-      assertThat(rows.find(hash, bytes, 1, bytes.length)).isFalse();
-      assertThat(rows.find(hash, bytes, 0, bytes.length)).isTrue();
+      ByteString key = Keys.header(id);
+      ByteString impostor =
+          key.substring(0, Keys.HASH_BYTES)
+              .concat(Keys.header(id.substring(1)).substring(Keys.HASH_BYTES));
+      assertThat(rows.find(impostor)).isFalse();
+      assertThat(rows.find(key)).isTrue();
     }
   }
 

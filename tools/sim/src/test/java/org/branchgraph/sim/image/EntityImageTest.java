@@ -15,8 +15,11 @@ import java.util.stream.Stream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Found;
+import org.branchgraph.api.FramePage;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.MoveRequest;
+import org.branchgraph.api.ReadFrame;
+import org.branchgraph.api.Request;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.graph.Limits;
@@ -161,6 +164,38 @@ class EntityImageTest {
           for (String id : List.of("survey", "series", "note", River.LAKE)) {
             assertThat(requireAsStored(fork.weak(), List.of(id)).get(id)).isNotNull();
           }
+        });
+  }
+
+  @Test
+  void inheritedFramesAreTheSameFromAnImage() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          river.main.write(river::changeEntities);
+          river.main.write(
+              tx -> tx.create("series", "Table", Map.of("rows", "x".repeat(300 << 10))));
+          SimBranch parent = river.main.fork("parent");
+          parent.write(river::changeEntities);
+          SimBranch fork = parent.fork("fork");
+          List<String> entities = inheritedIds(fork, false);
+          List<String> links = inheritedIds(fork, true);
+          assertThat(entities).hasSizeGreaterThan(River.REACHES).contains("series");
+          assertThat(links).hasSizeGreaterThan(2 * River.REACHES);
+          awaitImage(river, fork);
+          int[] scans = {0};
+          world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    scans[0] += Frames.calls(frame, ImageCalls.SCAN) ? 1 : 0;
+                    return 0;
+                  });
+
+          assertThat(inheritedIds(fork, false)).isEqualTo(entities);
+          assertThat(inheritedIds(fork, true)).isEqualTo(links);
+          assertThat(scans[0]).isPositive();
         });
   }
 
@@ -337,6 +372,10 @@ class EntityImageTest {
   }
 
   private static void requireAllAsStored(River river, SimTransaction tx) {
+    List<String> many =
+        Stream.concat(river.changedIds().stream(), River.ids().stream()).limit(1000).toList();
+    assertThat(tx.get(get(many, false)))
+        .isEqualTo(Lists.transform(tx.get(get(many, true)), EntityImageTest::withoutContent));
     requireAsStored(requireAsStored(tx, River.ids()), river.changedIds()).rollback();
   }
 
@@ -358,5 +397,19 @@ class EntityImageTest {
 
   private static Get get(List<String> ids, boolean content) {
     return Get.newBuilder().addAllIds(ids).setLinks(true).setContent(content).build();
+  }
+
+  private static List<String> inheritedIds(SimBranch fork, boolean links) {
+    SimTransaction tx = fork.weak();
+    ReadFrame.Builder read =
+        ReadFrame.newBuilder().setPart(ReadFrame.Part.INHERITED).setLinks(links);
+    List<String> ids = new ArrayList<>();
+    do {
+      FramePage page = tx.send(Request.newBuilder().setFrame(read)).getFrame();
+      page.getFramesList().forEach(frame -> ids.addAll(frame.getIdsList()));
+      read.setCursor(page.getCursor());
+    } while (!read.getCursor().isEmpty());
+    tx.rollback();
+    return ids;
   }
 }

@@ -3,7 +3,6 @@ package org.branchgraph.core.transaction.read;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -98,7 +97,7 @@ final class ScanAhead {
   }
 
   private InheritedRead start(Span span, int limit) {
-    return layers.inherited(List.of(span), limit, false, deadline);
+    return layers.inheritedOwned(span, limit, deadline);
   }
 
   /** A page of the first part of the rest, as a page of all of it. */
