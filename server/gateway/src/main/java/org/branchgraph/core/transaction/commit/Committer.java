@@ -17,6 +17,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -26,6 +27,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.CommitRequest;
+import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Stamped;
 import org.branchgraph.core.shard.route.Bundles;
@@ -54,6 +56,8 @@ public final class Committer {
   private static final int TRIES_PER_BARRIER = 5;
 
   private static final int TRIES_BEFORE_WIDE_BARRIER = 3;
+  private static final int SMALL_RECORDS_MAX = 64;
+  private static final int SMALL_BYTES_MAX = 64 << 10;
   private static final long PART_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
 
   private final Router router;
@@ -180,6 +184,11 @@ public final class Committer {
   }
 
   private long attempt(CatalogView map, CommitRequest whole, String user) {
+    Shard only = map.onlyShardOf(whole.getLayer());
+    if (only != null && !retried && isSmall(whole) && isLedHere(only.getId())) {
+      retried = true;
+      return sendHere(only.getId(), whole);
+    }
     List<Share> parts = split(map, whole);
     // One that waits for a leader must keep nobody else waiting.
     leadersOf(parts);
@@ -198,6 +207,33 @@ public final class Committer {
         : send.getAsLong();
   }
 
+  private static boolean isSmall(CommitRequest whole) {
+    return whole.getRecordCount() <= SMALL_RECORDS_MAX
+        && whole.getReadsCount() + whole.getOperationsCount() == 0
+        && whole.getSerializedSize() <= SMALL_BYTES_MAX;
+  }
+
+  private boolean isLedHere(int shard) {
+    return router.replicaHere(shard) instanceof Replica replica && replica.isLeader();
+  }
+
+  /** There is nothing to split, no leader to find, no window to pass and no room to book. */
+  private long sendHere(int shard, CommitRequest whole) {
+    deadline.account().cover(Weights.onReplica(whole), deadline);
+    requireTimeLeft();
+    Deadline patience = router.oneTry(deadline, unanswered, whole);
+    Promise<Stamped> reply = router.send(router.self(), shard, ShardCalls.COMMIT, whole, patience);
+    return reply.settle() == null
+        ? reply.await().getStamp()
+        : coordinate(List.of(new Share(shard, whole)), List.of(reply));
+  }
+
+  private void requireTimeLeft() {
+    if (deadline.passed()) {
+      throw UNAVAILABLE.because("the commit could not be sent in time; try again");
+    }
+  }
+
   private String[] leadersOf(List<Share> parts) {
     if (parts.size() > 1) {
       parts.forEach(part -> router.lastLeaderOf(part.shard()));
@@ -212,9 +248,7 @@ public final class Committer {
   private long send(List<Share> parts) {
     // Send nothing until every shard has a leader, so that a minority's refusal is certain.
     String[] leaders = leadersOf(parts);
-    if (deadline.passed()) {
-      throw UNAVAILABLE.because("the commit could not be sent in time; try again");
-    }
+    requireTimeLeft();
     List<Bundles.Call<CommitRequest>> calls = new ArrayList<>(leaders.length);
     for (int i = 0; i < leaders.length; i++) {
       calls.add(new Bundles.Call<>(leaders[i], parts.get(i).shard(), parts.get(i).request()));
@@ -225,6 +259,10 @@ public final class Committer {
     if (leaders.length == 1 && replies.getFirst().settle() == null) {
       return replies.getFirst().await().getStamp();
     }
+    return coordinate(parts, replies);
+  }
+
+  private long coordinate(List<Share> parts, List<Promise<Stamped>> replies) {
     Attempt attempt = Attempt.of(parts.getFirst().request());
     return coordinator.during(attempt, () -> conclude(attempt, parts, replies));
   }

@@ -13,12 +13,19 @@ import org.branchgraph.core.runtime.Pace;
  * client has asked for meanwhile.
  */
 final class ReplyBursts {
+  private static final long FRESH_NANOS = Pace.BEAT_MILLIS * 1_000_000 / 2;
+
   private final Lane lane;
   private Burst next = new Burst();
   private int commits;
 
   ReplyBursts(Lane lane) {
     this.lane = lane;
+  }
+
+  /** A read that has waited already must not wait again, or the slowest would get slower. */
+  static boolean isFresh(long ageNanos) {
+    return ageNanos < FRESH_NANOS;
   }
 
   void commitBegan() {

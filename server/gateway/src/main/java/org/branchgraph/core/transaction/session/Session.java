@@ -259,7 +259,9 @@ public final class Session {
       admission.endRequest();
       if (failure != null) {
         send(ReplyDraft.of(request.getId(), referrals.explain(failure)));
-      } else if (request.getLast() && request.hasGet()) {
+      } else if (request.getLast()
+          && request.hasGet()
+          && ReplyBursts.isFresh(lane.nanos() - beganNanos)) {
         sendWithBurst(reply);
       } else {
         send(reply);

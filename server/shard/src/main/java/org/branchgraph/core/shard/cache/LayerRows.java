@@ -151,11 +151,15 @@ final class LayerRows {
     }
   }
 
+  boolean lacks(long position, Side side) {
+    return (filter.partsAt(position) & side.parts()) == 0;
+  }
+
   /** The present version of one record, if memory has its row. */
   Rows.@Nullable Present peek(byte[] stored) {
     long position = Longs.fromByteArray(stored);
     Side side = Side.of(stored);
-    if ((filter.partsAt(position) & side.parts()) == 0) {
+    if (lacks(position, side)) {
       return Rows.Present.NOTHING;
     }
     Object row = cached(position, side, false);

@@ -105,6 +105,11 @@ public final class Rows {
     return present;
   }
 
+  /** True only if the store has no header, prop or content at the position. */
+  public boolean lacksState(long position) {
+    return of(Keys.layerAt(position)).lacks(position, Side.STATE);
+  }
+
   /** See {@link RecentPast#at}. */
   public @Nullable Version at(int layer, ByteString key, long stamp) {
     return past.at(of(layer), key, stamp);

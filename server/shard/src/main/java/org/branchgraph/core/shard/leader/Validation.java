@@ -169,13 +169,21 @@ final class Validation implements AutoCloseable {
 
   /** The header and the props are one row, so their size costs no further look-up. */
   private Presence lookUp(Check check) {
-    if (!check.hasRoom()) {
+    if (!mayScan && isUnwritten(check)) {
+      return new Presence(check.getInherited(), 0);
+    } else if (!check.hasRoom()) {
       return new Presence(exists(check), 0);
     }
     Page body = present(Spans.upTo(check.getKey(), Part.PROP));
     // Tombstones are told apart only where they may tip the balance.
     Page counted = body.bytes() > roomLeft(check) ? Pages.retain(body, PageCursor::isLive) : body;
     return new Presence(exists(check, body), body.isLast() ? counted.bytes() : Long.MAX_VALUE);
+  }
+
+  /** True for most entities of a fork, and told without building a span. */
+  private boolean isUnwritten(Check check) {
+    return replica.state.stages.committed(layer).isEmpty()
+        && replica.rows.lacksState(Keys.position(layer, check.getKey()));
   }
 
   private long roomLeft(Check check) {

@@ -94,6 +94,10 @@ public final class Router {
     return remoteReads.getOpaque();
   }
 
+  public String self() {
+    return rpc.self();
+  }
+
   public Lane lane() {
     return lane;
   }
