@@ -79,12 +79,26 @@ A killed node delayed the slowest edit by 1.1 to 1.6 s. A successor waits out it
 Each fork logs such another entry on every shard of `main`. Now a shard that has had commands within 1.5 s keeps the near ceiling. In `SuccessorTest` the first commit comes within 300 ms of the election,
 where it took 1,175. The successor of an idle shard still waits.
 
+## Three times the capacity
+
+Under half of the capacity committed, and the steward handed leaders round. [Relief](relief.md) ended the second. The first had three causes:
+
+| Cause | Change | Commits a second on cold nodes, whose capacity is 154 |
+| --- | --- | --- |
+| The simulated node paid a task for each request that it received, where a real one reads all that a socket has | On a `Machine`, requests gather until the lane reads them | |
+| The queue stood at half of the timeout, so what was served had little time left | Once requests run out of time in it, it is cut to a second | 50 when saturated, with both |
+| Reading and refusing for 45 sessions made the lane lag by itself, so it began only four transactions in a round | It begins one for each session that waits | 265 |
+
+The test now passes, but it is kinder than it looks. It takes the capacity from the cost at half load, and full batches cost a third of that, so its warm nodes serve nearly all that is offered.
+
+The three windows had three rules for their sizes. That of `AddWindows` now serves all. Shards are still asked for their lag, since a commit's own answer is also late for a lock or a slow disk.
+
+## A frozen machine
+
+Its successors are elected after 0.55 to 0.87 s, but the Java client waited a second before it gave up what it had sent. Resolving and repeating that behind the backlog took until 1.55 to 1.67 s.
+It now waits 0.8 s, about as long as the Python client.
+
 ## What does not hold
 
-- **Three times the capacity.** Under half of the capacity commits, and the steward keeps handing leaders round, since a machine with one busy lane is only now and then called starved.
-  The simulated client lacks the Java client's own refusals, so this is harsher than `bench`.
-- **A machine that sends 60 ms late** is marginal. It still set the p99 after 10 s on two seeds of four, and on none after unrelated changes.
-- **A frozen machine** is marginal too. It delayed the slowest edit by 1.7 to 2 s, and by under 1.5 s after unrelated changes. A client waits a second before it gives up on what it has sent.
-- **A lane that was nearly full before a burst** stays split afterwards, and a commit then cost 14% more.
-- **Larger simulations.** The load has no ramp, and the hottest forks need splits. On 120 nodes the p99 was 0.7 to 1.7 s before any fault. With a third of one machine's packets both versions then failed,
+- **Larger simulations**, before the changes in [Relief](relief.md). The load has no ramp, and the hottest forks need splits. On 120 nodes the p99 was 0.7 to 1.7 s before any fault. With a third of one machine's packets both versions then failed,
   and the new one refused more from 10 s in: 1,865 operations against 1, in one run each. On 600 nodes the new code committed 17,600 to 18,600 of 20,520 a second for 25 s, with a p99 of 20 s or more.

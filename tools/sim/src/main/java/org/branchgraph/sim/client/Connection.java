@@ -15,6 +15,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.jspecify.annotations.Nullable;
 
 /** One session stream. Partitions do not touch it; it ends with the node, or when told to. */
 final class Connection {
@@ -26,6 +27,11 @@ final class Connection {
   private final Promise<Frontend.Stream> stream = new Promise<>();
   private final Map<Long, Promise<Reply>> waiting = new LinkedHashMap<>();
 
+  private final boolean onMachine;
+
+  /** Where tasks cost time, one takes all that has gathered, as one read of a socket does. */
+  private Requests.@Nullable Builder unread;
+
   private long lastId;
   private long now;
   private long lastHeard;
@@ -36,6 +42,7 @@ final class Connection {
   Connection(Lane lane, Server.Door door, String token, boolean patient) {
     this.lane = lane;
     this.patient = patient;
+    onMachine = door.process().host().machine() != null;
     Frontend frontend = door.frontend();
     nodeLane = frontend.lane();
     Consumer<Failure> ended = unused -> lane.execute(this::close);
@@ -105,8 +112,16 @@ final class Connection {
   private void transmit(Requests requests) {
     long reckoned =
         now == 0 ? 0 : lastHeard + (lane.nanos() - heardNanos) / 1_000_000 * Stamps.MILLISECOND;
-    if (open) {
-      onNode(end -> end.receive(requests.toBuilder().setNow(reckoned).build(), () -> {}));
+    if (unread != null) {
+      unread.addAllRequests(requests.getRequestsList());
+    } else if (open) {
+      Requests.Builder batch = requests.toBuilder().setNow(reckoned);
+      unread = onMachine && batch.getRequestsCount() > 0 ? batch : null;
+      onNode(
+          end -> {
+            unread = null;
+            end.receive(batch.build(), () -> {});
+          });
     }
   }
 

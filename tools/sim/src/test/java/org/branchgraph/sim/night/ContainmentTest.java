@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.api.ShardStatus;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.night.Operation.Kind;
 import org.branchgraph.sim.world.Machine;
@@ -143,9 +142,6 @@ class ContainmentTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "under half of the capacity commits",
-      failsWith = "commits during the overload")
   void thriceTheCapacityIsOfferedToColdNodes() {
     Night.play(
         title,

@@ -46,11 +46,11 @@ public final class AddWindows {
     try {
       enter(positions, applicant, entered);
       long stamp = attempt.getAsLong();
-      entered.forEach(Entity::widen);
+      entered.forEach(entity -> entity.limit.note(1, false));
       return stamp;
     } catch (Failure failure) {
       if (failure.kind() == Failure.Kind.LOCKED) {
-        entered.forEach(Entity::narrow);
+        entered.forEach(entity -> entity.limit.note(1, true));
       }
       throw failure;
     } finally {
@@ -86,23 +86,15 @@ public final class AddWindows {
   /** Other lanes want their share too. The smaller a window, the faster it grows in proportion. */
   private final class Entity {
     private final long position;
-    private final Window window = new Window(SIZE_MAX);
-    private double size = SIZE_MAX;
+    private final Limit limit = new Limit(SIZE_MIN, SIZE_MAX, SIZE_MAX);
+    private final Window window = new Window(limit);
 
     Entity(long position) {
       this.position = position;
     }
 
-    void widen() {
-      size = Math.min(SIZE_MAX, size + 1 / Math.sqrt(size));
-    }
-
-    void narrow() {
-      size = Math.max(SIZE_MIN, size - 0.5);
-    }
-
     void leave() {
-      window.free(1, (int) size);
+      window.free(1);
       if (window.taken() == 0) {
         entities.remove(position);
       }

@@ -66,7 +66,8 @@ public final class ShardWindows {
 
   private final class Flow {
     private final int shard;
-    private final Window window = new Window(SIZE_AT_FIRST);
+    private final Limit limit = new Limit(SIZE_MIN, SIZE_AT_FIRST, SIZE_MAX);
+    private final Window window = new Window(limit);
     private boolean asking;
     private long answeredNanos;
 
@@ -90,13 +91,13 @@ public final class ShardWindows {
 
     /** A leader that is silent must not hold up its clients' work on other shards. */
     boolean holdsBack(long client) {
-      return window.size() < SIZE_AT_FIRST
+      return limit.size() < SIZE_AT_FIRST
           && window.waitingOf(client) >= WAITING_MAX
           && lane.nanos() - answeredNanos < SILENCE_NANOS;
     }
 
     private boolean isHalfFull() {
-      return 2 * window.taken() >= window.size();
+      return 2 * window.taken() >= limit.size();
     }
 
     private void keepAsking() {
@@ -105,14 +106,18 @@ public final class ShardWindows {
         try {
           // The yield lets those that have just got their places go first.
           long ownLag = lane.lagMillis();
-          long askedNanos = lane.nanos();
           long lag = Math.max(ownLag, leadersLag());
           answeredNanos = lane.nanos();
-          window.free(places, nextSize(lag, (answeredNanos - askedNanos) / 1_000_000));
+          if (lag > StartQueue.LAG_MILLIS_MAX) {
+            limit.note(limit.size(), true);
+          } else if (2 * lag < StartQueue.LAG_MILLIS_MAX
+              && (window.isFull() || limit.size() < SIZE_AT_FIRST)) {
+            limit.note(places, false);
+          }
         } catch (Failure failure) {
           window.turnAway(WRONG_REPLICA.because(failure.getMessage()));
-          window.free(places, SIZE_AT_FIRST);
         }
+        window.free(places);
       }
       asking = false;
       busy.remove(this);
@@ -123,19 +128,6 @@ public final class ShardWindows {
       return router
           .leaderCall(shard, ShardCalls.LEADER_STATUS, request, lane.deadline(ASK_MILLIS))
           .getLagMillis();
-    }
-
-    /** Commits go on costing after they are taken up, so a quick growth would overshoot. */
-    private int nextSize(long lagMillis, long roundTripMillis) {
-      int size = window.size();
-      if (lagMillis > StartQueue.LAG_MILLIS_MAX) {
-        return Math.max(SIZE_MIN, size / 2);
-      }
-      boolean wanted = window.isFull() || size < SIZE_AT_FIRST;
-      int step = Math.clamp((roundTripMillis - StartQueue.LAG_MILLIS_MAX) / 2, 1, size);
-      return wanted && 2 * lagMillis < StartQueue.LAG_MILLIS_MAX
-          ? Math.min(SIZE_MAX, size + step)
-          : size;
     }
   }
 }

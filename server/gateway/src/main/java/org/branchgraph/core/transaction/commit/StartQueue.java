@@ -25,6 +25,14 @@ public final class StartQueue {
   private static final int STARTS_PER_ROUND_MAX = 64;
   private static final long PAUSE_MILLIS = 5;
 
+  /**
+   * Once requests run out of time here, the queue is no burst. A long one then serves no more than
+   * a short one, and outlasts the overload.
+   */
+  private static final long WAIT_MILLIS_WHEN_SHEDDING = 1000;
+
+  private static final long FOREVER = 1L << 32;
+
   public interface Starter {
     /**
      * It is told how long the request took to reach the node, and how long it has waited here.
@@ -43,8 +51,10 @@ public final class StartQueue {
   private final ShardWindows shardWindows;
   private final AddWindows addWindows;
   private final Turns<Line> turns = new Turns<>();
-  private int startsPerRound = STARTS_PER_ROUND_MAX;
-  private int startsLeft = startsPerRound;
+  private final Limit startsPerRound =
+      new Limit(STARTS_PER_ROUND_MIN, STARTS_PER_ROUND_MAX, STARTS_PER_ROUND_MAX);
+  private int startsLeft = startsPerRound.size();
+  private long sheddingUntilNanos = Long.MIN_VALUE;
 
   /** Lines that wait for their clients' commits to get on. */
   private final Set<Line> paused = new HashSet<>();
@@ -74,12 +84,10 @@ public final class StartQueue {
   }
 
   private void nextRound(long lagMillis) {
-    startsPerRound =
-        Math.clamp(
-            lagMillis > LAG_MILLIS_MAX ? startsPerRound / 2 : startsPerRound * 5L / 4,
-            STARTS_PER_ROUND_MIN,
-            STARTS_PER_ROUND_MAX);
-    startsLeft = startsPerRound;
+    startsPerRound.note(startsPerRound.size(), lagMillis > LAG_MILLIS_MAX);
+    // With many sessions, reading and refusing alone make the lane lag, and would take all its
+    // time.
+    startsLeft = Math.clamp(turns.size(), startsPerRound.size(), STARTS_PER_ROUND_MAX);
     startWaiting();
   }
 
@@ -153,8 +161,14 @@ public final class StartQueue {
         turns.add(user, this);
       }
       long waitedMillis = (lane.nanos() - next.sinceNanos()) / 1_000_000;
-      if (starter.start(next.request(), next.travelledMillis(), waitedMillis)) {
+      boolean shed =
+          next.request().hasBegin()
+              && waitedMillis > WAIT_MILLIS_WHEN_SHEDDING
+              && lane.nanos() < sheddingUntilNanos;
+      if (starter.start(next.request(), next.travelledMillis(), shed ? FOREVER : waitedMillis)) {
         countStart();
+      } else if (waitedMillis > WAIT_MILLIS_WHEN_SHEDDING) {
+        sheddingUntilNanos = lane.nanos() + WAIT_MILLIS_WHEN_SHEDDING * 1_000_000;
       }
       next.afterwards().run();
     }

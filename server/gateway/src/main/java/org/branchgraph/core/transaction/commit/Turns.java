@@ -14,6 +14,10 @@ final class Turns<T> {
     byUser.computeIfAbsent(user, unused -> new ArrayDeque<>()).add(waiter);
   }
 
+  int size() {
+    return byUser.values().stream().mapToInt(Queue::size).sum();
+  }
+
   boolean isEmpty() {
     return byUser.isEmpty();
   }

@@ -25,12 +25,12 @@ final class Window {
 
   private final Map<Long, Client> waiting = new LinkedHashMap<>();
   private final Turns<Client> turns = new Turns<>();
-  private int size;
+  private final Limit limit;
   private int taken;
   private int entering;
 
-  Window(int size) {
-    this.size = size;
+  Window(Limit limit) {
+    this.limit = limit;
   }
 
   /**
@@ -53,7 +53,7 @@ final class Window {
   }
 
   private Promise<Boolean> apply(Applicant applicant) {
-    if (taken < size) {
+    if (!isFull() && waiting.isEmpty()) {
       taken++;
       return Promise.of(true);
     }
@@ -77,23 +77,17 @@ final class Window {
     return own == null ? 0 : own.places().size();
   }
 
-  int size() {
-    return size;
-  }
-
   int taken() {
     return taken;
   }
 
   boolean isFull() {
-    return taken >= size;
+    return taken >= limit.size();
   }
 
-  /** Frees so many places, and from now on has the given number in all. */
-  void free(int places, int newSize) {
+  void free(int places) {
     taken -= places;
-    size = newSize;
-    while (taken < size && !waiting.isEmpty()) {
+    while (!isFull() && !waiting.isEmpty()) {
       Client next = turns.next();
       Promise<Boolean> place = next.places().remove();
       if (next.places().isEmpty()) {

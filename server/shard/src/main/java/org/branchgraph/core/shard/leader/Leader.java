@@ -240,6 +240,10 @@ public final class Leader {
                 result.fail(failure);
               }
             });
+    if (request.getParticipantsCount() > 0 && request.getReadsCount() > 0) {
+      // It is as slow as the slowest of its shards, and keeps writers waiting on all of them.
+      proposer.hurry();
+    }
     return result;
   }
 
