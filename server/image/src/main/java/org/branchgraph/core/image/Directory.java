@@ -201,6 +201,7 @@ final class Directory {
             .setServed(served)
             .setMissed(missed)
             .setStamp(missedAt.stamp())
+            .setLead(missedAt.lead())
             .setCalls(calls)
             .setOutside(outside)
             .setOutsideStamps(

@@ -74,11 +74,11 @@ final class EntityReads {
     }
     Call call = new Call(layout, part);
     open[part] = call;
-    lane.execute(call);
+    lane.atEndOfTurn(call);
     return call;
   }
 
-  /** Takes reads until the lane has run the tasks that were waiting when it was made. */
+  /** Takes reads until the end of the lane's turn. */
   private final class Call implements Runnable {
     private final ImageLayout layout;
     private final String holder;

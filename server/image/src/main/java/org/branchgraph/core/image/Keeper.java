@@ -23,6 +23,9 @@ final class Keeper {
   /** Copying so many entities costs about as much as asking a shard for one. */
   private static final int ENTITIES_PER_MISS = 32;
 
+  /** Within a period. Forks that are gone after a few edits do not pay for a window. */
+  private static final int MISSES_TO_WIDEN_MIN = 2048;
+
   private static final int MISSES_PER_SHARD_TO_WIDEN = 32;
 
   /** A window in which over one entity in so many differs is not worth having. */
@@ -80,7 +83,9 @@ final class Keeper {
   /** What the calls of the last period needed. */
   private int partsForLoad = 1;
 
-  private boolean failedReview;
+  /** The stamp of an image that is to replace the standing one, or 0. */
+  private long rebuildAt;
+
   private boolean working;
   private int failures;
   private Deadline rested;
@@ -125,7 +130,7 @@ final class Keeper {
     long lacking = demand.getMissed() + (image == null ? demand.getServed() : 0);
     served += demand.getServed();
     missed += lacking;
-    missedAt.add(demand.getStamp(), lacking);
+    missedAt.add(demand.getStamp(), image == null ? lacking : demand.getLead());
     missedSinceWhole = image == null || image.missingParts() == 0 ? 0 : missedSinceWhole + lacking;
     calls += demand.getCalls();
     outside += demand.getOutside();
@@ -136,11 +141,12 @@ final class Keeper {
     boolean awaited = demand.getAwaited();
     if (standing == null
         ? awaited || (isBuildEarned() && tooSmallUntil.passed())
-        : failedReview || demand.getOutdated() == standing.shape().getImage()) {
-      long stamp = awaited ? demand.getStamp() : missedAt.stamp();
+        : rebuildAt != 0 || demand.getOutdated() == standing.shape().getImage()) {
+      long stamp = awaited ? demand.getStamp() : standing == null ? missedAt.stamp() : rebuildAt;
       if (isKept(stamp)) {
         return () -> build(stamp, awaited);
       }
+      rebuildAt = 0;
       missedAt.clear();
     }
     if (standing == null) {
@@ -151,22 +157,24 @@ final class Keeper {
       if (failures < REPAIRS_BEFORE_REBUILD && isKept(standing.shape().getStamp())) {
         return () -> repair(standing, awaited);
       }
-      failedReview = true;
+      rebuildAt = demand.getStamp();
     }
     return wideningFor(demand, standing);
   }
 
   private @Nullable Runnable wideningFor(ImageDemand demand, KeptImage standing) {
     StampWindow wanted = demand.getOutsideStamps();
+    // Earlier stamps go first, since later ones keep coming.
     long target =
-        wanted.getUntil() > standing.widest().getUntil() && reach.contains(wanted.getUntil())
-            ? wanted.getUntil()
-            : wanted.getFrom();
+        wanted.getFrom() < standing.widest().getFrom() && reach.contains(wanted.getFrom())
+            ? wanted.getFrom()
+            : wanted.getUntil();
     boolean isDue =
         demand.getOutside() > 0
             && Directory.windowOf(standing.shape(), target) < 0
             && reach.contains(target)
             && standing.shape().getWindowsCount() < WINDOWS_MAX
+            && outside >= MISSES_TO_WIDEN_MIN
             && outside >= (long) MISSES_PER_SHARD_TO_WIDEN * base.shards().size()
             && isKept(target)
             && standing.keptStamp().isPresent();
@@ -283,7 +291,7 @@ final class Keeper {
     discard();
     image = built;
     reach = Range.all();
-    failedReview = false;
+    rebuildAt = 0;
     beginPeriod();
     lane.start(() -> watch(built));
   }
@@ -303,18 +311,17 @@ final class Keeper {
 
   private void review(KeptImage built) {
     partsForLoad = (int) Math.ceilDiv(calls, REVIEW_SECONDS * CALLS_PER_SECOND_PER_PART);
-    boolean isOutdated = missed > served && missedAt.stamp() != built.shape().getStamp();
-    failedReview =
-        (isOutdated && isBuildEarned())
-            || (base.subject.getKind() == ImageKind.ENTITIES
-                && Math.min(partsForLoad, Placement.nodes(base.catalog()).count() / 2)
-                    > 2 * built.parts());
-    long unpaid = isOutdated ? missed : 0;
-    long wanted = isOutdated ? missedAt.stamp() : built.shape().getStamp();
-    long weight = failedReview ? missed + served : 0;
+    // No other stamp would do better for forks that are spread over the windows.
+    boolean isOutdated =
+        isBuildEarned()
+            && Math.max(outside, missedAt.lead()) > served
+            && missedAt.stamp() != built.shape().getStamp();
+    boolean isOverrun =
+        base.subject.getKind() == ImageKind.ENTITIES
+            && Math.min(partsForLoad, Placement.nodes(base.catalog()).count() / 2)
+                > 2 * built.parts();
+    rebuildAt = isOutdated ? missedAt.stamp() : isOverrun ? built.keptStamp().orElse(0) : 0;
     beginPeriod();
-    missed = unpaid;
-    missedAt.add(wanted, weight);
   }
 
   private void beginPeriod() {

@@ -17,6 +17,10 @@ final class Majority {
     return stamp;
   }
 
+  long lead() {
+    return lead;
+  }
+
   void clear() {
     lead = 0;
   }

@@ -26,6 +26,8 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.image.ImageCalls;
 import org.branchgraph.core.image.ImageCounts;
 import org.branchgraph.core.image.ImageLayout;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -196,6 +198,27 @@ class EntityImageTest {
           assertThat(inheritedIds(fork, false)).isEqualTo(entities);
           assertThat(inheritedIds(fork, true)).isEqualTo(links);
           assertThat(scans[0]).isPositive();
+        });
+  }
+
+  @Test
+  void forksMadeOneByOneShareOneImageAlsoWhileNewOnesKeepComing() {
+    Seeds.run(
+        1,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch early = river.main.fork("early");
+          river.main.write(river::changeEntities);
+          awaitImage(river, river.main.fork("imaged"));
+
+          for (int i = 0; i < 8; i++) {
+            SimBranch newest = river.main.fork("new" + i);
+            Promise<Done> read = world.start(() -> servedShare(river, newest));
+            servedShare(river, early);
+            read.await();
+            world.sleep(2000);
+          }
+          assertThat(servedShare(river, early)).isGreaterThan(0.9);
         });
   }
 
