@@ -3,10 +3,12 @@
 import datetime
 import json
 import math
+import os
 import signal
 import socket
 import ssl
 import struct
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -67,6 +69,21 @@ def value(session: neo4j.Session | neo4j.Transaction, text: Any, **parameters: A
 
 def flow(branch: Branch) -> Any:
     return next(iter(branch.query("MATCH (r:Reach) RETURN r.flow")))[0]
+
+
+@pytest.mark.skipif("NODE_PATH" not in os.environ, reason="./test installs the driver with npm")
+def test_the_javascript_driver(cluster: Cluster, branch: Branch, tmp_path: Path) -> None:
+    host, port = address(cluster)
+    authority = tmp_path / "ca.pem"
+    authority.write_text(config(cluster).get("ca") or "")
+    url = f"{'neo4j+s' if tls(cluster) else 'neo4j'}://{host}:{port}"
+    printed = subprocess.check_output(
+        ["node", Path(__file__).with_name("bolt_driver.cjs")],
+        input=json.dumps({"url": url, "token": config(cluster)["token"], "database": branch.name}),
+        env={**os.environ, "NODE_EXTRA_CA_CERTS": str(authority)},
+        text=True,
+    )
+    assert printed == "passed\n"
 
 
 def test_a_token_signs_in_as_bearer_or_password(cluster: Cluster, driver: neo4j.Driver) -> None:

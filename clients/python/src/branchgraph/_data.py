@@ -61,6 +61,12 @@ def decode(data: Iterator[Datum]) -> Any:
     """Takes the data of one value."""
     datum = next(data)
     kind = datum.WhichOneof("kind")
+    if kind == "text":
+        return datum.text
+    if kind == "real":
+        return datum.real
+    if kind == "integer":
+        return datum.integer
     if kind == "list":
         return [decode(data) for _ in range(datum.list)]
     if kind == "map":

@@ -10,6 +10,8 @@
  *   <li>{@code run} makes an operator of each step. Operators pass batches of rows, which hold the
  *       values of {@code value}, and call what {@code function} defines.
  *   <li>{@code graph} reads through the transaction, and keeps the query's writes apart from it.
+ *   <li>{@code push} spares it large scans and walks, by running them on a {@code table} where the
+ *       entities are.
  * </ol>
  *
  * <p>This package serves requests: it decodes parameters, cuts a result into pages, and hands the

@@ -7,7 +7,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.TreeMultiset;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -83,7 +82,6 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
               "WITH DISTINCT n WHERE <TEST> RETURN <TOTAL>"));
 
   private static final Pattern SYMBOL = Pattern.compile("<([A-Z]+)>");
-  private static final MathContext DIGITS = new MathContext(12);
 
   void askOfAScan() {
     String type = world.pick(List.of("Reach", "Reach", "Lake", ""));
@@ -135,12 +133,12 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
     }
   }
 
-  /** A group of 1 and 1.0 may go by either, and a sum's last digits may depend on its order. */
+  /** A group of 1 and 1.0 may go by either. */
   private static String canonical(Object value) {
     return switch (value) {
       case List<?> list -> Lists.transform(list, Questions::canonical).toString();
       case Double real when Double.isFinite(real) ->
-          new BigDecimal(real).round(DIGITS).stripTrailingZeros().toPlainString();
+          new BigDecimal(real).stripTrailingZeros().toPlainString();
       case String text -> "'" + text + "'";
       default -> value.toString();
     };

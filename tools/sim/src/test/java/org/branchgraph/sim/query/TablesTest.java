@@ -90,6 +90,17 @@ class TablesTest {
   }
 
   @Test
+  void aNameThatHasLeftItsScopeIsNotTakenForTheWalksEnd() {
+    play(
+        1,
+        scene ->
+            assertSum(
+                scene.main,
+                "MATCH ({`~id`: 'r0'})<-[*0..]-(r) WITH 1 AS one WITH one WHERE EXISTS { (r)<--() } RETURN sum(one)",
+                REACHES));
+  }
+
+  @Test
   void scansHaveAnImageBuiltAndOutlastItsHolder() {
     play(
         3,

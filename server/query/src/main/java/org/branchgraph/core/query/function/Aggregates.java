@@ -106,11 +106,11 @@ public final class Aggregates {
 
     @Override
     public void add(List<Object> arguments, Memory memory, Meter meter) {
-      addOne();
+      count++;
     }
 
-    public void addOne() {
-      count++;
+    public void addRows(int more) {
+      count += more;
     }
 
     @Override

@@ -32,6 +32,9 @@ final class PushdownPlanner {
   private Step.@Nullable Aggregate totals;
   private boolean countsOnce;
 
+  /** Once the node is not, a subquery may give its name to another. */
+  private boolean inScope = true;
+
   PushdownPlanner(String node, @Nullable String type, Plan rest) {
     this.node = node;
     this.rest = rest;
@@ -61,8 +64,12 @@ final class PushdownPlanner {
   /** Says whether the next step may be taken too. */
   private boolean take(Step step) {
     switch (step) {
-      case Step.Filter it -> Conditions.conjuncts(it.condition()).forEach(this::require);
-      case Step.Keep it -> definitions.keySet().retainAll(it.variables());
+      case Step.Filter it when inScope || isKnown(it.condition()) ->
+          Conditions.conjuncts(it.condition()).forEach(this::require);
+      case Step.Keep it -> {
+        definitions.keySet().retainAll(it.variables());
+        inScope &= it.variables().contains(node);
+      }
       case Step.Compute it when !rebinds(it) -> it.items().forEach(this::define);
       case Step.Distinct it when it.keys().equals(List.of(subject)) -> countsOnce = true;
       default -> {

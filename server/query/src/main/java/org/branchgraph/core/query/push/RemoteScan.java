@@ -75,7 +75,7 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
     }
     ahead.clear();
     if (baseRows >= IMAGE_ROWS_MIN) {
-      sites.wantImage(shell);
+      sites.wantImage(shell, baseRows);
     }
     return endOfData();
   }

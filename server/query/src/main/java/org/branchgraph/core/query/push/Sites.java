@@ -32,8 +32,10 @@ public final class Sites {
   private static final int NOTES_MAX = 1024;
   private static final long TYPE_KEPT_MILLIS = 60_000;
 
-  /** An image with fewer parts is scanned in so many pieces, by as many workers. */
-  private static final int PIECES_MIN = 4;
+  /** A part of an image is scanned in pieces of about this size, by up to so many workers. */
+  private static final int PIECE_ROWS = 1 << 17;
+
+  private static final int PIECES_MAX = 4;
 
   private static final long IMAGE_WAIT_MILLIS = 60_000;
   private static final long IMAGE_PAUSE_MILLIS = 5000;
@@ -81,6 +83,10 @@ public final class Sites {
   private final Supplier<ImageReader> images;
   private final SequencedMap<BranchType, Deadline> commonUntil = new LinkedHashMap<>();
   private final SequencedMap<LayerState, Tally> walks = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** How many entities the last scan of each farthest layer met. */
+  private final SequencedMap<Integer, Long> sizes = new LinkedHashMap<>();
+
   private final Set<Integer> imagesWanted = new HashSet<>();
   private Deadline holdersAvoided;
 
@@ -135,7 +141,8 @@ public final class Sites {
   }
 
   /** Has an image built for the next such request, or keeps the one that there is. Never waits. */
-  void wantImage(FragmentRequest request) {
+  void wantImage(FragmentRequest request, long entities) {
+    withRoom(sizes).put(request.getView().getLayersList().getLast().getId(), entities);
     if (imagedBranch(request) instanceof Branch base && imagesWanted.add(base.getId())) {
       Lane lane = router.lane();
       lane.start(() -> awaitImage(request, lane.deadline(IMAGE_WAIT_MILLIS)))
@@ -153,10 +160,11 @@ public final class Sites {
   /** The holders of an image if there is one, and else the shards. */
   List<Site> forScan(FragmentRequest request) {
     if (!(imagedBranch(request) instanceof Branch base
+        && sizes.get(base.getId()) instanceof Long entities
         && images.get().entities(base) instanceof ImageLayout layout)) {
       return shardsOf(request.getView(), HashRange.ALL);
     }
-    int perPart = Math.ceilDiv(PIECES_MIN, layout.getHoldersCount());
+    int perPart = Math.clamp(entities / layout.getHoldersCount() / PIECE_ROWS, 1, PIECES_MAX);
     int pieces = perPart * layout.getHoldersCount();
     return IntStream.range(0, pieces)
         .mapToObj(i -> holder(layout, i / perPart, HashRange.ofPart(i, pieces), 1 + i % perPart))

@@ -57,7 +57,10 @@ final class TableScan {
       return FragmentService.DECLINED;
     }
     return FragmentReply.newBuilder()
-        .setBaseRows(source.table().view.getLayersCount() == 1 ? source.table().rows.size() : 0)
+        .setBaseRows(
+            source.table().view.getLayersCount() == 1
+                ? base.row - base.table.firstFrom(request.getFrom())
+                : 0)
         .addFindings(FragmentCodec.encode(findings, job.meter))
         .setNext(next)
         .setTableFrom(next < held.to() ? held.from() : held.to())

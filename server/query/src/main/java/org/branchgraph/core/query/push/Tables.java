@@ -16,6 +16,8 @@ import org.branchgraph.core.query.table.Patch;
 import org.branchgraph.core.query.table.TableWriter;
 import org.branchgraph.core.query.table.Wiring;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,22 +145,28 @@ final class Tables {
     TableWriter writer = new TableWriter(props);
     long to = range.to();
     try (Account memory = need.deadline().account().forRequest()) {
+      Promise<Done> writing = Promise.of(Done.DONE);
       for (Span rest = range.span(); rest != null; ) {
+        Page page = scanner.firstPage(view, rest, need);
+        rest = ViewScanner.restAfter(rest, page, Part.CONDEMNED);
+        writing.await();
+        memory.cover(2 * writer.bytes() + page.bytes(), need.deadline());
         if (need.whole() && writer.bytes() > cache.entryBytesMax()) {
           throw cache.infeasible(key);
-        } else if (!need.whole()
-            && (writer.size() >= ROWS_MAX
-                || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE)) {
+        } else if (!need.whole() && rest != null && isFull(writer)) {
           to = rest.hash() + 1;
           rest = rest.endingAt(Spans.hashes(0, to).getTo());
         }
-        Page page = scanner.firstPage(view, rest, need);
-        write(writer, List.of(page), memory, need);
-        rest = ViewScanner.restAfter(rest, page, Part.CONDEMNED);
+        writing = workers.start(() -> writer.add(page));
       }
+      writing.await();
       scanner.requireRetained(view);
       return new KeptTable(view, new HashRange(range.from(), to), workers.compute(writer::build));
     }
+  }
+
+  private boolean isFull(TableWriter writer) {
+    return writer.size() >= ROWS_MAX || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE;
   }
 
   private void write(TableWriter writer, List<Page> pages, Account memory, Need need) {

@@ -19,6 +19,9 @@ import org.branchgraph.core.runtime.Invariants;
 final class ValueCodec {
   private static final List<Kind> KINDS = List.of(Kind.values());
 
+  /** Memory is paid for in such steps. */
+  private static final int STEP_BYTES = 4096;
+
   private ValueCodec() {}
 
   static ByteString encode(Object value, Meter meter) {
@@ -36,11 +39,12 @@ final class ValueCodec {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal")
   private static void write(Object value, CodedOutputStream output, Meter meter)
       throws IOException {
-    int before = output.getTotalBytesWritten();
-    output.writeUInt32NoTag(KINDS.indexOf(Kind.of(value)));
-    Iterable<?> parts = List.of();
+    int before = output.getTotalBytesWritten() / STEP_BYTES;
+    output.writeUInt32NoTag(Kind.of(value).ordinal());
+    List<?> parts = List.of();
     switch (value) {
       case Boolean flag -> output.writeBoolNoTag(flag);
       case Long integer -> output.writeSInt64NoTag(integer);
@@ -58,9 +62,12 @@ final class ValueCodec {
       }
       default -> Invariants.check(value == Null.NULL, "only plain data is sent");
     }
-    meter.allocate(output.getTotalBytesWritten() - before);
-    for (Object part : parts) {
-      write(part, output, meter);
+    if (output.getTotalBytesWritten() / STEP_BYTES > before) {
+      meter.allocate(output.getTotalBytesWritten() - (long) before * STEP_BYTES);
+    }
+    meter.tick(1);
+    for (int i = 0; i < parts.size(); i++) {
+      write(parts.get(i), output, meter);
     }
   }
 

@@ -14,6 +14,8 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.query.table.Topology;
 import org.branchgraph.core.query.table.Wiring;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
 /** Finds or makes the links of a view, for a table that has all of its entities. */
@@ -104,15 +106,18 @@ final class Wirings {
     cache.requireFeasible(key);
     Topology.Writer writer = new Topology.Writer(table.rows);
     try (Account memory = need.deadline().account().forRequest()) {
+      Promise<Done> writing = Promise.of(Done.DONE);
       for (Span rest = table.range.span(); rest != null; ) {
         Page page = scanner.firstPage(table.view, rest, need);
-        workers.run(() -> writer.add(page));
+        writing.await();
         if (writer.bytes() > 2 * cache.entryBytesMax()) {
           throw cache.infeasible(key);
         }
         memory.cover(writer.bytes(), need.deadline());
         rest = ViewScanner.restAfter(rest, page, Part.OUT);
+        writing = workers.start(() -> writer.add(page));
       }
+      writing.await();
       scanner.requireRetained(table.view);
       Topology made =
           workers

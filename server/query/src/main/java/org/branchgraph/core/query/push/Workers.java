@@ -64,6 +64,11 @@ final class Workers {
         });
   }
 
+  /** So that the caller can read its next page meanwhile. */
+  Promise<Done> start(Runnable work) {
+    return lane.start(() -> run(work));
+  }
+
   private boolean isBusy() {
     long passed = lane.nanos() - sampledNanos;
     if (passed > SAMPLE_NANOS) {

@@ -2,6 +2,7 @@ package org.branchgraph.core.query.run;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,11 +33,15 @@ final class Harvest {
     default boolean wants(int block) {
       return true;
     }
+
+    /** Passes on what it has kept back. */
+    default void flush() {}
   }
 
   private final Meter meter;
   private final List<Object[]> kept = new ArrayList<>();
   private final Function<TableRows, Sink> sinks;
+  private final List<Sink> opened = new ArrayList<>();
   private Supplier<List<Object[]>> result = () -> kept;
   private Supplier<List<List<?>>> states = List::of;
 
@@ -46,10 +51,14 @@ final class Harvest {
         (keys, calls) ->
             new Groups(new Groups.Formulas(keys, calls, context, layout), meter.memory(), meter);
     switch (ending) {
-      case Fragment.Each _ -> sinks = this::keeping;
+      case Fragment.Each _ -> sinks = table -> rowByRow(row -> keep(table, row));
       case Fragment.Top top -> {
-        Ranking ranking = ranking(top, context, layout);
-        sinks = table -> ranking(table, ranking, top.keys().getFirst());
+        long wanted =
+            LongMath.saturatedAdd(
+                Ordering.count(context.compile(top.skip(), Layout.EMPTY), "SKIP"),
+                Ordering.count(context.compile(top.limit(), Layout.EMPTY), "LIMIT"));
+        Ranking ranking = ranking(top, wanted, context, layout);
+        sinks = table -> ranking(table, ranking, top.keys().getFirst(), wanted);
         result = () -> Lists.transform(ranking.finish(), Ranking.Entry::row);
       }
       case Fragment.Firsts(List<Expr> keys) -> {
@@ -65,10 +74,12 @@ final class Harvest {
   }
 
   Sink sinkFor(TableRows table) {
-    return sinks.apply(table);
+    opened.add(sinks.apply(table));
+    return opened.getLast();
   }
 
   List<Object[]> rows() {
+    opened.forEach(Sink::flush);
     return result.get();
   }
 
@@ -76,10 +87,10 @@ final class Harvest {
     return states.get();
   }
 
-  private Sink keeping(TableRows table) {
+  private static Sink rowByRow(IntConsumer taker) {
     return (rows, count) -> {
       for (int i = 0; i < count; i++) {
-        keep(table, rows[i]);
+        taker.accept(rows[i]);
       }
     };
   }
@@ -90,48 +101,36 @@ final class Harvest {
   }
 
   /** Ties go by hash, as they do after an ordinary scan. */
-  private static Ranking ranking(Fragment.Top top, Context context, Layout layout) {
+  private static Ranking ranking(Fragment.Top top, long wanted, Context context, Layout layout) {
     List<Clause.SortKey> order = new ArrayList<>(top.keys());
     order.add(new Clause.SortKey(TableRows.HASH, false));
     return new Ranking(
         order,
         context.compile(Lists.transform(order, Clause.SortKey::value), layout),
-        LongMath.saturatedAdd(
-            Ordering.count(context.compile(top.skip(), Layout.EMPTY), "SKIP"),
-            Ordering.count(context.compile(top.limit(), Layout.EMPTY), "LIMIT")),
+        wanted,
         context.meter().memory().part(),
         context.meter());
   }
 
-  private static Sink ranking(TableRows table, Ranking ranking, Clause.SortKey first) {
-    Column numbers = table.numbersOf(first.value());
-    double sign = first.descending() ? -1 : 1;
-    return new Sink() {
-      @Override
-      public void add(int[] rows, int count) {
-        double cutoff = sign * ranking.cutoff();
-        for (int i = 0; i < count; i++) {
-          if (numbers == null || !(sign * numbers.number(rows[i]) > cutoff)) {
-            ranking.add(table.whole(rows[i]));
-            cutoff = sign * ranking.cutoff();
-          }
-        }
-      }
-
-      @Override
-      public boolean wants(int block) {
-        return numbers == null
-            || !(first.descending()
-                ? numbers.greatest(block) < ranking.cutoff()
-                : numbers.least(block) > ranking.cutoff());
-      }
-    };
+  private static Sink ranking(TableRows table, Ranking ranking, Clause.SortKey first, long wanted) {
+    IntConsumer rank = row -> ranking.add(table.whole(row));
+    return wanted <= Shortlist.WANTED_MAX
+            && table.numbersOf(first.value()) instanceof Column numbers
+        ? new Shortlist(numbers, first.descending(), (int) wanted, rank)
+        : rowByRow(rank);
   }
 
   /** Finds each row's group. Rows whose columns have the same codes have the same keys. */
   private final class Grouper {
-    final Groups.Group[] assigned = new Groups.Group[TableRun.BATCH_ROWS];
-    private final int[] codes = new int[TableRun.BATCH_ROWS];
+    /** The groups of the last batch. One may be listed several times. */
+    final List<Groups.Group> met = new ArrayList<>();
+
+    /** For each row of that batch, its group's place in that list. */
+    final int[] places = new int[TableRun.BATCH_ROWS];
+
+    /** How many rows have each place. */
+    final int[] sizes = new int[TableRun.BATCH_ROWS];
+
     private final Groups groups;
     private final IntFunction<Object[]> reader;
     private final IntConsumer onFirstRow;
@@ -139,6 +138,11 @@ final class Harvest {
 
     /** Empty if there are no codes, or too many. */
     private final Groups.Group[] byCode;
+
+    /** Counted from 1, while a batch is being assigned. */
+    private final char[] placeOfCode;
+
+    private final IntArrayList codesMet = new IntArrayList();
 
     Grouper(TableRows table, Groups groups, List<Expr> keys, IntConsumer onFirstRow) {
       this.groups = groups;
@@ -151,31 +155,45 @@ final class Harvest {
         combinations = LongMath.saturatedMultiply(combinations, column.codeCount());
       }
       byCode = new Groups.Group[combinations > COMBINED_CODES_MAX ? 0 : (int) combinations];
+      placeOfCode = new char[byCode.length];
     }
 
     void assign(int[] rows, int count) {
-      if (byCode.length == 0) {
-        for (int i = 0; i < count; i++) {
-          assigned[i] = find(rows[i]);
-        }
+      met.clear();
+      Arrays.fill(sizes, 0, count, byCode.length == 0 ? 1 : 0);
+      if (byCode.length > 0) {
+        assignByCode(rows, count);
         return;
       }
-      Arrays.fill(codes, 0, count, 0);
-      for (Column column : coded) {
-        for (int i = 0; i < count; i++) {
-          codes[i] = codes[i] * column.codeCount() + column.code(rows[i]);
-        }
-      }
       for (int i = 0; i < count; i++) {
-        if (byCode[codes[i]] == null) {
-          byCode[codes[i]] = find(rows[i]);
-        }
+        places[i] = i;
+        met.add(find(rows[i]));
       }
     }
 
-    /** Of the row at this place in the last batch. */
-    Groups.Group at(int index) {
-      return byCode.length == 0 ? assigned[index] : byCode[codes[index]];
+    private void assignByCode(int[] rows, int count) {
+      int[] codes = places;
+      Arrays.fill(codes, 0, count, 0);
+      coded.forEach(column -> column.appendCodes(rows, count, codes));
+      for (int i = 0; i < count; i++) {
+        int code = codes[i];
+        if (placeOfCode[code] == 0) {
+          meet(code, rows[i]);
+        }
+        places[i] = placeOfCode[code] - 1;
+        sizes[places[i]]++;
+      }
+      codesMet.forEach(code -> placeOfCode[code] = 0);
+      codesMet.clear();
+    }
+
+    private void meet(int code, int row) {
+      if (byCode[code] == null) {
+        byCode[code] = find(row);
+      }
+      met.add(byCode[code]);
+      codesMet.add(code);
+      placeOfCode[code] = (char) met.size();
     }
 
     private Groups.Group find(int row) {
@@ -203,8 +221,10 @@ final class Harvest {
     boolean onlyFloats = numbers.hasOnlyFloats();
     return (rows, count) -> {
       numbers.numbers(rows, count, values);
+      Aggregates.Sum[] sums = new Aggregates.Sum[groups.met.size()];
+      Arrays.setAll(sums, place -> (Aggregates.Sum) groups.met.get(place).accumulators[index]);
       for (int i = 0; i < count; i++) {
-        Aggregates.Sum sum = (Aggregates.Sum) groups.at(i).accumulators[index];
+        Aggregates.Sum sum = sums[groups.places[i]];
         if (onlyFloats || !(numbers.isInteger(rows[i]) || numbers.isMissing(rows[i]))) {
           sum.addFloat(values[i]);
         } else if (numbers.isInteger(rows[i])) {
@@ -221,10 +241,12 @@ final class Harvest {
     Aggregates.Accumulator kind = Aggregates.of(call).start().get();
     if (kind instanceof Aggregates.Count && (column != null || argument.equals(Expr.TRUE))) {
       return (rows, count) -> {
-        for (int i = 0; i < count; i++) {
-          if (column == null || !column.isMissing(rows[i])) {
-            ((Aggregates.Count) groups.at(i).accumulators[index]).addOne();
-          }
+        int[] sizes = Arrays.copyOf(groups.sizes, groups.met.size());
+        for (int i = 0; column != null && i < count; i++) {
+          sizes[groups.places[i]] -= column.isMissing(rows[i]) ? 1 : 0;
+        }
+        for (int place = 0; place < sizes.length; place++) {
+          ((Aggregates.Count) groups.met.get(place).accumulators[index]).addRows(sizes[place]);
         }
       };
     } else if (kind instanceof Aggregates.Sum && numbers != null) {
@@ -233,10 +255,11 @@ final class Harvest {
     IntFunction<Object[]> reader = table.readerFor(call.arguments());
     return (rows, count) -> {
       for (int i = 0; i < count; i++) {
+        Groups.Group group = groups.met.get(groups.places[i]);
         if (numbers == null
-            || !(groups.at(i).accumulators[index] instanceof Aggregates.Extreme extreme
+            || !(group.accumulators[index] instanceof Aggregates.Extreme extreme
                 && extreme.beats(numbers.number(rows[i])))) {
-          groups.at(i).add(index, reader.apply(rows[i]));
+          group.add(index, reader.apply(rows[i]));
         }
       }
     };

@@ -45,11 +45,23 @@ public final class Column {
     least = new double[Math.ceilDiv(rows, BLOCK_ROWS)];
     greatest = new double[least.length];
     for (int row = 0; row < rows; row++) {
-      // NaN and null sort after all numbers.
-      double number = Double.isNaN(number(row)) ? Double.POSITIVE_INFINITY : number(row);
+      double number = sortKey(row);
       int block = row / BLOCK_ROWS;
       least[block] = row % BLOCK_ROWS == 0 ? number : Math.min(least[block], number);
       greatest[block] = row % BLOCK_ROWS == 0 ? number : Math.max(greatest[block], number);
+    }
+  }
+
+  /** Its number. NaN and null sort after all numbers, so they count as the greatest. */
+  public double sortKey(int row) {
+    double number = number(row);
+    return Double.isNaN(number) ? Double.POSITIVE_INFINITY : number;
+  }
+
+  /** Makes each row's code the last digit of its combined one. */
+  public void appendCodes(int[] rows, int count, int[] combined) {
+    for (int i = 0; i < count; i++) {
+      combined[i] = combined[i] * kinds.length + code(rows[i]);
     }
   }
 
@@ -136,7 +148,7 @@ public final class Column {
   long bytes() {
     return (codes == null ? 0 : (long) Character.BYTES * codes.length)
         + kinds.length
-        + (long) Double.BYTES * numbers.length
+        + Double.BYTES * (numbers.length + 2L * least.length)
         + encoded.bytes();
   }
 }

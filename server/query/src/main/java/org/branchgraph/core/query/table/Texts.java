@@ -29,7 +29,12 @@ final class Texts {
   }
 
   boolean equals(int index, byte[] other) {
-    return Arrays.equals(bytes, ends.getInt(index), ends.getInt(index + 1), other, 0, other.length);
+    int start = ends.getInt(index);
+    int end = ends.getInt(index + 1);
+    // Codes mostly differ at their ends.
+    return end - start == other.length
+        && (end == start || bytes[end - 1] == other[other.length - 1])
+        && Arrays.equals(bytes, start, end, other, 0, other.length);
   }
 
   Texts trimmed() {
