@@ -1,6 +1,6 @@
 # One mark for all branches
 
-> Partly replaced. A mark now [reads only what has changed](incremental-collection.md) since the last.
+> Partly replaced. A mark now [reads only what has changed](incremental-collection.md) since the last, and [uses many workers](mark-on-many-nodes.md).
 
 ## What goes into the union
 

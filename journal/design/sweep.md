@@ -1,6 +1,6 @@
 # The sweep is a strong transaction
 
-> Partly replaced. Garbage that does not fit in memory now goes in a [staged commit](staged-commits.md), and the collector's tombstones keep their [remains](remains.md).
+> Partly replaced. Garbage that does not fit in memory now goes in a [staged commit](staged-commits.md), and the collector's tombstones keep their [remains](remains.md). [Many nodes](sweep-on-many-nodes.md) share the steps.
 
 ## Problem
 

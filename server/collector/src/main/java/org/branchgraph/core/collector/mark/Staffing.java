@@ -25,7 +25,7 @@ public record Staffing(String self, long bytesEach, Supplier<List<String>> candi
   private static final int SHARES_PER_BUDGET = 4;
 
   /** Fewer gain less than their messages cost. */
-  private static final int WORKERS_FOR_SPEED_MIN = 4;
+  private static final int WORKERS_FOR_SPEED_MIN = 8;
 
   private static final int NODES_PER_SPARE = 16;
 
