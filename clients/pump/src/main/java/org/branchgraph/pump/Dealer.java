@@ -46,6 +46,34 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
     }
   }
 
+  /** The estimate while first chunks travel: pieces that have not begun are like those that have. */
+  private static final class Waiting {
+    private final Meter meter;
+    private final int pieces;
+    private int begun;
+    private long carried;
+    private long leftOfBegun;
+    private long told;
+
+    Waiting(Meter meter, int pieces) {
+      this.meter = meter;
+      this.pieces = pieces;
+    }
+
+    synchronized void noteBegun(long firstBytes, long bytesLeft) {
+      carried += firstBytes;
+      leftOfBegun += bytesLeft;
+      begun++;
+      long estimate = leftOfBegun + (carried + leftOfBegun) / begun * (pieces - begun);
+      meter.expect(estimate - told);
+      told = estimate;
+    }
+
+    synchronized void withdraw() {
+      meter.expect(-told);
+    }
+  }
+
   private record Slice(Piece piece, double bytesPerHash) {
     long bytesIn(Range range) {
       return (long) (bytesPerHash * Slices.hashes(range));
@@ -64,15 +92,20 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
     }
     List<Begun> begun = Collections.synchronizedList(new ArrayList<>());
     int batches = Math.max(BATCHES_MIN, 2 * workers.count());
+    Waiting waiting = new Waiting(meter, pieces.size());
     workers.forEach(
         Lists.partition(pieces, Math.min(PIECES_PER_BATCH_MAX, 1 + pieces.size() / batches)),
         batch -> {
           for (int done = 0; done < batch.size(); ) {
             for (CarriedChunk chunk : carry(batch.subList(done, batch.size()))) {
               Piece piece = batch.get(done++);
+              long left = 0;
               if (chunk.hasRest()) {
-                begun.add(new Begun(piece, chunk));
+                Begun large = new Begun(piece, chunk);
+                begun.add(large);
+                left = large.left().getBytes();
               }
+              waiting.noteBegun(chunk.getBytes(), left);
             }
           }
         });
@@ -80,6 +113,7 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
     long pages = begun.stream().mapToLong(Begun::pages).sum();
     List<Slice> slices = new ArrayList<>();
     begun.forEach(each -> slices.addAll(each.slices(1 + pages / Slices.countFor(workers))));
+    waiting.withdraw();
     slices.forEach(slice -> meter.expect(slice.bytesIn(slice.piece().getRange())));
     // Neighbours share a shard. The fixed seed lets a simulation repeat.
     Collections.shuffle(slices, new Random(0));

@@ -1,5 +1,7 @@
 package org.branchgraph.cli;
 
+import java.util.Queue;
+import com.google.common.collect.EvictingQueue;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of sync, backup or restore: its workers, its progress and its report. */
 final class Transfer {
   private static final int THREADS = 16;
+  private static final int REPORTS_AVERAGED = 20;
   private static final long PROGRESS_PERIOD_NANOS = 1_000_000_000;
 
   /**
@@ -28,12 +31,13 @@ final class Transfer {
       List<String> waiting,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> pruned) {}
 
+  private record Report(long nanos, long bytes) {}
+
   private final Output output;
   private final long beganNanos = System.nanoTime();
   private final List<String> notes = new ArrayList<>();
   private long reportedNanos = beganNanos;
-  private long firstNanos;
-  private long firstBytes;
+  private final Queue<Report> reports = EvictingQueue.create(REPORTS_AVERAGED);
   private @Nullable List<String> pruned;
 
   Transfer(Output output) {
@@ -51,16 +55,14 @@ final class Transfer {
     }
   }
 
-  /** By the rate since the first report, which leaves out the time of planning. */
+  /** By the rate of the last reports, since forks travel at another rate than a whole graph. */
   private String estimate(Moved moved) {
-    if (firstBytes == 0) {
-      firstBytes = moved.bytes();
-      firstNanos = reportedNanos;
-    }
-    if (moved.bytesLeft() <= 0 || moved.bytes() == firstBytes) {
+    reports.add(new Report(reportedNanos, moved.bytes()));
+    Report oldest = reports.element();
+    if (moved.bytesLeft() <= 0 || moved.bytes() == oldest.bytes()) {
       return "";
     }
-    double secondsPerByte = (reportedNanos - firstNanos) / 1e9 / (moved.bytes() - firstBytes);
+    double secondsPerByte = (reportedNanos - oldest.nanos()) / 1e9 / (moved.bytes() - oldest.bytes());
     long seconds = (long) Math.ceil(secondsPerByte * moved.bytesLeft());
     return String.format(
         Locale.ROOT,

@@ -81,6 +81,16 @@ class SyncCommandsTest {
   }
 
   @Test
+  void aNodeWithTlsSendsNoTokenToAPartnerWithout() {
+    ClusterSpec spec = ClusterSpec.defaults().withNodes(1).withReplicas(1).withPort(Ports.freeFor(1));
+    try (LocalCluster secure = LocalCluster.temporary(spec.withNodeOptions(List.of("--tls")))) {
+      Cli run = Cli.run("sync", "--config", secure.clientConfig(), "--to", partner.clientConfig(), "--as", "secure", "--branch", "main", "--verify");
+      assertThat(run.exitCode()).isZero();
+      assertThat(run.err()).contains(RepositoryTest.THROUGH_COMMAND, "no TLS");
+    }
+  }
+
+  @Test
   void aNightlySyncVerifiesItsScenariosAndPrunesThemOnceTheyAreDeleted() {
     set(db.branch("main").fork("night-1"), 5);
     Object[] sync = {

@@ -199,14 +199,14 @@ public final class Delta {
     Page to = Pages.overlay(newer.own(), older.shared());
     Page from = Pages.overlay(older.own(), newer.shared());
     Page either = Pages.overlay(to, from);
-    List<Version> touched = Pages.versions(either);
-    ByteString resume = touched.size() > limit ? touched.get(limit).getKey() : either.getResume();
-    List<ByteString> keys =
-        touched.stream()
-            .limit(limit)
-            .map(Version::getKey)
-            .filter(key -> wanted.test(Keys.part(key)))
-            .toList();
+    List<ByteString> keys = new ArrayList<>(Math.min(limit, either.getCount()));
+    PageCursor touched = PageCursor.of(either);
+    for (int passed = 0; passed < limit && touched.valid(); passed++, touched.next()) {
+      if (wanted.test(touched.part())) {
+        keys.add(touched.key());
+      }
+    }
+    ByteString resume = touched.valid() ? touched.key() : either.getResume();
     return compare(keys, align(keys, from), align(keys, to), resume, deadline);
   }
 

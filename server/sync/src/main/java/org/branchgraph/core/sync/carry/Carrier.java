@@ -43,6 +43,9 @@ public final class Carrier {
   /** A firewall that drops packets delays a job by this much. */
   private static final long REACH_MILLIS = 8000;
 
+  /** Another node has got through, and this one may be loading its client on a busy machine. */
+  private static final long LATER_REACH_MILLIS = 20_000;
+
   private static final Pattern PASS = Pattern.compile("chunks/[0-9a-f]{16}/pass-[0-9a-f]{16}");
   private static final Pattern CHUNK = Pattern.compile("chunks/[0-9a-f]{16}/[0-9a-f-]+\\.chunk");
 
@@ -76,7 +79,7 @@ public final class Carrier {
       throw INVALID_ARGUMENT.because("name a partner, or a repository and the key of a pass");
     }
     return unlessHindered(
-        () -> reach(request, deadline.halfWithin(REACH_MILLIS)),
+        () -> reach(request, deadline.halfWithin(request.hasCut() ? LATER_REACH_MILLIS : REACH_MILLIS)),
         reached -> request.hasCut() ? cutAndDeliver(caller, request, deadline) : advice());
   }
 

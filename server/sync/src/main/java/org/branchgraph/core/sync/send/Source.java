@@ -72,13 +72,15 @@ import org.branchgraph.core.view.View;
 /** The source's end of sync. It keeps only pins, and a record of what it has sent. */
 public final class Source {
   private static final int CHUNK_RECORDS_DEFAULT = 10_000;
-  private static final int PIECES_AT_ONCE_MIN = 8;
+  private static final int PIECES_AT_ONCE_MIN = 2;
 
   /** A piece may turn out to take some megabytes, however small those before it were. */
   private static final int PIECES_AT_ONCE_MAX =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), PIECES_AT_ONCE_MIN, 128);
+      Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 8, 128);
 
-  private static final int CARGO_BYTES_AT_ONCE = 4 << 20;
+  /** More would mostly be copied by the JVM's collector, or be cut in vain once the reply is full. */
+  private static final int CARGO_BYTES_AT_ONCE = 1 << 20;
+
   private static final int PIECES_MAX = 1024;
   private static final int REPLY_BYTES = 4 << 20;
   private static final long YOUNG_ERA = 5 * Stamps.SECOND;

@@ -1,0 +1,32 @@
+package org.branchgraph.pump;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class WindowTest {
+  private final AtomicLong nanos = new AtomicLong();
+  private final Window window = new Window(2, 10, nanos::get);
+
+  @Test
+  void promptCallsWidenItAndSlowOnesNarrowItWithinItsBounds() {
+    assertThat(widthAfter(2, Duration.ofSeconds(1))).isEqualTo(6);
+    assertThat(widthAfter(9, Duration.ofSeconds(1))).isEqualTo(10);
+    assertThat(widthAfter(1, Duration.ofSeconds(30))).isEqualTo(8);
+    assertThat(widthAfter(3, Duration.ofSeconds(30))).isEqualTo(2);
+  }
+
+  @Test
+  void callsThatAreSlowAmongFewDoNotKeepItNarrow() {
+    assertThat(widthAfter(12, Duration.ofSeconds(5))).isEqualTo(10);
+  }
+
+  private int widthAfter(int calls, Duration each) {
+    for (int i = 0; i < calls; i++) {
+      window.pass(() -> nanos.addAndGet(each.toNanos()));
+    }
+    return window.width();
+  }
+}
