@@ -46,7 +46,9 @@ record Dealer(Workers workers, Carriage carriage, int chunkSize, Meter meter) {
     }
   }
 
-  /** The estimate while first chunks travel: pieces that have not begun are like those that have. */
+  /**
+   * The estimate while first chunks travel: pieces that have not begun are like those that have.
+   */
   private static final class Waiting {
     private final Meter meter;
     private final int pieces;

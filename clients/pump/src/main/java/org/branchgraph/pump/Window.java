@@ -1,7 +1,6 @@
 package org.branchgraph.pump;
 
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 

@@ -1,11 +1,11 @@
 package org.branchgraph.cli;
 
-import java.util.Queue;
-import com.google.common.collect.EvictingQueue;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Pruned;
 import org.branchgraph.pump.Moved;
@@ -62,7 +62,8 @@ final class Transfer {
     if (moved.bytesLeft() <= 0 || moved.bytes() == oldest.bytes()) {
       return "";
     }
-    double secondsPerByte = (reportedNanos - oldest.nanos()) / 1e9 / (moved.bytes() - oldest.bytes());
+    double secondsPerByte =
+        (reportedNanos - oldest.nanos()) / 1e9 / (moved.bytes() - oldest.bytes());
     long seconds = (long) Math.ceil(secondsPerByte * moved.bytesLeft());
     return String.format(
         Locale.ROOT,

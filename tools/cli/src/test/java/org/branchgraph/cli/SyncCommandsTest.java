@@ -82,9 +82,21 @@ class SyncCommandsTest {
 
   @Test
   void aNodeWithTlsSendsNoTokenToAPartnerWithout() {
-    ClusterSpec spec = ClusterSpec.defaults().withNodes(1).withReplicas(1).withPort(Ports.freeFor(1));
+    ClusterSpec spec =
+        ClusterSpec.defaults().withNodes(1).withReplicas(1).withPort(Ports.freeFor(1));
     try (LocalCluster secure = LocalCluster.temporary(spec.withNodeOptions(List.of("--tls")))) {
-      Cli run = Cli.run("sync", "--config", secure.clientConfig(), "--to", partner.clientConfig(), "--as", "secure", "--branch", "main", "--verify");
+      Cli run =
+          Cli.run(
+              "sync",
+              "--config",
+              secure.clientConfig(),
+              "--to",
+              partner.clientConfig(),
+              "--as",
+              "secure",
+              "--branch",
+              "main",
+              "--verify");
       assertThat(run.exitCode()).isZero();
       assertThat(run.err()).contains(RepositoryTest.THROUGH_COMMAND, "no TLS");
     }

@@ -17,7 +17,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;

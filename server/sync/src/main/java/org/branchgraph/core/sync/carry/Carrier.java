@@ -79,7 +79,9 @@ public final class Carrier {
       throw INVALID_ARGUMENT.because("name a partner, or a repository and the key of a pass");
     }
     return unlessHindered(
-        () -> reach(request, deadline.halfWithin(request.hasCut() ? LATER_REACH_MILLIS : REACH_MILLIS)),
+        () ->
+            reach(
+                request, deadline.halfWithin(request.hasCut() ? LATER_REACH_MILLIS : REACH_MILLIS)),
         reached -> request.hasCut() ? cutAndDeliver(caller, request, deadline) : advice());
   }
 

@@ -78,7 +78,9 @@ public final class Source {
   private static final int PIECES_AT_ONCE_MAX =
       Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 8, 128);
 
-  /** More would mostly be copied by the JVM's collector, or be cut in vain once the reply is full. */
+  /**
+   * More would mostly be copied by the JVM's collector, or be cut in vain once the reply is full.
+   */
   private static final int CARGO_BYTES_AT_ONCE = 1 << 20;
 
   private static final int PIECES_MAX = 1024;
