@@ -1,13 +1,8 @@
 package org.branchgraph.core.query.push;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.Set;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -30,11 +25,6 @@ final class Tables {
   /** Unless it must be whole, a table takes up to this share of what an entry of the cache may. */
   private static final int BYTES_SHARE = 8;
 
-  /** A scan passes over about so many entities in the time that it takes to read one by its id. */
-  private static final int ROWS_PER_READ = 4;
-
-  private static final int PATCH_ROWS_MIN = 16;
-
   /** A table that is made again for a further prop keeps its others, up to so many. */
   private static final int PROPS_KEPT_MAX = 16;
 
@@ -51,13 +41,10 @@ final class Tables {
     }
   }
 
-  private record PatchKey(ViewName anyStamp, KeptTable.Name table, Set<String> props) {}
-
-  private record KeptPatch(ViewLayer top, Patch patch) {}
-
   private final TableCache cache;
   private final ViewScanner scanner;
   private final Workers workers;
+  private final Patches patches;
   private final Wirings wirings;
   private final SharedWork shared = new SharedWork();
 
@@ -65,6 +52,7 @@ final class Tables {
     this.cache = cache;
     this.scanner = scanner;
     this.workers = workers;
+    patches = new Patches(cache, scanner, workers);
     wirings = new Wirings(cache, scanner, workers);
   }
 
@@ -84,8 +72,7 @@ final class Tables {
   }
 
   private Attempt<Patched> layOver(KeptTable table, Need need) {
-    PatchKey key = new PatchKey(ViewNames.atAnyStamp(need.view()), table.name(), need.props());
-    Attempt<Patch> rows = shared.inTurn(key, () -> patch(key, table, need));
+    Attempt<Patch> rows = patches.of(table, need);
     if (!(rows.result() instanceof Patch patch)) {
       return Attempt.tooManyAt(rows.depthOfExcess());
     } else if (!need.whole()) {
@@ -167,48 +154,5 @@ final class Tables {
 
   private boolean isFull(TableWriter writer) {
     return writer.size() >= ROWS_MAX || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE;
-  }
-
-  private void write(TableWriter writer, List<Page> pages, Account memory, Need need) {
-    workers.run(() -> pages.forEach(writer::add));
-    memory.cover(2 * writer.bytes(), need.deadline());
-  }
-
-  private Attempt<Patch> patch(PatchKey key, KeptTable table, Need need) {
-    ViewLayer top = need.view().getLayers(0);
-    if (cache.get(key) instanceof KeptPatch kept && ViewNames.areSame(kept.top(), top)) {
-      return Attempt.of(kept.patch());
-    }
-    try (Account memory = need.deadline().account().forRequest()) {
-      int most = Math.max(PATCH_ROWS_MIN, table.rows.size() / ROWS_PER_READ);
-      ChangedKeys changed = new ChangedKeys(record -> entityOf(record, need.props()), most, memory);
-      int excess = scanner.noteChanges(table, need, changed);
-      if (excess >= 0) {
-        return Attempt.tooManyAt(excess);
-      }
-      Patch patch = read(table, changed.keys(), need);
-      cache.put(key, new KeptPatch(top, patch), patch.bytes());
-      return Attempt.of(patch);
-    }
-  }
-
-  private static @Nullable ByteString entityOf(PageCursor record, Set<String> props) {
-    boolean shows =
-        switch (record.part()) {
-          case HEADER, CONDEMNED -> true;
-          case PROP -> props.contains(Keys.rest(record.key()).getFirst());
-          default -> false;
-        };
-    return shows ? Keys.header(Keys.entity(record.key())) : null;
-  }
-
-  private Patch read(KeptTable table, List<ByteString> headers, Need need) {
-    TableWriter writer = new TableWriter(need.props());
-    List<Span> spans = Lists.transform(headers, key -> Spans.upTo(key, Part.CONDEMNED));
-    try (Account memory = need.deadline().account().forRequest()) {
-      scanner.readWhole(need, spans, pages -> write(writer, pages, memory, need));
-      List<String> ids = Lists.transform(headers, Keys::entity);
-      return workers.compute(() -> Patch.of(table.rows, ids, writer.build()));
-    }
   }
 }

@@ -142,7 +142,7 @@ final class ViewScanner {
   }
 
   /** The same for what differs between two of its states. False also if nobody can tell. */
-  private boolean noteBetween(
+  boolean noteBetween(
       ViewLayer one, ViewLayer other, Span span, ChangedKeys changed, Deadline deadline) {
     if (ViewNames.areSame(one, other)) {
       return true;

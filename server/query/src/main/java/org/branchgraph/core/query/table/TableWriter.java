@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Condemned;
@@ -15,6 +16,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PackedHeader;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,20 @@ public final class TableWriter {
     this.props = List.copyOf(props);
     columns = Stream.generate(ColumnWriter::new).limit(props.size()).toList();
     values = new ByteString[props.size()];
+  }
+
+  /** Leaves out the records that a writer of these props would pass over. */
+  public static void copyWhatItReads(Page page, Set<String> props, PageWriter copy) {
+    for (PageCursor record = PageCursor.of(page); record.valid(); record.next()) {
+      Part part = record.part();
+      boolean isWanted =
+          part == Part.PROP
+              ? props.contains(Keys.rest(record.key()).getFirst())
+              : part == Part.HEADER || part == Part.CONDEMNED;
+      if (isWanted && record.isLive()) {
+        copy.add(record);
+      }
+    }
   }
 
   /** It passes over links and tombstones. */
