@@ -55,6 +55,9 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Whether some records may be in RocksDB still, or in tables that could not be opened. */
   private final boolean partlyOpen;
 
+  /** The write buffer's thread uses it again, since new memory costs it more than the copying. */
+  private WriteBatch handedOver;
+
   private RocksStore(
       Tuning tuning,
       RocksDB db,
@@ -77,6 +80,7 @@ public final class RocksStore implements Store, AutoCloseable {
     dir = new File(db.getName());
     compactor = new Compactor(db, this::room, tuning.compactionReads(), this::compactionsGiveWay);
     guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()), compactor::adjustPace);
+    handedOver = new WriteBatch(tuning.logBytes());
     buffer = new WriteBuffer(tuning.logBytes(), this::takeOver);
     merger =
         new TierMerger(records, tuning.tableBytes(), freeBytes, this::upkeepGivesWay, buffer::fail);
@@ -289,14 +293,21 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private void takeOver(Memtable memtable) {
     merger.admitTier();
-    try (WriteBatch batch = new WriteBatch()) {
-      addChanges(memtable, Column.META, batch);
+    WriteBatch batch = handedOver;
+    try {
+ addChanges(memtable, Column.META, batch);
       addChanges(memtable, Column.CONTENT, batch);
       Reading graph = new Reading();
       memtable.read(Interval.ALL.in(Column.GRAPH), graph);
       records.add(
           graph.clears.stream().map(MergedSource.Clear::keys).toList(), graph.merge(), batch);
       merger.wake();
+      if (batch.getDataSize() > tuning.logBytes()) {
+        handedOver = new WriteBatch(tuning.logBytes());
+        batch.close();
+      } else {
+        batch.clear();
+      }
     } catch (IOException | RocksDBException e) {
       throw new IOError(e);
     }
@@ -474,6 +485,7 @@ public final class RocksStore implements Store, AutoCloseable {
   public void close() {
     guard.close();
     buffer.close();
+    handedOver.close();
     merger.close();
     records.close();
     offHeap.close();
