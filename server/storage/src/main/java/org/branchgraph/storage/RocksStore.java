@@ -295,7 +295,7 @@ public final class RocksStore implements Store, AutoCloseable {
     merger.admitTier();
     WriteBatch batch = handedOver;
     try {
- addChanges(memtable, Column.META, batch);
+      addChanges(memtable, Column.META, batch);
       addChanges(memtable, Column.CONTENT, batch);
       Reading graph = new Reading();
       memtable.read(Interval.ALL.in(Column.GRAPH), graph);

@@ -38,6 +38,6 @@ final class Bulletin {
       woken.endsBy(lane.deadline(WAIT_MILLIS));
       waiters.remove(woken);
     }
-    return CatalogAnswer.newBuilder().setDelta(ledger.since(question)).build();
+    return ledger.answer(question).build();
   }
 }

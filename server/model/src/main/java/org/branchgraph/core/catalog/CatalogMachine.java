@@ -125,8 +125,8 @@ public final class CatalogMachine implements StateMachine {
       log().confirmLead().await();
     }
     StoredVerdict verdict = verdicts.get(question.getAmendment().getId());
-    return CatalogAnswer.newBuilder()
-        .setDelta(ledger.since(question))
+    return ledger
+        .answer(question)
         .setVerdict(verdict == null ? Verdict.FORGOTTEN : verdict.getVerdict())
         .build();
   }

@@ -49,6 +49,12 @@ public final class CatalogService {
   private @Nullable CatalogMachine member;
   private Promise<Done> nextLead = new Promise<>();
 
+  /**
+   * Whether the copy has taken in versions that the catalog's disks forgot, and then numbered anew.
+   * Changes alone would never mend it.
+   */
+  private boolean parted;
+
   public CatalogService(Rpc rpc, Store store, List<String> seeds) {
     this.rpc = rpc;
     this.store = store;
@@ -80,6 +86,10 @@ public final class CatalogService {
 
   long ageMillis(long nanos) {
     return feed.ageMillis(nanos);
+  }
+
+  boolean hasParted() {
+    return parted;
   }
 
   Edition edition() {
@@ -230,13 +240,17 @@ public final class CatalogService {
     CatalogQuestion.Builder question =
         CatalogQuestion.newBuilder()
             .setCluster(Figure.CLUSTER_ID.in(view()))
-            .setVersion(view().version());
+            .setVersion(view().version())
+            .setWhole(parted);
     if (amendment != null) {
       question.setAmendment(amendment);
     }
     CatalogAnswer answer =
         rpc.relays().call(node, Exchange.CONTROL_SLOT, method, question.build(), deadline).await();
     adopt(answer.getDelta());
+    if (answer.getDelta().getVersion() == view().version()) {
+      parted = answer.getDigest() != copy.digest();
+    }
     return answer;
   }
 }

@@ -82,6 +82,10 @@ final class Feed {
 
   private void follow(@Nullable String parent) {
     for (Deadline keep = lane.deadline(KEEP_PARENT_MILLIS); !keep.passed(); ) {
+      if (parent != null && service.hasParted()) {
+        // The relay may be the one that is wrong.
+        return;
+      }
       Deadline deadline = lane.deadline(Bulletin.POLL_MILLIS);
       Deadline nextPoll = lane.deadline(RELAYED_POLL_MILLIS_MIN);
       long asked = lane.nanos();
@@ -106,7 +110,7 @@ final class Feed {
             .map(NodeRow::getAddress)
             .toList();
     int place = nodes.indexOf(rpc.self());
-    if (place < FAN_OUT || failures == RELAYS_TRIED) {
+    if (place < FAN_OUT || failures == RELAYS_TRIED || service.hasParted()) {
       return null;
     }
     return nodes.get(failures == 0 ? place / FAN_OUT - 1 : lane.random().nextInt(FAN_OUT));

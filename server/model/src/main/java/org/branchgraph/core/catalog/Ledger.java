@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,6 +34,9 @@ final class Ledger {
   /** Every change above this version is among the recent ones. */
   private long recentBase;
 
+  private final Object2LongMap<String> rowHashes = new Object2LongOpenHashMap<>();
+  private long digest;
+
   private volatile Edition current = Edition.EMPTY;
 
   Ledger(Store store, int group) {
@@ -45,6 +51,8 @@ final class Ledger {
         KeyRange.ofKind(group, ROWS), value -> rows.add(Protos.parse(RowChange.parser(), value)));
     byte[] version = store.get(Column.META, KeyRange.metaKey(group, VERSION));
     recentBase = version == null ? 0 : Longs.fromByteArray(version);
+    forgetHashes();
+    rows.forEach(this::hash);
     recent.clear();
     current = Edition.EMPTY.with(recentBase, rows);
   }
@@ -65,13 +73,35 @@ final class Ledger {
         delta.getChangesList().stream().filter(row -> whole || row.getVersion() > version).toList();
     if (whole) {
       batch.clear(KeyRange.ofKind(group, ROWS));
+      forgetHashes();
       recent.clear();
       recentBase = delta.getVersion();
     } else {
       remember(changes);
     }
+    changes.forEach(this::hash);
     store(changes, delta.getVersion(), batch);
     current = (whole ? Edition.EMPTY : current).with(delta.getVersion(), changes);
+  }
+
+  /** The sum of its rows' hashes. Two ledgers of one version have parted if theirs differ. */
+  long digest() {
+    return digest;
+  }
+
+  private void forgetHashes() {
+    rowHashes.clear();
+    digest = 0;
+  }
+
+  private void hash(RowChange row) {
+    digest -= rowHashes.removeLong(row.getPath());
+    if (row.hasValue()) {
+      long content = ((long) row.getPath().hashCode() << Integer.SIZE) + row.getValue().hashCode();
+      long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(content) + row.getVersion());
+      rowHashes.put(row.getPath(), hash);
+      digest += hash;
+    }
   }
 
   private void store(List<RowChange> changes, long version, Batch batch) {
@@ -95,9 +125,13 @@ final class Ledger {
   }
 
   /** What brings the asker's copy up to date. */
-  Delta since(CatalogQuestion question) {
+  CatalogAnswer.Builder answer(CatalogQuestion question) {
+    return CatalogAnswer.newBuilder().setDelta(since(question)).setDigest(digest);
+  }
+
+  private Delta since(CatalogQuestion question) {
     long version = question.getVersion();
-    if (version < recentBase) {
+    if (version < recentBase || question.getWhole()) {
       return current.whole();
     }
     Deque<RowChange> newer = new ArrayDeque<>();

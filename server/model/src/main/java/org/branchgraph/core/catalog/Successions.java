@@ -29,7 +29,7 @@ public final class Successions {
         COPY,
         (slot, question) -> {
           copy.requireSameCluster(question);
-          return CatalogAnswer.newBuilder().setDelta(copy.since(question)).build();
+          return copy.answer(question).build();
         });
   }
 

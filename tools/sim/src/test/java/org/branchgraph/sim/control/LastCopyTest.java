@@ -11,11 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.RetireRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.StatusQuery;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
@@ -156,6 +159,42 @@ class LastCopyTest {
           cluster.awaitHealthy();
           assertThat(cluster.node(1).host().setAside().keptStores())
               .anyMatch(kept -> recordsIn(kept) > ENTITIES);
+        });
+  }
+
+  @Test
+  void aCopyOfTheCatalogDropsWhatTheCatalogHasForgotten() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(world, SimSpec.of(3).withRules(rules -> rules.setBalance(false)));
+          List<SimNode> voters = List.copyOf(cluster.nodes());
+          SimNode holder = cluster.addNode();
+          world.await("the fourth node", 60_000, holder::isReady);
+          List<Runnable> restores = voters.stream().map(node -> node.host().backUp()).toList();
+          int forgotten = cluster.client().branch("main").fork("forgotten").id();
+          Catalog copy = holder.gateway().catalog();
+          world.await("the fork", 5000, () -> copy.view().branch(forgotten) != null);
+
+          restores.forEach(Runnable::run);
+          cluster.replication().forgetHistory();
+          voters.forEach(SimNode::start);
+          cluster.isolate(List.of(holder));
+          world.await("the voters", 60_000, () -> voters.stream().allMatch(SimNode::isReady));
+          world.sleep(10_000);
+          SimBranch main = cluster.client(voters.getFirst()).branch("main");
+          List<Integer> forks =
+              IntStream.range(0, 20).mapToObj(i -> main.fork("f" + i).id()).toList();
+          world.network().heal();
+          world.sleep(10_000);
+          main.fork("last");
+          world.sleep(10_000);
+
+          CatalogView view = holder.gateway().catalog().view();
+          assertThat(forks)
+              .allMatch(
+                  id -> view.branch(id) != null && view.branch(id).getName().matches("f\\d+"));
         });
   }
 
