@@ -49,3 +49,8 @@ through the future, its two conditions, `Attempts` and the building of the reque
 Python's `ssl` gives up the interpreter's lock for every 16 KiB, where gRPC needed no lock. That [made large reads slow](../bugs/clients/large-read-beside-busy-thread.md).
 
 An idle client hears that a node is draining up to a second later.
+
+## A shorter way for pipelined commits
+
+A request is now encoded once, and a commit that simply succeeded skips the loop of retries. With 256 under way, in turn on a busy machine, a commit took the client 67 to 74 µs in place of 82 to 92,
+and one thread made 10,500 to 11,400 a second in place of 9,100 to 9,800. About 110 Python calls are left for a commit, and none stands out.
