@@ -107,11 +107,11 @@ final class BaseLayer {
    * Shows the visitor what each entity has had written between the stamps, of the records that the
    * image has. Stops early once the visitor returns false.
    */
-  void visitChanged(long since, long until, Predicate<Page> visitor) {
+  void visitChanged(long since, long until, boolean allVersions, Predicate<Page> visitor) {
     ScanSpec spec =
         new Layer(subject.getLayer(), until, 0, true)
             .spec(0, false)
-            .setSince(since)
+            .setSince(since).setHistory(allVersions)
             .setUncached(true)
             .build();
     inParallel(

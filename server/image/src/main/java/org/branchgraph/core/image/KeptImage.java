@@ -268,10 +268,10 @@ final class KeptImage {
     IntSet hashes = new IntOpenHashSet();
     base.visitChanged(
         later ? widest.getUntil() : target,
-        later ? target : anchor,
+        later ? target : anchor, later && roster.isExtended(),
         written -> {
           ByteString key = PageCursor.of(written).key();
-          roster.noteChange(written, !hashes.add((int) Keys.hash(key)));
+          roster.noteChange(written, later && hashes.add((int) Keys.hash(key)));
           int part =
               hasEntities()
                   ? HashRange.partOf(Keys.hash(key), parts.size())

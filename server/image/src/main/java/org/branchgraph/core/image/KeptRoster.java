@@ -1,5 +1,8 @@
 package org.branchgraph.core.image;
 
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
@@ -33,7 +36,9 @@ final class KeptRoster {
     return published;
   }
 
-  boolean isGathering() {
+  boolean isExtended() { return draft != null; }
+
+boolean isGathering() {
     return draft != null && !gathered;
   }
 
@@ -47,19 +52,19 @@ final class KeptRoster {
   /**
    * Takes what has been written of one entity on the way to a new window.
    *
-   * @param again other records of it have been noted for this window, so these are not all
-   */
-  void noteChange(Page written, boolean again) {
-    PageCursor first = PageCursor.of(written);
-    if (draft != null
-        && (again
-            || first.part() == Part.HEADER
-            || Roster.bytesOfBody(written) > GROWTH_BYTES_MAX)) {
-      draft.forget(first.hash());
-    }
-  }
+   * @param complete these are all versions that the new stamps can show and the old ones cannot
+*/
+void noteChange(Page written, boolean complete) {
+PageCursor first = PageCursor.of(written);
+if (draft != null && first.part().isBody() && (!complete || first.part() == Part.HEADER || growth(written) > GROWTH_BYTES_MAX)) { draft.forget(first.hash()); } }
 
-  /**
+/** A fork in between may see any version of each record, so the largest counts. */
+private static long growth(Page written) {
+Map<ByteString, Integer> largest = new HashMap<>();
+for (PageCursor record = PageCursor.of(written); record.valid() && record.part().isBody(); record.next()) { largest.merge(record.key(), record.bytes(), Math::max); }
+return largest.values().stream().mapToLong(bytes -> bytes).sum(); }
+
+/**
    * @param whole every part of the image is filled, so all of the layer has been gathered
    */
   void publish(ImageLayoutOrBuilder image, boolean whole) {

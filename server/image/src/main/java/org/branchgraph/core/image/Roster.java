@@ -57,7 +57,7 @@ final class Roster {
     }
   }
 
-  static int bytesOfBody(Page entity) {
+  private static int bytesOfBody(Page entity) {
     int bytes = 0;
     for (PageCursor record = PageCursor.of(entity);
         record.valid() && record.part().isBody();

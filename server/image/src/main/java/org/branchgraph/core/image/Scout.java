@@ -84,7 +84,7 @@ final class Scout {
   private final Account memory;
 
   /** Those whose lists the traversal has yet to take. */
-  private final Map<String, Stop> stops = new HashMap<>();
+  private final Map<String, Stop> stops;
 
   private long heldBytes;
   private int routes;
@@ -101,7 +101,7 @@ final class Scout {
     this.directory = directory;
     this.progress = progress;
     this.memory = memory;
-    layout = directory.layout();
+    layout = directory.layout(); stops = HashMap.newHashMap((int) Math.min(progress.idsLeft(), ENTITIES_AHEAD_MAX));
     partition = new Partition(layout.getBoundsList());
     WalkPart.Builder request = WalkPart.newBuilder().setWindow(window);
     shell = (query.hasType() ? request.setType(query.getType()) : request).build();

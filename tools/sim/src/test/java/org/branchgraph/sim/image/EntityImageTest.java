@@ -1,5 +1,7 @@
 package org.branchgraph.sim.image;
 
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -134,22 +136,22 @@ class EntityImageTest {
         world -> {
           River river = new River(world, HOUR, ROOM_FOR_A_ROSTER);
           Map<String, String> nearlyAll = Map.of("rows", "x".repeat(Limits.PROPS_BYTES_MAX - 1000));
-          river.main.write(tx -> tx.set(River.id(1), nearlyAll));
-          awaitRoster(river, river.main.fork("first"));
-          river.main.write(tx -> tx.set(River.id(2), nearlyAll));
-          SimBranch later = river.main.fork("later");
-          awaitRoster(river, later);
+          Map<String, SimBranch> forks = new TreeMap<>();
+Consumer<String> largeInOneFork = id -> { river.main.write(tx -> tx.set(id, nearlyAll)); forks.put(id, river.main.fork("fork" + forks.size())); river.main.write(tx -> tx.set(id, Map.of("rows", ""))); };
+largeInOneFork.accept(River.id(1));
+river.main.write(tx -> tx.set(River.id(2), nearlyAll));
+SimBranch imaged = river.main.fork("imaged");
+forks.put(River.id(2), imaged);
+awaitRoster(river, imaged);
+largeInOneFork.accept(River.id(3));
+awaitRoster(river, river.main.fork("last"));
 
-          for (String id : List.of(River.id(1), River.id(2))) {
-            assertThat(
-                    ClientError.codeOf(
-                        () -> later.write(tx -> tx.set(id, Map.of("more", "x".repeat(2000))))))
-                .isEqualTo(ErrorCode.INVALID_ARGUMENT);
-          }
-        });
-  }
+List<String> overgrown = new ArrayList<>();
+forks.forEach((id, fork) -> { awaitRoster(river, fork);
+if (ClientError.codeOf(() -> fork.write(tx -> tx.set(id, Map.of("more", "x".repeat(2000))))) != ErrorCode.INVALID_ARGUMENT) { overgrown.add(id); } });
+assertThat(overgrown).isEmpty(); }); }
 
-  @Test
+@Test
   void largeEntitiesAndHubsAreReadFromTheirShards() {
     Seeds.run(
         1,
@@ -327,7 +329,7 @@ class EntityImageTest {
         });
   }
 
-  private static void awaitImage(River river, SimBranch fork) {
+  static void awaitImage(River river, SimBranch fork) {
     for (int tries = 0; servedShare(river, fork) < 0.9; tries++) {
       assertThat(tries).as("passes before an image serves them").isLessThan(30);
       river.world.sleep(2000);
