@@ -111,7 +111,8 @@ final class BaseLayer {
     ScanSpec spec =
         new Layer(subject.getLayer(), until, 0, true)
             .spec(0, false)
-            .setSince(since).setHistory(allVersions)
+            .setSince(since)
+            .setHistory(allVersions)
             .setUncached(true)
             .build();
     inParallel(

@@ -31,8 +31,8 @@ final class Chunk {
   private final int words;
   private final BlockIndex blocks;
 
-/** By offset. The commonest words come first. Threads may race, which costs a decoding. */
-private final @Nullable String[] firstWords = new String[32];
+  /** By offset. The commonest words come first. Threads may race, which costs a decoding. */
+  private final @Nullable String[] firstWords = new String[32];
 
   Chunk(ByteBuffer bytes) {
     this.bytes = bytes;
@@ -106,12 +106,18 @@ private final @Nullable String[] firstWords = new String[32];
     }
 
     private String word(int offset) {
-if (offset >= firstWords.length) { return decodeWord(offset); }
-String word = firstWords[offset];
-if (word == null) { word = decodeWord(offset).intern(); firstWords[offset] = word; }
-return word; }
+      if (offset >= firstWords.length) {
+        return decodeWord(offset);
+      }
+      String word = firstWords[offset];
+      if (word == null) {
+        word = decodeWord(offset).intern();
+        firstWords[offset] = word;
+      }
+      return word;
+    }
 
-private String decodeWord(int offset) {
+    private String decodeWord(int offset) {
       int resume = at;
       at = words + offset;
       byte[] text = new byte[(int) varint()];

@@ -46,7 +46,7 @@ final class Directory {
   private long uses;
   private long served;
   private long missed;
-  private long calls;
+  private CallTimes times = new CallTimes(0, 0);
   private long outside;
   private long earliestOutside;
   private long latestOutside;
@@ -124,11 +124,15 @@ final class Directory {
     if (!isUsable(holder)) {
       return Promise.failed(UNAVAILABLE.because("that part of the image is lost"));
     }
-    calls++;
+    long sentNanos = lane.nanos();
     counts.calls.increment();
     Promise<R> reply = rpc.call(holder, rpc.ownSlot(), method, request, deadline);
     reply.onDone(
         done -> {
+          int part = layout.getHoldersList().indexOf(holder);
+          if (part >= 0 && layout.getImage() == times.image) {
+            times.add(part, 1, (lane.nanos() - sentNanos) / 1000);
+          }
           if (done.failure() != null) {
             avoided.put(holder, lane.deadline(0));
           }
@@ -202,14 +206,14 @@ final class Directory {
             .setMissed(missed)
             .setStamp(missedAt.stamp())
             .setLead(missedAt.lead())
-            .setCalls(calls)
             .setOutside(outside)
             .setOutsideStamps(
                 StampWindow.newBuilder().setFrom(earliestOutside).setUntil(latestOutside));
     uses = 0;
     served = 0;
     missed = 0;
-    calls = 0;
+    times.reportIn(demand);
+    times = new CallTimes(layout.getImage(), layout.getHoldersCount());
     outside = 0;
     missedAt.clear();
     send(demand, lane.deadline(REPORT_MILLIS))

@@ -71,6 +71,7 @@ final class Keeper {
 
   // Of this period.
   private final Majority missedAt = new Majority();
+  private long earliestMissed = Long.MAX_VALUE;
   private long served;
   private long missed;
   private long calls;
@@ -130,9 +131,15 @@ final class Keeper {
     long lacking = demand.getMissed() + (image == null ? demand.getServed() : 0);
     served += demand.getServed();
     missed += lacking;
-    missedAt.add(demand.getStamp(), image == null ? lacking : demand.getLead());
+    missedAt.add(demand.getStamp(), demand.getLead() + lacking - demand.getMissed());
+    if (demand.getOutside() > 0) {
+      earliestMissed = Math.min(earliestMissed, demand.getOutsideStamps().getFrom());
+    }
     missedSinceWhole = image == null || image.missingParts() == 0 ? 0 : missedSinceWhole + lacking;
-    calls += demand.getCalls();
+    calls += demand.getCallsList().stream().mapToLong(each -> each).sum();
+    if (image != null) {
+      image.noteTimes(demand);
+    }
     outside += demand.getOutside();
   }
 
@@ -142,7 +149,7 @@ final class Keeper {
     if (standing == null
         ? awaited || (isBuildEarned() && tooSmallUntil.passed())
         : rebuildAt != 0 || demand.getOutdated() == standing.shape().getImage()) {
-      long stamp = awaited ? demand.getStamp() : standing == null ? missedAt.stamp() : rebuildAt;
+      long stamp = awaited ? demand.getStamp() : standing == null ? firstStamp() : rebuildAt;
       if (isKept(stamp)) {
         return () -> build(stamp, awaited);
       }
@@ -159,7 +166,7 @@ final class Keeper {
       }
       rebuildAt = demand.getStamp();
     }
-    return wideningFor(demand, standing);
+    return standing.hasLaggards() ? standing::moveLaggards : wideningFor(demand, standing);
   }
 
   private @Nullable Runnable wideningFor(ImageDemand demand, KeptImage standing) {
@@ -179,6 +186,17 @@ final class Keeper {
             && isKept(target)
             && standing.keptStamp().isPresent();
     return isDue ? () -> widen(standing, target) : null;
+  }
+
+  /**
+   * Without a common fork point it is the earliest, since a roster extends better to later ones.
+   */
+  private long firstStamp() {
+    return 2 * missedAt.lead() < missed
+            && earliestMissed < missedAt.stamp()
+            && isKept(earliestMissed)
+        ? earliestMissed
+        : missedAt.stamp();
   }
 
   private boolean isBuildEarned() {
@@ -298,6 +316,7 @@ final class Keeper {
 
   private void watch(KeptImage built) {
     for (; built.equals(image); lane.sleep(WATCH_MILLIS)) {
+      built.judgeHolders();
       CatalogView catalog = base.catalog();
       if (idle.passed()
           || !Subjects.isCurrent(catalog, base.subject)

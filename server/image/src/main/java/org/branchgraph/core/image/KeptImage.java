@@ -1,5 +1,6 @@
 package org.branchgraph.core.image;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
@@ -8,12 +9,16 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class KeptImage {
   private static final Logger LOG = LoggerFactory.getLogger(KeptImage.class);
   private static final long RENEW_MILLIS = 1000;
+  private static final long HAND_OVER_MILLIS = 2000;
   private static final int MARKS_PER_CALL = 4096;
 
   private final class KeptPart {
@@ -49,6 +55,9 @@ final class KeptImage {
     String holder = "";
 
     boolean sealed;
+
+    /** A holder that serves until this one is filled, or empty. */
+    String former = "";
 
     KeptPart(int number) {
       name = ImageCalls.partOf(shape, number);
@@ -86,6 +95,15 @@ final class KeptImage {
       }
       holder = "";
       sealed = false;
+    }
+
+    void releaseFormer() {
+      if (!former.isEmpty()) {
+        String old = former;
+        // Gateways hear of the new holder only with their next reports.
+        lane.schedule(HAND_OVER_MILLIS, () -> holders.send(old, ImageCalls.RELEASE, name));
+      }
+      former = "";
     }
 
     /** A part without changes is told too, since it serves no window that it has not heard of. */
@@ -128,6 +146,15 @@ final class KeptImage {
   private final List<KeptPart> parts;
   private final KeptRoster roster;
   private boolean released;
+  private CallTimes times;
+
+  /** The parts that lagged in the last period, and those that did in the one before as well. */
+  private Set<Integer> suspects = Set.of();
+
+  private Set<Integer> laggards = Set.of();
+
+  /** Parts were moved off these. */
+  private final Set<String> shunnedHosts = new HashSet<>();
 
   KeptImage(BaseLayer base, Holders holders, long stamp, Sample.Cut cut, long rosterBytes) {
     this.base = base;
@@ -142,21 +169,21 @@ final class KeptImage {
             .addAllBounds(cut.bounds())
             .addWindows(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp));
     parts = IntStream.range(0, cut.parts()).mapToObj(KeptPart::new).toList();
+    times = new CallTimes(shape.getImage(), parts.size());
     parts.forEach(part -> lane.start(part::renewUntilReleased));
   }
 
   ImageLayout.Builder layout() {
-    return layoutOf(part -> part.sealed).setRosterStamps(roster().getStamps());
+    return layoutOf(part -> part.sealed ? part.holder : part.former)
+        .setRosterStamps(roster().getStamps());
   }
 
   RosterMessage roster() {
     return roster.published();
   }
 
-  private ImageLayout.Builder layoutOf(Predicate<KeptPart> listed) {
-    return shape
-        .clone()
-        .addAllHolders(parts.stream().map(part -> listed.test(part) ? part.holder : "").toList());
+  private ImageLayout.Builder layoutOf(Function<KeptPart, String> holder) {
+    return shape.clone().addAllHolders(parts.stream().map(holder).toList());
   }
 
   ImageLayoutOrBuilder shape() {
@@ -182,23 +209,90 @@ final class KeptImage {
 
   /** Has memory set aside for the parts that lack a holder, and says whether all now have one. */
   boolean place() {
-    List<String> taken = parts.stream().map(part -> part.holder).toList();
-    Iterator<String> nodes = Placement.holdersFor(base.catalog(), base.subject, taken).iterator();
-    ReservePart.Builder request =
-        ReservePart.newBuilder()
-            .setKind(base.subject.getKind())
-            .setBytes(partBytes)
-            .addAllBounds(shape.getBoundsList());
+    Iterator<String> nodes = candidates().iterator();
     for (KeptPart part : parts) {
-      while (part.holder.isEmpty() && nodes.hasNext()) {
-        String node = nodes.next();
-        if (holders.send(node, ImageCalls.RESERVE, request.setName(part.name).build()).settle()
-            == null) {
-          part.holder = node;
-        }
+      if (part.holder.isEmpty()) {
+        part.holder = reserve(part, nodes);
       }
     }
     return parts.stream().noneMatch(part -> part.holder.isEmpty());
+  }
+
+  /** The first of the nodes that sets memory aside for the part, or empty. */
+  private String reserve(KeptPart part, Iterator<String> nodes) {
+    ReservePart request =
+        ReservePart.newBuilder()
+            .setName(part.name)
+            .setKind(base.subject.getKind())
+            .setBytes(partBytes)
+            .addAllBounds(shape.getBoundsList())
+            .build();
+    while (nodes.hasNext()) {
+      String node = nodes.next();
+      if (holders.send(node, ImageCalls.RESERVE, request).settle() == null) {
+        return node;
+      }
+    }
+    return "";
+  }
+
+  /** The best first. */
+  private List<String> candidates() {
+    List<String> taken =
+        parts.stream().flatMap(part -> Stream.of(part.holder, part.former)).toList();
+    return Placement.holdersFor(base.catalog(), base.subject, taken).stream()
+        .sorted(Comparator.comparing(node -> shunnedHosts.contains(hostOf(node))))
+        .toList();
+  }
+
+  private String hostOf(String node) {
+    return base.catalog().get(Table.NODES, node) instanceof NodeRow row ? row.getHost() : "";
+  }
+
+  void noteTimes(ImageDemand report) {
+    times.addAll(report);
+  }
+
+  /** Ends a period. One pause for garbage collection must not make a holder a laggard. */
+  void judgeHolders() {
+    Set<Integer> lagging = times.laggards();
+    laggards = Sets.intersection(lagging, suspects);
+    suspects = lagging;
+    times = new CallTimes(shape.getImage(), parts.size());
+  }
+
+  /** The moves are limited, lest a far zone or a common overload cause them without end. */
+  boolean hasLaggards() {
+    return !laggards.isEmpty() && shunnedHosts.size() < parts.size() && missingParts() == 0;
+  }
+
+  /** Moves them to other hosts, as far as those have room. Their old holders serve meanwhile. */
+  void moveLaggards() {
+    List<KeptPart> moving = laggards.stream().map(parts::get).toList();
+    laggards = Set.of();
+    suspects = Set.of();
+    moving.forEach(part -> shunnedHosts.add(hostOf(part.holder)));
+    try {
+      for (KeptPart part : moving) {
+        String next =
+            reserve(
+                part,
+                candidates().stream()
+                    .filter(node -> !shunnedHosts.contains(hostOf(node)))
+                    .iterator());
+        if (!next.isEmpty()) {
+          LOG.info("Node {} answers late, so its part of {} moves to {}", part.holder, this, next);
+          part.former = part.holder;
+          part.holder = next;
+          part.sealed = false;
+        }
+      }
+      fill(true);
+    } finally {
+      moving.forEach(KeptPart::releaseFormer);
+      laggards = Set.of();
+      suspects = Set.of();
+    }
   }
 
   /** Copies the layer to the parts that were placed. Those that fail are missing afterwards. */
@@ -239,7 +333,9 @@ final class KeptImage {
       while (!rest.isEmpty() && piece.receivers().stream().anyMatch(KeptPart::isFilling)) {
         ExtractRequest.Builder request =
             ExtractRequest.newBuilder()
-                .setLayout(layoutOf(piece.receivers()::contains).clearWindows())
+                .setLayout(
+                    layoutOf(part -> piece.receivers().contains(part) ? part.holder : "")
+                        .clearWindows())
                 .setWithRoster(roster.isGathering());
         Extract extract = base.extract(request, rest, gently);
         roster.gather(extract);
@@ -268,7 +364,8 @@ final class KeptImage {
     IntSet hashes = new IntOpenHashSet();
     base.visitChanged(
         later ? widest.getUntil() : target,
-        later ? target : anchor, later && roster.isExtended(),
+        later ? target : anchor,
+        later && roster.isExtended(),
         written -> {
           ByteString key = PageCursor.of(written).key();
           roster.noteChange(written, later && hashes.add((int) Keys.hash(key)));

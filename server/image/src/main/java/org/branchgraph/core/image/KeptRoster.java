@@ -36,9 +36,11 @@ final class KeptRoster {
     return published;
   }
 
-  boolean isExtended() { return draft != null; }
+  boolean isExtended() {
+    return draft != null;
+  }
 
-boolean isGathering() {
+  boolean isGathering() {
     return draft != null && !gathered;
   }
 
@@ -53,18 +55,28 @@ boolean isGathering() {
    * Takes what has been written of one entity on the way to a new window.
    *
    * @param complete these are all versions that the new stamps can show and the old ones cannot
-*/
-void noteChange(Page written, boolean complete) {
-PageCursor first = PageCursor.of(written);
-if (draft != null && first.part().isBody() && (!complete || first.part() == Part.HEADER || growth(written) > GROWTH_BYTES_MAX)) { draft.forget(first.hash()); } }
+   */
+  void noteChange(Page written, boolean complete) {
+    PageCursor first = PageCursor.of(written);
+    if (draft != null
+        && first.part().isBody()
+        && (!complete || first.part() == Part.HEADER || growth(written) > GROWTH_BYTES_MAX)) {
+      draft.forget(first.hash());
+    }
+  }
 
-/** A fork in between may see any version of each record, so the largest counts. */
-private static long growth(Page written) {
-Map<ByteString, Integer> largest = new HashMap<>();
-for (PageCursor record = PageCursor.of(written); record.valid() && record.part().isBody(); record.next()) { largest.merge(record.key(), record.bytes(), Math::max); }
-return largest.values().stream().mapToLong(bytes -> bytes).sum(); }
+  /** A fork in between may see any version of each record, so the largest counts. */
+  private static long growth(Page written) {
+    Map<ByteString, Integer> largest = new HashMap<>();
+    for (PageCursor record = PageCursor.of(written);
+        record.valid() && record.part().isBody();
+        record.next()) {
+      largest.merge(record.key(), record.bytes(), Math::max);
+    }
+    return largest.values().stream().mapToLong(bytes -> bytes).sum();
+  }
 
-/**
+  /**
    * @param whole every part of the image is filled, so all of the layer has been gathered
    */
   void publish(ImageLayoutOrBuilder image, boolean whole) {

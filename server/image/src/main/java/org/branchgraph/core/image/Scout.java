@@ -101,7 +101,8 @@ final class Scout {
     this.directory = directory;
     this.progress = progress;
     this.memory = memory;
-    layout = directory.layout(); stops = HashMap.newHashMap((int) Math.min(progress.idsLeft(), ENTITIES_AHEAD_MAX));
+    layout = directory.layout();
+    stops = HashMap.newHashMap((int) Math.min(progress.idsLeft(), ENTITIES_AHEAD_MAX));
     partition = new Partition(layout.getBoundsList());
     WalkPart.Builder request = WalkPart.newBuilder().setWindow(window);
     shell = (query.hasType() ? request.setType(query.getType()) : request).build();

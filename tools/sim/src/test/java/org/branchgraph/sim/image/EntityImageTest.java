@@ -1,7 +1,5 @@
 package org.branchgraph.sim.image;
 
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -137,21 +137,35 @@ class EntityImageTest {
           River river = new River(world, HOUR, ROOM_FOR_A_ROSTER);
           Map<String, String> nearlyAll = Map.of("rows", "x".repeat(Limits.PROPS_BYTES_MAX - 1000));
           Map<String, SimBranch> forks = new TreeMap<>();
-Consumer<String> largeInOneFork = id -> { river.main.write(tx -> tx.set(id, nearlyAll)); forks.put(id, river.main.fork("fork" + forks.size())); river.main.write(tx -> tx.set(id, Map.of("rows", ""))); };
-largeInOneFork.accept(River.id(1));
-river.main.write(tx -> tx.set(River.id(2), nearlyAll));
-SimBranch imaged = river.main.fork("imaged");
-forks.put(River.id(2), imaged);
-awaitRoster(river, imaged);
-largeInOneFork.accept(River.id(3));
-awaitRoster(river, river.main.fork("last"));
+          Consumer<String> largeInOneFork =
+              id -> {
+                river.main.write(tx -> tx.set(id, nearlyAll));
+                forks.put(id, river.main.fork("fork" + forks.size()));
+                river.main.write(tx -> tx.set(id, Map.of("rows", "")));
+              };
+          largeInOneFork.accept(River.id(1));
+          river.main.write(tx -> tx.set(River.id(2), nearlyAll));
+          SimBranch imaged = river.main.fork("imaged");
+          forks.put(River.id(2), imaged);
+          awaitRoster(river, imaged);
+          largeInOneFork.accept(River.id(3));
+          awaitRoster(river, river.main.fork("last"));
 
-List<String> overgrown = new ArrayList<>();
-forks.forEach((id, fork) -> { awaitRoster(river, fork);
-if (ClientError.codeOf(() -> fork.write(tx -> tx.set(id, Map.of("more", "x".repeat(2000))))) != ErrorCode.INVALID_ARGUMENT) { overgrown.add(id); } });
-assertThat(overgrown).isEmpty(); }); }
+          List<String> overgrown = new ArrayList<>();
+          forks.forEach(
+              (id, fork) -> {
+                awaitRoster(river, fork);
+                if (ClientError.codeOf(
+                        () -> fork.write(tx -> tx.set(id, Map.of("more", "x".repeat(2000)))))
+                    != ErrorCode.INVALID_ARGUMENT) {
+                  overgrown.add(id);
+                }
+              });
+          assertThat(overgrown).isEmpty();
+        });
+  }
 
-@Test
+  @Test
   void largeEntitiesAndHubsAreReadFromTheirShards() {
     Seeds.run(
         1,
@@ -245,6 +259,32 @@ assertThat(overgrown).isEmpty(); }); }
           ImageLayout after = layoutAt(river, gateway);
           assertThat(after.getImage()).isEqualTo(before.getImage());
           assertThat(after.getHolders(1 - lost)).isEqualTo(before.getHolders(1 - lost));
+        });
+  }
+
+  @Test
+  void aPartMovesOffAHolderThatAnswersLateAndIsServedThroughout() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = River.withRoomForEntities(world, HOUR);
+          SimBranch fork = river.settledFork();
+          SimNode gateway = river.leaderOf(fork);
+          awaitImage(river, fork);
+          ImageLayout before = layoutAt(river, gateway);
+          String late = before.getHolders(0);
+          world
+              .network()
+              .tap(
+                  (from, to, frame) ->
+                      to.equals(late) && Frames.calls(frame, ImageCalls.READ) ? 10 : 0);
+
+          for (long end = world.millis() + 25_000; world.millis() < end; world.sleep(500)) {
+            assertThat(servedShare(river, fork)).isGreaterThan(0.9);
+          }
+          assertThat(layoutAt(river, gateway).getHoldersList())
+              .contains(before.getHolders(1))
+              .doesNotContain(late);
         });
   }
 

@@ -171,7 +171,8 @@ class ImageTrapsTest {
     Seeds.run(
         2,
         world -> {
-          River river = new River(world, HOUR, River.INHERITED_BYTES, 1 << 20); SimCluster cluster = river.cluster;
+          River river = new River(world, HOUR, River.INHERITED_BYTES, 1 << 20);
+          SimCluster cluster = river.cluster;
           ShardStatus shard = cluster.shardOf(river.main, River.id(3));
           List<SimNode> lost = new ArrayList<>(cluster.nodes());
           lost.removeIf(node -> !shard.getReplicasList().contains(node.name()));
@@ -182,9 +183,9 @@ class ImageTrapsTest {
           river.main.write(tx -> tx.link(River.id(3), "near", River.id(1400), "lost", Map.of()));
           SimBranch fork = river.main.fork("fork");
           river.awaitImage(fork, false);
-EntityImageTest.awaitImage(river, fork);
+          EntityImageTest.awaitImage(river, fork);
 
-lost.forEach(SimNode::crash);
+          lost.forEach(SimNode::crash);
           cluster.replication().releaseAll();
           world.sleep(10_000);
           Admin.at(cluster, survivor).reviveAndAccept(lost);
