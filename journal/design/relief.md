@@ -48,6 +48,15 @@ In the round in which a node was marked late, the balancer still took it for rea
 
 A loss of 5% delays too few surveys to be noticed, and left the strong p99 at 51 to 110 ms. Nodes now report their kernels' retransmissions.
 
+## Stolen time
+
+A second run on 600 nodes, still with the old steward, showed where its many handovers came from. Other tenants took 30 to 55% of two machines' processor time throughout, and over 25% of
+some twenty others' for 10 to 60 s at a time. The two held parts of the image, and were never marked late, since a survey needs little time. Nodes now report stolen time, smoothed over five seconds.
+
+That run also copied a part of the busiest fork away, copied it back a minute later since it seemed to fit, and split it again. No part is now copied back within 30 s of any overload.
+
+The bounds come from that run's samples. Neither rule had run across machines when this was written.
+
 ## What stays
 
 It is one loop over lanes with one list of remedies, but evenness and the gathering of parts keep their own loops, and the package has grown rather than shrunk.

@@ -128,7 +128,7 @@ public final class SimNode implements Server {
             settings);
     process.identify(node.identity());
     if (host.machine() instanceof Machine machine) {
-      node.reportPackets(machine::sentPackets);
+      node.reportMachine(machine::totals);
     }
     host.setAside().startAfreshBy(() -> process.newLane().execute(this::startAfresh));
     if (warmUp != null) {

@@ -23,7 +23,7 @@ import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.cluster.WarmUp;
-import org.branchgraph.core.cluster.status.SentPackets;
+import org.branchgraph.core.cluster.status.MachineTotals;
 import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.collector.Collector;
 import org.branchgraph.core.collector.fence.Gatekeeper;
@@ -180,9 +180,11 @@ public final class Node {
     membership.vitals().countRefusalsWith(total);
   }
 
-  /** Lets the steward see that the machine loses packets. Call it before the node starts. */
-  public void reportPackets(Supplier<SentPackets> totals) {
-    membership.vitals().countPacketsWith(totals);
+  /**
+   * Lets the steward see that the machine loses packets or time. Call it before the node starts.
+   */
+  public void reportMachine(Supplier<MachineTotals> totals) {
+    membership.vitals().watchMachineWith(totals);
   }
 
   /** For the front end to count what it holds. */

@@ -3,7 +3,7 @@ package org.branchgraph.sim.world;
 import static org.branchgraph.sim.world.World.MICROSECOND;
 import static org.branchgraph.sim.world.World.MILLISECOND;
 
-import org.branchgraph.core.cluster.status.SentPackets;
+import org.branchgraph.core.cluster.status.MachineTotals;
 
 /**
  * Hardware that several {@link Host}s share: cores, a network card and a disk. Each is a queue, so
@@ -31,6 +31,7 @@ public final class Machine {
   private final long[] coresFreeAt;
   private double slowdown;
   private double processorShare = 1;
+  private boolean tellsOfTheft;
   private long packetNanos;
   private long cardFreeAt;
   private long diskOperationNanos;
@@ -41,6 +42,7 @@ public final class Machine {
   private long packets;
   private long sent;
   private long lost;
+  private long stolenNanos;
 
   public Machine(World world, String name, int cores, double slowdown) {
     this.world = world;
@@ -65,6 +67,11 @@ public final class Machine {
   /** Other tenants get the rest of its cores' time. */
   public void setProcessorShare(double share) {
     processorShare = share;
+  }
+
+  /** From now on its kernel counts what other tenants get, as not all do. */
+  public void countStolenTime() {
+    tellsOfTheft = true;
   }
 
   /** In and out together. */
@@ -116,8 +123,8 @@ public final class Machine {
     return dropped ? DROPPED : wait + lateNanos;
   }
 
-  public SentPackets sentPackets() {
-    return new SentPackets(sent, lost);
+  public MachineTotals totals() {
+    return new MachineTotals(sent, lost, cores() * world.nanos(), stolenNanos);
   }
 
   /** Takes the first free core for work of a real core's so many nanoseconds. Returns the wait. */
@@ -128,6 +135,7 @@ public final class Machine {
     }
     computedNanos += processorNanos(nanos);
     long cost = (long) (processorNanos(nanos) / processorShare);
+    stolenNanos += tellsOfTheft ? cost - processorNanos(nanos) : 0;
     coresFreeAt[core] = Math.max(coresFreeAt[core], world.nanos()) + cost;
     return coresFreeAt[core] - world.nanos();
   }

@@ -79,6 +79,23 @@ class ContainmentTest {
   }
 
   @Test
+  void aMachineWhoseTimeIsStolenLeadsNothing() {
+    Night.play(
+        title,
+        night -> {
+          night.scenarios.offer(night.commitsPerSecond / 4);
+          Machine robbed = night.busiestMachine();
+          robbed.countStolenTime();
+          robbed.setProcessorShare(0.4);
+          night.run(20);
+          assertThat(night.scenarios.map().shards())
+              .map(shard -> night.cluster.replication().leaderOf(shard.getId()))
+              .doesNotContainAnyElementsOf(
+                  night.nodesOn(robbed).stream().map(SimNode::address).toList());
+        });
+  }
+
+  @Test
   void aMachineWithAThirdOfItsPackets() {
     slowMachine(machine -> machine.setPacketsPerSecond(Night.PACKETS_PER_SECOND / 3));
   }

@@ -60,7 +60,7 @@ final class Relief {
   private static final double VERY_HOT = 5;
 
   /** Of the others' {@link Machine#stretch}. */
-  private static final double SLOWED = 2;
+  private static final double SLOWED = 1.5;
 
   /** Figures are noisy, so one calm second does not end an overload. It undoes this much of one. */
   private static final double FADING = 0.25;
@@ -128,14 +128,16 @@ final class Relief {
     boolean busiest =
         !alone && !common && lane.requests() > HOT * median(others, BusyLane::requests);
     boolean veryBusy = lane.requests() > VERY_HOT * rules.getSplitLoad();
-    if (lane.busy() > SATURATED && (busiest || (veryBusy && (alone || lane.servesOneBranch())))) {
-      return Cause.HOT;
-    } else if (!common
+    if (!common
         && lane.stretch() > SLOWED * (alone ? 1 : median(others, BusyLane::stretch))
+        && lane.shards().stream().filter(lane.seat()::isPreferredBy).noneMatch(plan::hasJustMoved)
         && lane.shards().stream()
-            .filter(lane.seat()::isPreferredBy)
-            .noneMatch(plan::hasJustMoved)) {
+            .flatMap(plan::successors)
+            .anyMatch(to -> !to.machine.isStarved())) {
       return Cause.SLOWED;
+    } else if (lane.busy() > SATURATED
+        && (busiest || (veryBusy && (alone || lane.servesOneBranch())))) {
+      return Cause.HOT;
     }
     return common ? Cause.COMMON : Cause.UNKNOWN;
   }
@@ -151,8 +153,12 @@ final class Relief {
       return;
     }
     long percent = Math.round(100 * lane.busy());
+    boolean mayDoMore =
+        cause != Cause.SLOWED
+            || lasted.getOrDefault(new Overload(lane.name(), cause), 0.0) >= Cause.UNKNOWN.patience;
     Unloading unloading = new Unloading(plan, rules, lane);
-    if (cause == Cause.SLOWED ? unloading.byHandover() : unloading.byAnyMeans()) {
+    if ((cause == Cause.SLOWED && unloading.byHandover())
+        || (mayDoMore && unloading.byAnyMeans())) {
       lasted.keySet().removeIf(overload -> overload.lane().equals(lane.name()));
       LOG.info(
           "Relieving {} ({}): a lane is {}% busy with {} requests a second, stretched {} times",

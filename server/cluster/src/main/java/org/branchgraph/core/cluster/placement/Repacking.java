@@ -31,15 +31,19 @@ final class Repacking {
     scattered = new Streaks<>(lane);
   }
 
-  void plan(Census census, Plan plan) {
+  /**
+   * @param strained a peak may not be over, so parts are gathered only with room to spare, and
+   *     without a copy
+   */
+  void plan(Census census, Plan plan, boolean strained) {
     scattered.beginRound();
     for (Census.Group group : census.groups()) {
-      gather(census, plan, group);
+      gather(census, plan, group, strained);
       markIfCrowded(plan, group);
     }
   }
 
-  private void gather(Census census, Plan plan, Census.Group group) {
+  private void gather(Census census, Plan plan, Census.Group group, boolean strained) {
     Census.Group parent = census.group(group.row.getParent());
     if (parent == null || !parent.isPacked() || !group.isPacked()) {
       gatherings.remove(group.id());
@@ -53,7 +57,8 @@ final class Repacking {
     long patience = GATHER_AFTER_MILLIS << gatherings.getOrDefault(group.id(), 0);
     if (from.equals(to)
         || !to.ready
-        || to.lanes.busy(group) + LaneLoads.JOINING_COST * share > GATHERED_MAX * stretch
+        || to.lanes.busy(group) + (strained ? 1 : LaneLoads.JOINING_COST) * share
+            > GATHERED_MAX * stretch
         || scattered.extend(group.id()) < patience
         || !plan.isFree(group)
         || !group.isWhole()
@@ -63,7 +68,8 @@ final class Repacking {
     Member leaving = from.memberOf(group);
     if (to.groups.contains(group)) {
       plan.prefer(group, to.memberOf(group));
-    } else if (LaneLoads.isWorthCopying(group, share)
+    } else if (!strained
+        && LaneLoads.isWorthCopying(group, share)
         && !to.machine.isStarved()
         && to.hasDiskFor(group.bytes())
         && plan.target(group, leaving, false, List.of(to)) != null) {

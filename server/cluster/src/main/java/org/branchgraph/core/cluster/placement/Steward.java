@@ -54,7 +54,7 @@ public final class Steward {
     if (census.rules.getBalance()) {
       Ranges.plan(census, plan, clock.now());
       relief.plan(census, plan);
-      repacking.plan(census, plan);
+      repacking.plan(census, plan, relief.isStrained());
       Balancer.plan(census, plan, relief.isStrained());
     }
     plan.record(catalog, lane.deadline(UPDATE_MILLIS));

@@ -1,6 +1,7 @@
 package org.branchgraph.core.cluster.placement;
 
 import java.util.OptionalLong;
+import java.util.function.ToDoubleFunction;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.status.Census;
@@ -8,9 +9,9 @@ import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 
 /**
- * Marks the nodes whose messages keep taking much longer than their peers', or are often lost, and
- * takes their leaderships away. A majority does without a slow follower, but every request waits
- * for its leader.
+ * Marks the nodes whose messages keep taking much longer than their peers', or are often lost, or
+ * whose processors are withheld, and takes their leaderships away. A majority does without a slow
+ * follower, but every request waits for its leader.
  */
 final class Stragglers {
   /** With this much more, a node cannot answer a strong transaction in time. */
@@ -18,6 +19,9 @@ final class Stragglers {
 
   /** A strong transaction has so many packets that one in a hundred then loses two. */
   private static final double RESENT_SHARE = 0.02;
+
+  /** It is stolen in slices of many milliseconds, for which every request there waits. */
+  private static final double STOLEN_SHARE = 0.25;
 
   /** Where all machines are short of processors, some node is always that much behind. */
   private static final int TIMES_USUAL = 5;
@@ -43,11 +47,10 @@ final class Stragglers {
   void plan(Census census, Plan plan) {
     changed.beginRound();
     suspectSelf(census, plan);
-    double[] resent =
-        plan.working().stream()
-            .mapToDouble(seat -> reportOf(census, seat).getResentShare())
-            .sorted()
-            .toArray();
+    double resentMax =
+        Math.max(RESENT_SHARE, TIMES_USUAL * median(census, plan, NodeReport::getResentShare));
+    double stolenMax =
+        Math.max(STOLEN_SHARE, TIMES_USUAL * median(census, plan, NodeReport::getStolenShare));
     for (Seat seat : plan.working()) {
       String node = seat.node.getAddress();
       boolean slow = seat.node.getSlow();
@@ -55,8 +58,8 @@ final class Stragglers {
       long usual = report.getTravelMillis() - report.getLateMillis();
       boolean late =
           report.getLateMillis() > Math.max(LATE_MILLIS, TIMES_USUAL * usual)
-              || report.getResentShare()
-                  > Math.max(RESENT_SHARE, TIMES_USUAL * resent[resent.length / 2]);
+              || report.getResentShare() > resentMax
+              || report.getStolenShare() > stolenMax;
       if (late != slow
           && changed.extend(node) >= (slow ? RECOVERED_AFTER_MILLIS : SLOW_AFTER_MILLIS)
           && !seat.rowChanged) {
@@ -88,6 +91,16 @@ final class Stragglers {
         handOver(plan, self, catalog);
       }
     }
+  }
+
+  private static double median(Census census, Plan plan, ToDoubleFunction<NodeReport> figure) {
+    double[] all =
+        plan.working().stream()
+            .map(seat -> reportOf(census, seat))
+            .mapToDouble(figure)
+            .sorted()
+            .toArray();
+    return all.length == 0 ? 0 : all[all.length / 2];
   }
 
   private static NodeReport reportOf(Census census, Seat seat) {

@@ -18,7 +18,6 @@ import org.branchgraph.core.runtime.Stamps;
 public final class Vitals {
   private static final long HOUR = 3600 * Stamps.SECOND;
   private static final long NOT_YET = Long.MAX_VALUE;
-  private static final long PACKETS_SAMPLED_MIN = 200;
   public static final long DAY = 24 * HOUR;
 
   private final Clock clock;
@@ -26,9 +25,7 @@ public final class Vitals {
   private final List<FailingJobs> jobs = new ArrayList<>();
   private Map<Integer, Long> termsLed = Map.of();
   private LongSupplier refusals = () -> 0;
-  private Supplier<SentPackets> packets = () -> new SentPackets(0, 0);
-  private SentPackets packetsCounted = packets.get();
-  private float resentShare;
+  private MachineWatch machine = new MachineWatch(() -> new MachineTotals(0, 0, 0, 0));
   private long refusalsCounted = NOT_YET;
   private long refusedAt;
   private long overloadedAt;
@@ -45,9 +42,8 @@ public final class Vitals {
   }
 
   /** Call it before the node starts. */
-  public void countPacketsWith(Supplier<SentPackets> totals) {
-    packets = totals;
-    packetsCounted = totals.get();
+  public void watchMachineWith(Supplier<MachineTotals> totals) {
+    machine = new MachineWatch(totals);
   }
 
   /** Call it for every lane before the node starts. */
@@ -79,23 +75,13 @@ public final class Vitals {
     refusalsByHour.headMap((now - DAY) / HOUR).clear();
     overloadedAt = report.getOverloaded() ? now : overloadedAt;
     countElections(report);
-    report.setResentShare(resentShare());
+    machine.complete(report);
     jobs.forEach(ofLane -> report.addAllFailingJobs(ofLane.complaints()));
     report
         .setRefusals(refusalsByHour.values().stream().mapToLong(Long::longValue).sum())
         .setRefusedAt(refusalsByHour.isEmpty() ? 0 : refusedAt)
         .setOverloadedAt(overloadedAt > now - DAY ? overloadedAt : 0)
         .setSyncSentAt(syncSentAt);
-  }
-
-  private float resentShare() {
-    SentPackets now = packets.get();
-    long sent = now.all() - packetsCounted.all();
-    if (sent >= PACKETS_SAMPLED_MIN) {
-      resentShare = (float) (now.resent() - packetsCounted.resent()) / sent;
-      packetsCounted = now;
-    }
-    return resentShare;
   }
 
   private void countElections(NodeReport.Builder report) {
