@@ -76,6 +76,16 @@ A backup lists the chunks of its chain before it goes on from it. On S3 that is 
 
 The source now does the command's share, and compiles the client. The aim of 2.5 times on the same cores is missed.
 
+On a quiet machine, 3ee77723 and 107c9afc ran `night.json` in turn, with both clusters on 12 cores, 50,000 entities, 300 forks and 25 edits a commit. That night overloaded both, and left 2.5 to 3.1 million records.
+The later commit also has other work on the log and the store. Its first mirror, which now starts a client on each cold node, took a second longer in two pairs.
+
+| | Before | After | Ratio in each pair |
+| --- | --- | --- | --- |
+| Sync after the night, thousands of records a second | 192; 281; 274 | 310; 294; 326 | 1.6; 1.05; 1.2 |
+| First mirror of `main`, seconds | 6.0; 4.5; 4.8 | 5.9; 5.7; 5.6 | |
+
+The shares below are from the profiles on four cores.
+
 | What is left | Share |
 | --- | --- |
 | Partner: the store takes in, sorts, writes and merges each record and its owner's hash, on three replicas | 35% |
