@@ -1,5 +1,7 @@
 # The image of a parent's links
 
+This is its first form. [The image of entities](entity-image.md) later changed how images are built, repaired and walked.
+
 ## The problem
 
 On 600 nodes, one read in 500 is a walk of 1,000 reaches upstream. Those walks made about 1.4 of a commit's 2.4 remote reads, so 700 each, and took 9.5 s in the median.

@@ -42,7 +42,7 @@ The cache of answers had one leader to serve here. By the skew's arithmetic it a
 ## What holds the distance
 
 About 75 µs of a miss are two packets and a wake-up, which is more than the whole aim. With 75 leaders and 200 serving nodes, a pair speaks 11 times a second, so a turn has nothing to gather and most replies
-are acknowledged by themselves. Only fewer serving nodes, or fewer leaders, change that. Nothing here lowers the number of connections.
+are acknowledged by themselves. Only fewer serving nodes, or fewer leaders, change that. Nothing here lowers the number of connections. [The image of entities](entity-image.md) does.
 
 ## Not built
 
