@@ -67,7 +67,7 @@ The first row had five times the walks, which take about 50 µs of its total.
 | Forks at one stamp | 0.57 | 1,262 |
 | Chains three deep | 0.53 | 1,209 |
 | One by one, at first | 1.43 | 1,537 |
-| One by one, with the keeper's present rules | ONE2 |
+| One by one, without the rebuilds, but with no roster: the hashes of collected entities overfilled it | 2.11 | 1,379 |
 
 ## Four billion entities
 

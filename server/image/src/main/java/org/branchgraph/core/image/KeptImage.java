@@ -29,6 +29,7 @@ import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
@@ -45,6 +46,9 @@ final class KeptImage {
   private static final long HAND_OVER_MILLIS = 2000;
   private static final int MARKS_PER_CALL = 4096;
 
+  /** Moving a part of an image of links takes a scan of the whole layer. */
+  private static final long PAUSE_BETWEEN_RESCANS_MILLIS = 300_000;
+
   private final class KeptPart {
     final PartName name;
 
@@ -55,6 +59,9 @@ final class KeptImage {
     String holder = "";
 
     boolean sealed;
+
+    /** The catalog says so of its holder. */
+    boolean isSlow;
 
     /** A holder that serves until this one is filled, or empty. */
     String former = "";
@@ -95,6 +102,7 @@ final class KeptImage {
       }
       holder = "";
       sealed = false;
+      isSlow = false;
     }
 
     void releaseFormer() {
@@ -124,9 +132,7 @@ final class KeptImage {
 
     void renewUntilReleased() {
       for (; !released; lane.sleep(RENEW_MILLIS)) {
-        if (base.catalog().get(Table.NODES, holder) instanceof NodeRow node && node.getSlow()) {
-          lose();
-        }
+        isSlow = base.catalog().get(Table.NODES, holder) instanceof NodeRow node && node.getSlow();
         tell(ImageCalls.RENEW, name);
       }
     }
@@ -147,6 +153,7 @@ final class KeptImage {
   private final KeptRoster roster;
   private boolean released;
   private CallTimes times;
+  private Deadline nextMove;
 
   /** The parts that lagged in the last period, and those that did in the one before as well. */
   private Set<Integer> suspects = Set.of();
@@ -161,6 +168,7 @@ final class KeptImage {
     this.holders = holders;
     lane = holders.rpc().lane();
     partBytes = cut.partBytes();
+    nextMove = lane.deadline(0);
     roster = new KeptRoster(hasEntities() ? rosterBytes : 0);
     shape =
         ImageLayout.newBuilder()
@@ -263,15 +271,24 @@ final class KeptImage {
 
   /** The moves are limited, lest a far zone or a common overload cause them without end. */
   boolean hasLaggards() {
-    return !laggards.isEmpty() && shunnedHosts.size() < parts.size() && missingParts() == 0;
+    return nextMove.passed() && parts.stream().anyMatch(this::isLaggard);
+  }
+
+  private boolean isLaggard(KeptPart part) {
+    return part.sealed
+        && (part.isSlow
+            || (laggards.contains(part.name.getPart()) && shunnedHosts.size() < parts.size()));
   }
 
   /** Moves them to other hosts, as far as those have room. Their old holders serve meanwhile. */
   void moveLaggards() {
-    List<KeptPart> moving = laggards.stream().map(parts::get).toList();
+    List<KeptPart> moving = parts.stream().filter(this::isLaggard).toList();
+    nextMove = lane.deadline(hasEntities() ? 0 : PAUSE_BETWEEN_RESCANS_MILLIS);
     laggards = Set.of();
     suspects = Set.of();
-    moving.forEach(part -> shunnedHosts.add(hostOf(part.holder)));
+    moving.stream()
+        .filter(part -> !part.isSlow)
+        .forEach(part -> shunnedHosts.add(hostOf(part.holder)));
     try {
       for (KeptPart part : moving) {
         String next =
@@ -285,6 +302,9 @@ final class KeptImage {
           part.former = part.holder;
           part.holder = next;
           part.sealed = false;
+          part.isSlow = false;
+        } else if (part.isSlow) {
+          part.lose();
         }
       }
       fill(true);

@@ -3,6 +3,7 @@ package org.branchgraph.core.image;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
@@ -61,7 +62,7 @@ final class KeptRoster {
     if (draft != null
         && first.part().isBody()
         && (!complete || first.part() == Part.HEADER || growth(written) > GROWTH_BYTES_MAX)) {
-      draft.forget(first.hash());
+      draft.forget(SplitId.of(Keys.entity(first.key())));
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.branchgraph.core.graph.Keys;
@@ -32,6 +33,9 @@ final class Roster {
   /** By stem, and the high half of the number. */
   private final Map<SplitId, RoaringBitmap> series = new LinkedHashMap<>();
 
+  /** Of the same series, the ids of which it knows nothing. They take less room than hashes. */
+  private final Map<SplitId, RoaringBitmap> changed = new HashMap<>();
+
   private final RoaringBitmap unknownHashes = new RoaringBitmap();
 
   /** As {@link LayerImages#bodyBytes}, given the bound for listed entities. */
@@ -40,6 +44,10 @@ final class Roster {
       return LayerImages.UNKNOWN;
     }
     SplitId split = SplitId.of(id);
+    if (changed.get(seriesOf(split)) instanceof RoaringBitmap lows
+        && lows.contains((int) split.number())) {
+      return LayerImages.UNKNOWN;
+    }
     return series.get(seriesOf(split)) instanceof RoaringBitmap lows
             && lows.contains((int) split.number())
         ? bytesMax
@@ -72,6 +80,14 @@ final class Roster {
     unknownHashes.add((int) hash);
   }
 
+  void forget(SplitId id) {
+    if (series.containsKey(seriesOf(id))) {
+      changed.computeIfAbsent(seriesOf(id), unused -> new RoaringBitmap()).add((int) id.number());
+    } else {
+      forget(id.hash());
+    }
+  }
+
   Roster withoutShortSeries() {
     series.forEach(
         (start, lows) -> {
@@ -92,10 +108,11 @@ final class Roster {
   void addAll(RosterMessage other) {
     unknownHashes.or(decode(other.getUnknownHashes()));
     for (RosterMessage.Series each : other.getSeriesList()) {
-      series
-          .computeIfAbsent(
-              new SplitId(each.getStem(), each.getHigh()), unused -> new RoaringBitmap())
-          .or(decode(each.getLows()));
+      SplitId start = new SplitId(each.getStem(), each.getHigh());
+      series.computeIfAbsent(start, unused -> new RoaringBitmap()).or(decode(each.getLows()));
+      if (!each.getChanged().isEmpty()) {
+        changed.computeIfAbsent(start, unused -> new RoaringBitmap()).or(decode(each.getChanged()));
+      }
     }
   }
 
@@ -115,7 +132,11 @@ final class Roster {
                 .addSeriesBuilder()
                 .setStem(start.stem())
                 .setHigh((int) start.number())
-                .setLows(encode(lows)));
+                .setLows(encode(lows))
+                .setChanged(
+                    changed.get(start) instanceof RoaringBitmap some
+                        ? encode(some)
+                        : ByteString.EMPTY));
     return message;
   }
 
