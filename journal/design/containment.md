@@ -91,6 +91,9 @@ Under half of the capacity committed, and the steward handed leaders round. [Rel
 
 The test now passes, but it is kinder than it looks. It takes the capacity from the cost at half load, and full batches cost a third of that, so its warm nodes serve nearly all that is offered.
 
+On real processes it does not hold yet. Three cold nodes on one core of a busy machine, which they shared with their compilers, committed 2,800 a second of 8,000 offered, and 1,900 of 24,000.
+These are single runs of 30 s after 30 s of warm-up, and requests still waited until their timeouts.
+
 The three windows had three rules for their sizes. That of `AddWindows` now serves all. Shards are still asked for their lag, since a commit's own answer is also late for a lock or a slow disk.
 
 ## A frozen machine

@@ -217,7 +217,7 @@ public final class StatusReport {
             .map(replica -> Groups.name(replica.getGroup()))
             .toList());
     nodeProblem(
-        "Its messages take over 30 ms longer than its peers', so others lead in its place",
+        "Its messages are late or lost, or its processor time is stolen, so others lead for it",
         node ->
             node.getState() == NodeStatus.State.UP
                 && Roster.row(census.view, node.getPeerAddress()).getSlow());
