@@ -56,7 +56,7 @@ the lanes and the log's sync threads of all nodes. Clusters that ran side by sid
 | 8, 2, 2 | 158 | 8.2 | 536 | 13.0 |
 | 8, 4, 4, with a lazier third replica | 148 | 10.7 | | |
 
-The median edit is to stay within 10 ms. In the night it also waits for an inherited page, so the beat is 6 ms, between the first two rows, and the ticks stay.
+The median edit is to stay within 10 ms. In the night it also waits for an inherited page, so the beat is 6 ms, between the first two rows, and the ticks stay. It has [since become 8 ms](fewer-events.md).
 
 None of these gained more than the noise:
 

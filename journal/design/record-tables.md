@@ -87,5 +87,4 @@ The migration moved 13.2 million records in 9.9 s. Killed four times on the way,
 
 - The row cache and `LayerFilter` stay. A row from the cache costs 1 µs and from a table 8, and the tables' filters would cost a probe for each tier where the layer's costs one.
 - Pruning still deletes versions by key. A merge could drop them for nothing, but replicas would then differ; see [pruning.md](pruning.md).
-- Nothing slows writers when merges fall behind, so reads would get slower instead. `compaction_debt_bytes` shows it.
-- Not measured: a whole night, and data larger than memory.
+- Back-pressure, a long run and data larger than memory [came later](store-upkeep.md).

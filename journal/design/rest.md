@@ -44,7 +44,7 @@ on the two nodes that were not the steward. Lane 0 gains from periodic jobs that
 cluster do not have, the polls of the clock and the catalog, the steward's survey, the disk check, the seal and the JVM.
 
 A fork wakes every shard of its parent. So under the night's five forks a second `main` never rests, and this gains nothing there. A fork's stamp lies under the ceiling, so it could be
-closed by a message that names an index, with no entry and no sync. By estimate that saves 12 µs a commit. It is not built.
+closed by a message that names an index, with no entry and no sync. That is [now built](fewer-events.md#forks).
 
 ## What failed
 

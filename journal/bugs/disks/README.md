@@ -4,6 +4,7 @@
 | --- | --- |
 | [absent-founders](absent-founders.md) | Nodes that had stopped became founders |
 | [bad-sector-halts](bad-sector-halts.md) | A bad sector halted its node at every start |
+| [catalog-copy-parts](catalog-copy-parts.md) | A copy of the catalog kept rows that the catalog had forgotten |
 | [cold-copy-meets-its-tally](cold-copy-meets-its-tally.md) | A local cluster's folder and its tallies in memory went separate ways |
 | [compressible-shard-without-room](compressible-shard-without-room.md) | A shard of compressible props never refills a disk that would hold it |
 | [copies-without-room](copies-without-room.md) | Copies without room filled the disk, or repeated for ever |

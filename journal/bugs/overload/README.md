@@ -9,6 +9,7 @@
 | [deep-fork-chain](deep-fork-chain.md) | A long chain of forks halted nodes |
 | [deep-request-halts-followers](deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
 | [diff-of-a-busy-fork-exhausts-heap](diff-of-a-busy-fork-exhausts-heap.md) | One `diff` of a busy fork killed a majority |
+| [first-rows-stall-a-lane](first-rows-stall-a-lane.md) | The first rows in a large cache held a lane for a second |
 | [forks-of-a-fork-exhaust-heap](forks-of-a-fork-exhaust-heap.md) | One commit on each of many forks of a fork killed the nodes |
 | [frame-of-flagged-fork-halts-nodes](frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
 | [frames-of-a-fork-chain-exhaust-heap](frames-of-a-fork-chain-exhaust-heap.md) | Frames at the end of a chain of forks killed the nodes |

@@ -192,6 +192,7 @@ class LastCopyTest {
           world.sleep(10_000);
 
           CatalogView view = holder.gateway().catalog().view();
+          assertThat(view.branchNamed("forgotten")).isNull();
           assertThat(forks)
               .allMatch(
                   id -> view.branch(id) != null && view.branch(id).getName().matches("f\\d+"));
