@@ -181,7 +181,7 @@ final class PassRun {
     } else if (allClear == null || !allClear.stands(gateway.catalog().view(), old)) {
       allClear = null;
       Sweep.Terms terms = new Sweep.Terms(budget.sweepBytes(), pass, times, fences);
-      markAndVisit(old, 0, pass, (branch, advice) -> sweep(branch, old, advice, terms));
+      markAndVisit(byRetention(old), pass, (branch, advice) -> sweep(branch, old, advice, terms));
     }
   }
 
@@ -191,24 +191,26 @@ final class PassRun {
    */
   private void dryRun(long old, CatalogView catalog) {
     DryRun run = new DryRun(gateway, pass);
-    markAndVisit(old, 0, pass, (branch, advice) -> run.list(branch, advice, true));
+    markAndVisit(byRetention(old), pass, (branch, advice) -> run.list(branch, advice, true));
     BiConsumer<Branch, Advice> notYetDue = (branch, advice) -> run.list(branch, advice, false);
     Branch main = requireNonNull(catalog.branchNamed(Charter.MAIN));
     long now = Math.max(latestStamp(main), gateway.clock().now());
-    markAndVisit(now, 0, Pass.newBuilder(), notYetDue);
+    markAndVisit(MarkPlan.newBuilder().setOld(now), Pass.newBuilder(), notYetDue);
     if (catalog.branches().count() > 1) {
-      markAndVisit(now, main.getId(), Pass.newBuilder(), notYetDue);
+      markAndVisit(MarkPlan.newBuilder().setOld(now).setAlone(main.getId()), Pass.newBuilder(), notYetDue);
     }
+  }
+
+  private static MarkPlan.Builder byRetention(long old) {
+    return MarkPlan.newBuilder().setOld(old).setByRetention(true);
   }
 
   /** Marks, and visits each branch that has suspects. The figures of both go to {@code report}. */
   private void markAndVisit(
-      long old, int alone, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
+      MarkPlan.Builder scope, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
     Staffing staffing =
         new Staffing(gateway.rpc().self(), budget.markBytes(), () -> fences.poll().answered());
-    MarkPlan.Builder scope =
-        MarkPlan.newBuilder().setOld(old).setAlone(alone).setDryRun(isDryRun());
-    try (Mark mark = new Mark(gateway, staffing, times, scope)) {
+    try (Mark mark = new Mark(gateway, staffing, times, scope.setDryRun(isDryRun()))) {
       long began = lane.nanos();
       mark.run(progress -> noteProgress(progress, report.setWorkers(mark.workerCount())));
       report.setMarkSeconds(secondsSince(began));

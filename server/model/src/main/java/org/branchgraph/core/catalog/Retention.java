@@ -81,31 +81,43 @@ public final class Retention {
     Figure.RETENTION.set(update, length);
   }
 
-  /** With 0, the branch returns to the cluster's. */
+  /** With 0, the branch returns to the cluster's. Its horizon stays for the open transactions. */
   public static void setOwn(Catalog.Update update, int branch, long length) {
-    if (length != 0) {
+    if (length != own(update, branch)) {
       put(update, branch, length, horizon(update, branch));
-    } else if (row(update, branch) != null) {
+    }
+  }
+
+  /** Gives up the branch's own retention, and all that its horizon holds. */
+  public static void forget(Catalog.Update update, int branch) {
+    if (row(update, branch) != null) {
       update.remove(OWN, Integer.toString(branch));
     }
   }
 
   /** Where the branch's own horizon is due to move, up to the limit; 0 if it stays. */
   public static long nextHorizon(CatalogView catalog, int branch, Ages ages, long limit) {
+    if (rejoins(catalog, branch, limit)) {
+      return limit;
+    }
     long length = of(catalog, branch);
     long next = Math.min(limit, ages.ago(length));
-    return own(catalog, branch) != 0
-            && next - horizon(catalog, branch) > length / STEPS_PER_RETENTION
-        ? next
-        : 0;
+    return next - horizon(catalog, branch) > length / STEPS_PER_RETENTION ? next : 0;
   }
 
   /** The limit must not be above the cluster's horizon. */
   public static void raiseHorizon(Catalog.Update update, int branch, Ages ages, long limit) {
     long next = nextHorizon(update, branch, ages, limit);
-    if (next != 0) {
+    if (rejoins(update, branch, limit)) {
+      forget(update, branch);
+    } else if (next != 0) {
       put(update, branch, own(update, branch), next);
     }
+  }
+
+  /** Whether the cluster's horizon will do for the branch from now on. */
+  private static boolean rejoins(CatalogView catalog, int branch, long limit) {
+    return own(catalog, branch) == 0 && limit >= catalog.horizon();
   }
 
   private static void put(Catalog.Update update, int branch, long length, long horizon) {

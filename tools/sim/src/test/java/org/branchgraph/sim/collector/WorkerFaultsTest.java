@@ -62,7 +62,23 @@ class WorkerFaultsTest {
 
   @Test
   void nodesThatRestartOrFreezeAtTheirWorkLoseNothing() {
-    Scene.play(3, SPEC, scene -> play(scene, () -> strikeAtWork(scene)));
+    Scene.play(3, SPEC, scene -> play(scene, () -> strikeAtWork(scene, 0, 1)));
+  }
+
+  @Test
+  void severalNodesThatDoSoAtOnceLoseNothing() {
+    Scene.play(
+        2,
+        SPEC,
+        scene ->
+            play(
+                scene,
+                () -> {
+                  List<Runnable> ends =
+                      IntStream.range(0, 3).mapToObj(i -> strikeAtWork(scene, i, 3)).toList();
+                  return () ->
+                      Promise.awaitAll(ends.stream().map(end -> scene.world.start(end)).toList());
+                }));
   }
 
   /**
@@ -99,8 +115,8 @@ class WorkerFaultsTest {
     assertThat(Scene.entities(scene.main)).isEqualTo(shared.stream().sorted().toList());
   }
 
-  /** One node at a time, as a call for the collector is on its way to it. */
-  private static Runnable strikeAtWork(Scene scene) {
+  /** One node of the group at a time, as a call for the collector is on its way to it. */
+  private static Runnable strikeAtWork(Scene scene, int group, int groups) {
     World world = scene.world;
     AtomicReference<String> nextAt = new AtomicReference<>(world.pick(WORK));
     AtomicReference<Promise<Done>> struck = new AtomicReference<>(Promise.of(Done.DONE));
@@ -112,7 +128,7 @@ class WorkerFaultsTest {
                   if (world.chance(0.001)) {
                     nextAt.set(world.pick(WORK));
                   }
-                  if (struck.get().isDone() && Frames.calls(frame, nextAt.get())) {
+                  if (struck.get().isDone() && Frames.calls(frame, nextAt.get()) && scene.cluster.nodes().indexOf(scene.nodeAt(to)) % groups == group) {
                     Promise<Done> over = new Promise<>();
                     struck.set(over);
                     nextAt.set(world.pick(WORK));

@@ -50,9 +50,9 @@ final class Twins {
   private final List<String> steps = new ArrayList<>();
 
   /** Ids that were used again after their remains were pruned. For the twin that was an update. */
-  private final Set<String> collected = new HashSet<>();
-
   private final Set<String> madeAgain = new HashSet<>();
+
+  private final Set<String> collected = new HashSet<>();
 
   private int names;
   private boolean replayed;

@@ -2,15 +2,19 @@ package org.branchgraph.core.collector.mark;
 
 import static java.util.Comparator.comparingLong;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
 
@@ -18,15 +22,16 @@ import org.branchgraph.core.view.Layer;
 final class Lineage {
   private final Int2ObjectMap<Branch> branches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<List<Branch>> forks = new Int2ObjectOpenHashMap<>();
+  private final Int2LongMap oldUpTo = new Int2LongOpenHashMap();
 
   private final int[] layers;
 
-  /** Unless {@code alone} is 0, all branches but that one count as deleted. */
-  static Lineage of(CatalogView catalog, int alone) {
-    return new Lineage(catalog, alone);
+  static Lineage of(CatalogView catalog, MarkPlan plan) {
+    return new Lineage(catalog, plan);
   }
 
-  private Lineage(CatalogView catalog, int alone) {
+  private Lineage(CatalogView catalog, MarkPlan plan) {
+    int alone = plan.getAlone();
     IntPredicate counts = id -> alone == 0 || id == alone;
     for (Branch heir : catalog.branches().toList()) {
       Branch branch = isSwept(heir) && counts.test(heir.getId()) ? heir : null;
@@ -45,6 +50,19 @@ final class Lineage {
     }
     forks.values().forEach(siblings -> siblings.sort(comparingLong(Branch::getForkedAt)));
     layers = branches.keySet().intStream().sorted().toArray();
+    oldUpTo.defaultReturnValue(plan.getOld());
+    if (plan.getByRetention()) {
+      Ages ages = Ages.at(catalog, plan.getRecent());
+      for (int layer : Retention.ownHorizons(catalog).keySet()) {
+        long longerBy = Retention.of(catalog, layer) - catalog.retention();
+        oldUpTo.put(layer, ages.before(plan.getOld(), longerBy));
+      }
+    }
+  }
+
+  /** The layer's versions above this stamp are young. */
+  long oldUpTo(int layer) {
+    return oldUpTo.get(layer);
   }
 
   /** The lowest layer that is not below this one, or 0. */

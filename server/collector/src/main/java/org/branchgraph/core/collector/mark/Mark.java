@@ -71,7 +71,7 @@ public final class Mark implements AutoCloseable {
   private boolean closed;
 
   /**
-   * @param scope a plan with only {@code old}, {@code alone} and {@code dry_run}
+   * @param scope a plan with only {@code old}, {@code by_retention}, {@code alone} and {@code dry_run}
    */
   public Mark(Gateway gateway, Staffing staffing, StepTimes times, MarkPlan.Builder scope) {
     this.gateway = gateway;

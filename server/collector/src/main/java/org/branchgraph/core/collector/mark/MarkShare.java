@@ -84,7 +84,7 @@ final class MarkShare {
     parts =
         lane.offload(
             () -> {
-              MarkGraph graph = new MarkGraph(Lineage.of(catalog, plan.getAlone()));
+              MarkGraph graph = new MarkGraph(Lineage.of(catalog, plan));
               return new Parts(
                   graph, new Shortcuts(graph, workers), new Trace(graph, index, workers));
             });

@@ -97,7 +97,7 @@ public final class ScanService {
   private Lineage lineage(MarkPlan plan) {
     CatalogView catalog = Mark.catalogFor(plan, gateway);
     if (lineage == null || plan.getId() != lineageFor) {
-      lineage = gateway.lane().offload(() -> Lineage.of(catalog, plan.getAlone()));
+      lineage = gateway.lane().offload(() -> Lineage.of(catalog, plan));
       lineageFor = plan.getId();
     }
     return lineage.await();

@@ -97,10 +97,11 @@ final class Segment {
   void summarize(Lineage lineage, MarkPlan plan, LayerSummary.Builder summary) {
     List<Branch> forks = lineage.forks(summary.getLayer(), 0, Long.MAX_VALUE);
     long firstFork = forks.isEmpty() ? Long.MAX_VALUE : forks.getFirst().getForkedAt();
+    long old = lineage.oldUpTo(summary.getLayer());
     for (int at = 0; at < words.length; at = next(at)) {
       int traits = (int) (words[at + COUNTS] >>> 2 * COUNT_BITS);
       long changed = (traits & Traits.KEPT) != 0 ? Long.MAX_VALUE : words[at + NEWEST];
-      boolean root = addIfYoung(words[at], changed, plan, summary);
+      boolean root = addIfYoung(words[at], changed, old, plan, summary);
       boolean unsuspected = root || (traits & Traits.DELETED) != 0;
       traits &= Traits.CREATED | Traits.FLAGGED | (unsuspected ? 0 : Traits.WRITTEN);
       int past = firstPast(at);
@@ -121,13 +122,13 @@ final class Segment {
   }
 
   private static boolean addIfYoung(
-      long entity, long changed, MarkPlan plan, LayerSummary.Builder summary) {
+      long entity, long changed, long old, MarkPlan plan, LayerSummary.Builder summary) {
     if (changed > plan.getRecent()) {
       summary.addRoots(entity);
-    } else if (changed > plan.getOld()) {
+    } else if (changed > old) {
       summary.addYoung(entity);
     }
-    return changed > plan.getOld();
+    return changed > old;
   }
 
   private void summarizePast(
@@ -139,7 +140,7 @@ final class Segment {
     long until = words[at + 4];
     if (kind == Past.REMOVED || kind == Past.SWEPT) {
       if (kind == Past.REMOVED) {
-        addIfYoung(target, stamp, plan, summary);
+        addIfYoung(target, stamp, lineage.oldUpTo(summary.getLayer()), plan, summary);
       }
       if (lineage.parent(summary.getLayer()) != 0) {
         summary.addCuts(CutLink.newBuilder().setLink(link).setStamp(stamp));

@@ -61,7 +61,7 @@ public final class Burials {
         (update, layers) -> {
           for (int layer : layers) {
             update.put(ERASED, key(layer), erased);
-            Retention.setOwn(update, layer, 0);
+            Retention.forget(update, layer);
             if (Pins.forgottenUntil(update, layer) != 0) {
               update.remove(Pins.FORGOTTEN, Integer.toString(layer));
             }

@@ -47,10 +47,10 @@ public final class Horizons {
   public void raise(long limit) {
     // Read before the poll: a snapshot that the poll misses is taken later, within retention.
     Ages ages = gateway.ages();
-    Map<String, Pin> lingering = gateway.catalog().view().rows(Pins.LINGERING, "");
+    CatalogView catalog = gateway.catalog().view();
+    Map<String, Pin> lingering = catalog.rows(Pins.LINGERING, "");
     Fences.Poll poll = fences.poll();
     release(lingering, poll);
-    CatalogView catalog = gateway.catalog().view();
     raiseOwn(catalog, ages, Math.min(catalog.horizon(), poll.oldestSnapshot()));
     long horizon = Math.min(Math.min(limit, ages.ago(catalog.retention())), poll.oldestSnapshot());
     if (horizon - catalog.horizon() <= catalog.retention() / STEPS_PER_RETENTION) {
@@ -85,8 +85,13 @@ public final class Horizons {
           .catalog()
           .change(
               gateway.lane().deadline(UPDATE_MILLIS),
-              update ->
-                  some.forEach(branch -> Retention.raiseHorizon(update, branch, ages, limit)));
+              update -> {
+                for (int branch : some) {
+                  if (Retention.own(update, branch) == Retention.own(catalog, branch)) {
+                    Retention.raiseHorizon(update, branch, ages, limit);
+                  }
+                }
+              });
     }
   }
 
