@@ -14,11 +14,8 @@ import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.transaction.Gateway;
 
 /** Passes on what a mark says of one branch, looking up the ids as they are wanted. */
-record MarkAdvice(Gateway gateway, Mark source, Suspects suspects, StepTimes times)
+record MarkAdvice(Gateway gateway, Mark source, Suspects suspects, int namesAtOnce, StepTimes times)
     implements Advice {
-  /** Enough that each of thousands of shards is asked for dozens at a time. */
-  private static final int NAMES_AT_ONCE = 200_000;
-
   @Override
   public Iterator<String> seeds() {
     return named(suspects.unmarked());
@@ -47,7 +44,7 @@ record MarkAdvice(Gateway gateway, Mark source, Suspects suspects, StepTimes tim
   private Iterator<String> named(List<Long> entities) {
     return Iterators.concat(
         Iterators.transform(
-            Lists.partition(entities, NAMES_AT_ONCE).iterator(),
+            Lists.partition(entities, namesAtOnce).iterator(),
             some ->
                 times
                     .get(StepTimes.Step.LIST, () -> Naming.ids(gateway, suspects.layer(), some))

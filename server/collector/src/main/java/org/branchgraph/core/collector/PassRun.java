@@ -197,7 +197,8 @@ final class PassRun {
     long now = Math.max(latestStamp(main), gateway.clock().now());
     markAndVisit(MarkPlan.newBuilder().setOld(now), Pass.newBuilder(), notYetDue);
     if (catalog.branches().count() > 1) {
-      markAndVisit(MarkPlan.newBuilder().setOld(now).setAlone(main.getId()), Pass.newBuilder(), notYetDue);
+      markAndVisit(
+          MarkPlan.newBuilder().setOld(now).setAlone(main.getId()), Pass.newBuilder(), notYetDue);
     }
   }
 
@@ -228,7 +229,8 @@ final class PassRun {
   private void visitAll(Mark mark, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
     report.setPhase(Pass.Phase.SWEEPING).clearBranches().clearBranchesSwept();
     List<Failure> failures = new ArrayList<>();
-    for (List<Suspects> lot; !(lot = times.get(Step.LIST, mark::nextSuspects)).isEmpty(); ) {
+    for (List<Suspects> lot;
+        !(lot = times.get(Step.LIST, () -> mark.nextSuspects(budget.listBytes()))).isEmpty(); ) {
       report.setBranches(report.getBranches() + lot.size());
       oldestSnapshot = gateway.clock().now();
       visitAll(mark, lot, report, visitor, failures);
@@ -252,7 +254,7 @@ final class PassRun {
         SWEEPS_AT_ONCE,
         suspects -> {
           Branch branch = liveBranch(suspects.layer());
-          Advice advice = new MarkAdvice(gateway, mark, suspects, times);
+          Advice advice = new MarkAdvice(gateway, mark, suspects, budget.namesAtOnce(), times);
           Failure failure =
               branch == null ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
           if (failure != null && liveBranch(suspects.layer()) != null) {

@@ -19,12 +19,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.PassStep;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.store.Column;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.branchgraph.sim.world.SimNetwork;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,11 @@ class ManyNodesTest {
       SimSpec.of(12).withRetention(RETENTION_MILLIS).withShards(48, 3);
   private static final SimSpec SMALL_HEAPS =
       WIDE.withRules(rules -> rules.setCollectorBytes(100_000));
+  private static final int STRAYS = 4000;
+  private static final SimSpec ONE_SMALL_WORKER =
+      SimSpec.of(3)
+          .withRetention(RETENTION_MILLIS)
+          .withRules(rules -> rules.setCollectorBytes(400_000));
 
   @Test
   void deepRiverCostsNoMessageForEachHop() {
@@ -76,6 +85,54 @@ class ManyNodesTest {
           assertThat(pass.getCollected()).isEqualTo(CHAINS * CHAIN_LENGTH);
           assertThat(calls.get()).isLessThan(pass.getCollected() / 2);
         });
+  }
+
+  @Test
+  void deferredGarbageKeepsItsFlagsThoughItIsTooMuchToRemember() {
+    Scene.play(
+        2,
+        ONE_SMALL_WORKER,
+        scene -> {
+          drawStrays(scene);
+          SimTransaction open = scene.main.strong();
+          Scene.present(open, Keys.ROOT);
+          assertThat(scene.collect().getDeferred()).isEqualTo(STRAYS);
+          scene.world.sleep(1000);
+          assertThat(scene.stored(Column.GRAPH, key -> Keys.storedPart(key) == Part.CONDEMNED))
+              .as("one version on each replica")
+              .isEqualTo(3 * STRAYS);
+
+          open.rollback();
+          assertThat(scene.collect().getCollected()).isEqualTo(STRAYS);
+        });
+  }
+
+  @Test
+  void sweepBeginsBeforeItHasLookedUpAllIds() {
+    Scene.play(
+        2,
+        ONE_SMALL_WORKER,
+        scene -> {
+          drawStrays(scene);
+          List<String> calls = new ArrayList<>();
+          scene
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    Stream.of("mark.names", "sweep.delete")
+                        .filter(method -> Frames.calls(frame, method))
+                        .forEach(calls::add);
+                    return 0;
+                  });
+          assertThat(scene.collect().getCollected()).isEqualTo(STRAYS);
+          assertThat(calls).containsSubsequence("sweep.delete", "mark.names");
+        });
+  }
+
+  private static void drawStrays(Scene scene) {
+    draw(scene.main, IntStream.range(0, STRAYS).mapToObj(i -> "s" + i).toArray(String[]::new));
+    ripen(scene);
   }
 
   @Test

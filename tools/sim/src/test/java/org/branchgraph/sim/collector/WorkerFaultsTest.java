@@ -128,7 +128,9 @@ class WorkerFaultsTest {
                   if (world.chance(0.001)) {
                     nextAt.set(world.pick(WORK));
                   }
-                  if (struck.get().isDone() && Frames.calls(frame, nextAt.get()) && scene.cluster.nodes().indexOf(scene.nodeAt(to)) % groups == group) {
+                  if (struck.get().isDone()
+                      && Frames.calls(frame, nextAt.get())
+                      && scene.cluster.nodes().indexOf(scene.nodeAt(to)) % groups == group) {
                     Promise<Done> over = new Promise<>();
                     struck.set(over);
                     nextAt.set(world.pick(WORK));

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -39,7 +40,7 @@ public final class Mark implements AutoCloseable {
   /** Ids are hashed, so one such slice shows the size of the whole. */
   private static final int SAMPLE_SLICES = 4096;
 
-  /** For a suspect or one of its links, while they are sorted, and with room for the sweeps. */
+  /** For a suspect or one of its links, while they are sorted. */
   private static final int BYTES_PER_LISTED = 64;
 
   /** Those that a worker reports, such as a shard that it cannot read, which no revision cures. */
@@ -71,7 +72,8 @@ public final class Mark implements AutoCloseable {
   private boolean closed;
 
   /**
-   * @param scope a plan with only {@code old}, {@code by_retention}, {@code alone} and {@code dry_run}
+   * @param scope a plan with only {@code old}, {@code by_retention}, {@code alone} and {@code
+   *     dry_run}
    */
   public Mark(Gateway gateway, Staffing staffing, StepTimes times, MarkPlan.Builder scope) {
     this.gateway = gateway;
@@ -267,22 +269,29 @@ public final class Mark implements AutoCloseable {
   }
 
   /** The next lot of suspects, by branch; none once all have been taken. */
-  public List<Suspects> nextSuspects() {
+  public List<Suspects> nextSuspects(long bytesMax) {
+    try (Account memory = gateway.heap().open()) {
+      List<SuspectsPage> pages = nextPages(bytesMax, memory);
+      List<Suspects> lot = lane.offload(() -> Suspects.of(pages)).await();
+      anySuspects |= !lot.isEmpty();
+      return lot;
+    }
+  }
+
+  private List<SuspectsPage> nextPages(long bytesMax, Account memory) {
     List<SuspectsPage> pages = new ArrayList<>();
-    for (long count = 0;
-        count * BYTES_PER_LISTED < staffing.bytesEach() && listedWorkers < workerCount(); ) {
+    for (long count = 0; count * BYTES_PER_LISTED < bytesMax && listedWorkers < workerCount(); ) {
       SuspectsPage page = ask(this::nextPage);
       pages.add(page);
       count +=
           (long) page.getDegreesCount()
               + page.getTargetsCount()
               + page.getFlagged().getEntitiesCount();
+      memory.claim(count * BYTES_PER_LISTED, lane);
       listedVertices = page.getResume();
       listedWorkers += page.hasResume() ? 0 : 1;
     }
-    List<Suspects> lot = lane.offload(() -> Suspects.of(pages)).await();
-    anySuspects |= !lot.isEmpty();
-    return lot;
+    return pages;
   }
 
   /** A replacement numbers its vertices otherwise, so its list is taken from the start. */

@@ -49,6 +49,9 @@ final class Flags {
   /** The hashes of the flags of deferred garbage, which stay for a later pass. */
   private final LongSet standing = new LongOpenHashSet();
 
+  /** They were too many to remember, so all flags stay. */
+  private boolean allStanding;
+
   Flags(BranchAccess branch) {
     this.branch = branch;
   }
@@ -133,13 +136,17 @@ final class Flags {
         });
   }
 
-  void leaveStanding(Garbage deferred) {
+  void leaveStanding(Garbage deferred, long rememberedMax) {
+    allStanding |= standing.size() >= rememberedMax;
+    if (allStanding) {
+      return;
+    }
     Round.membersOf(deferred).forEach(id -> standing.add(hash(Keys.condemned(id))));
     deferred.getTargetsList().forEach(id -> standing.add(hash(Keys.sourcesCondemned(id))));
   }
 
   boolean isStanding(ByteString flag) {
-    return standing.contains(hash(flag));
+    return allStanding || standing.contains(hash(flag));
   }
 
   void liftFromEntities(List<String> ids) {

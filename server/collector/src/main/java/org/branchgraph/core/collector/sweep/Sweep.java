@@ -46,6 +46,9 @@ public final class Sweep {
   /** In the survey's report, in the requests made of it, and in the sets of hashes. */
   private static final int BYTES_PER_ID = 100;
 
+  /** Two hashes, in sets that may have just doubled. */
+  private static final int BYTES_PER_DEFERRED = 64;
+
   /** What all of a pass's sweeps have in common. */
   public static final class Terms {
     /** A record is held as a link of the survey, as a write, and in the entries that carry it. */
@@ -77,6 +80,11 @@ public final class Sweep {
       return bytes / BYTES_PER_RECORD;
     }
 
+    /** How many flags of deferred garbage a sweep may remember. */
+    long deferredMax() {
+      return bytes / 4 / BYTES_PER_DEFERRED;
+    }
+
     /** The rest is for its arrays to grow into. */
     long largeBytes() {
       return Math.min(bytes / 2, Integer.MAX_VALUE / 2);
@@ -97,8 +105,11 @@ public final class Sweep {
 
   private boolean metEndlessCycle;
 
-  /** The hashes of garbage that a round has left, or found large; no later one starts from it. */
+  /** The hashes of garbage that a round has spared or found large; no later one starts from it. */
   private final LongSet surveyed = new LongOpenHashSet();
+
+  /** The same of what was deferred lately. What it forgets may be surveyed and counted again. */
+  private final LongSet deferredLately = new LongOpenHashSet();
 
   private final long surveyRecords;
   private final int seedsPerSurvey;
@@ -279,10 +290,15 @@ public final class Sweep {
 
   /** Returns how many entities they have. */
   private long defer(List<Garbage> deferred) {
-    deferred.forEach(flags::leaveStanding);
-    int before = surveyed.size();
-    deferred.forEach(each -> Round.membersOf(each).forEach(this::passOver));
-    return surveyed.size() - before;
+    if (deferredLately.size() > terms.deferredMax()) {
+      deferredLately.clear();
+    }
+    int before = deferredLately.size();
+    for (Garbage each : deferred) {
+      flags.leaveStanding(each, terms.deferredMax());
+      Round.membersOf(each).forEach(id -> deferredLately.add(Fingerprints.of(id)));
+    }
+    return deferredLately.size() - before;
   }
 
   private void claim(long bytes) {
@@ -294,7 +310,8 @@ public final class Sweep {
   }
 
   private boolean isNew(String id) {
-    return !surveyed.contains(Fingerprints.of(id));
+    long entity = Fingerprints.of(id);
+    return !surveyed.contains(entity) && !deferredLately.contains(entity);
   }
 
   /**
