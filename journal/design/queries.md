@@ -5,7 +5,7 @@
 The graph could not be asked a question. Finding a reach by its code meant fetching a column of the whole branch, and so did every filter, sum and ranking. `traverse` could not filter or go both ways.
 The peers' users know Cypher, so the language was given. The decisions here are about how an engine fits a store whose promises were made for plain reads.
 
-This first engine aims at right answers and at seams. It is no faster than the calls that it replaces: see the figures at the end.
+This first engine aims at right answers and at seams. By itself it is no faster than the calls that it replaces: see the figures at the end. [Tables](tables.md) came later.
 
 ## Where a query runs
 
@@ -74,7 +74,7 @@ Work is counted in ticks, and memory is drawn before a value is built. What esca
 | `String.toUpperCase` | A million `ß` held a lane for three minutes | [In pieces](../bugs/queries/case-of-a-long-string.md) |
 | ANTLR's cache | It is static and never shrinks (by its code; not measured) | One of our own, replaced at 5,000 states |
 
-Parsing, checking and planning run on a worker, which costs each query two hand-overs. Plans are not cached yet.
+Parsing, checking and planning run on a worker, which costs each query two hand-overs. Each lane now keeps the plans of short texts.
 
 ## Conformance
 
@@ -100,4 +100,4 @@ so a factor of two means little. The slowest were run once. Each answer was comp
 \* Later, at a load of about 180, and with the path to the outlet returned as its length. In that run the upstream sum took 50 s, the same walk without props 19 s, and `traverse` at a fixed stamp 10 s.
 
 Scans pass every link's record, and bring every entity to the gateway. A shortest path searches from one end only.
-So at a million reaches a walk of the whole river needs more than the default timeout. Indexes, work on the shards and the image are what will change these figures.
+So at a million reaches a walk of the whole river needs more than the default timeout. [Indexes](indexes.md) and [tables](tables.md) have since changed these figures.
