@@ -112,14 +112,20 @@ final class TableWalk {
         Stream.of(base, patch.rows())
             .filter(_ -> request.getRescues())
             .flatMap(table -> table.flagged().mapToObj(row -> table.id(row).toStringUtf8()));
-    Stream<String> edited = request.getEditedList().stream().filter(_ -> request.getEditedLinks());
     BitSet doubtful = new BitSet();
-    Stream.concat(flagged, edited)
-        .mapToInt(id -> wiring.numberOf(id))
-        .filter(number -> number >= 0)
-        .forEach(doubtful::set);
+    numbersOf(flagged).forEach(doubtful::set);
+    List<String> edited = request.getEditedLinks() ? request.getEditedList() : List.of();
+    numbersOf(edited.stream()).forEach(doubtful::set);
+    if (!route.atTheEnd().isEmpty()) {
+      // These tests see links that the walk does not follow, and a deletion names only one end.
+      numbersOf(edited.stream()).forEach(number -> wiring.forEachNeighbour(number, doubtful::set));
+    }
     return !doubtful.isEmpty()
         && IntStream.range(0, flood.places()).map(flood::numberAt).anyMatch(doubtful::get);
+  }
+
+  private IntStream numbersOf(Stream<String> ids) {
+    return ids.mapToInt(wiring::numberOf).filter(number -> number >= 0);
   }
 
   /** The same row if the view has it, and else the complement of the entity's row in the patch. */

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.runtime.Invariants;
@@ -133,6 +134,11 @@ public final class Wiring {
       forEachLink(number, direction, visitor);
       return found[0];
     };
+  }
+
+  /** Gives the far end of each of its links, of any type and direction. */
+  public void forEachNeighbour(int number, IntConsumer visitor) {
+    forEachLink(number, Direction.BOTH, (far, _, _) -> visitor.accept(far));
   }
 
   /** Both ways, a self-loop comes twice. */
