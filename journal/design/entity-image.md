@@ -55,6 +55,7 @@ The look-up is a sixth of that, and the rest is two packets and waking. Only few
   In the simulation a path of 79 levels takes 8 to 11 round trips, on `main` or far from its fork.
 - **That an image which misses more than it serves needs a newer stamp.** With forks made one by one it was rebuilt after a minute, to no purpose, and short-lived new forks kept it from ever widening to the earlier ones.
 - **That placement would mark a starved holder slow.** Two machines lost half of their processor time, and were never marked. The keeper now compares the times that callers report, and moves such a part. That has run only in the simulation.
+  A part of an image of links needs a scan of the whole layer, so those move at most every five minutes.
 - **That the newest version of a prop bounds its size.** See [the bug](../bugs/transactions/roster-missed-a-large-prop.md).
 
 ## Other forks
@@ -68,6 +69,10 @@ The first row had five times the walks, which take about 50 µs of its total.
 | Chains three deep | 0.53 | 1,209 |
 | One by one, at first | 1.43 | 1,537 |
 | One by one, without the rebuilds, but with no roster: the hashes of collected entities overfilled it | 2.11 | 1,379 |
+| One by one, with changed ids in the roster as numbers | 1.04 | 1,405 |
+
+So they cost roughly 1.15 times as much, within the scatter of such runs. The shards still answer 60% of their misses, which takes 5% of the profile against 0.5%.
+On a cluster whose other costs are a third of these, the ratio will be higher.
 
 ## Four billion entities
 
