@@ -182,7 +182,7 @@ class Database:
         return _activity.find(self._nodes, "ListActivity", None, user)
 
     def cancel(self, id: str | None = None, *, user: str | None = None) -> list[Activity]:
-        """Ends one of those, or all of a user's, and returns what it has ended."""
+        """Ends one of those, or all of a user's, and returns the 1,000 oldest that it has ended."""
         return _activity.find(self._nodes, "Cancel", id, user)
 
     def usage(self, since: _values.Span = "12h") -> list[Usage]:

@@ -13,7 +13,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x62ranchgraph/v1/activity.proto\x12\x0e\x62ranchgraph.v1\"+\n\x0f\x41\x63tivityRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\"\x90\x01\n\x08\x41\x63tivity\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\x0c\n\x04node\x18\x03 \x01(\t\x12\x0e\n\x06\x62ranch\x18\x04 \x01(\t\x12\x11\n\toperation\x18\x05 \x01(\t\x12\r\n\x05query\x18\x06 \x01(\t\x12\x0f\n\x07seconds\x18\x07 \x01(\x01\x12\x19\n\x11\x62\x65gan_unix_millis\x18\x08 \x01(\x03\"N\n\x0e\x41\x63tivityReport\x12,\n\nactivities\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Activity\x12\x0e\n\x06silent\x18\x02 \x03(\t\"\x1e\n\x0cUsageRequest\x12\x0e\n\x06millis\x18\x01 \x01(\x03\"]\n\tUserUsage\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\x13\n\x0b\x63pu_seconds\x18\x02 \x01(\x01\x12\r\n\x05reads\x18\x03 \x01(\x03\x12\x0f\n\x07\x63ommits\x18\x04 \x01(\x03\x12\r\n\x05\x62ytes\x18\x05 \x01(\x03\"\x83\x01\n\x0bUsageReport\x12(\n\x05users\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.UserUsage\x12)\n\x07slowest\x18\x02 \x03(\x0b\x32\x18.branchgraph.v1.Activity\x12\x0e\n\x06silent\x18\x03 \x03(\t\x12\x0f\n\x07started\x18\x04 \x03(\t2\xfe\x01\n\nActivities\x12T\n\x0cListActivity\x12\x1f.branchgraph.v1.ActivityRequest\x1a\x1e.branchgraph.v1.ActivityReport\"\x03\x90\x02\x01\x12N\n\x06\x43\x61ncel\x12\x1f.branchgraph.v1.ActivityRequest\x1a\x1e.branchgraph.v1.ActivityReport\"\x03\x90\x02\x02\x12J\n\x08GetUsage\x12\x1c.branchgraph.v1.UsageRequest\x1a\x1b.branchgraph.v1.UsageReport\"\x03\x90\x02\x01\x42&\n\x13org.branchgraph.apiB\rActivityProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x62ranchgraph/v1/activity.proto\x12\x0e\x62ranchgraph.v1\"+\n\x0f\x41\x63tivityRequest\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\"\x90\x01\n\x08\x41\x63tivity\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04user\x18\x02 \x01(\t\x12\x0c\n\x04node\x18\x03 \x01(\t\x12\x0e\n\x06\x62ranch\x18\x04 \x01(\t\x12\x11\n\toperation\x18\x05 \x01(\t\x12\r\n\x05query\x18\x06 \x01(\t\x12\x0f\n\x07seconds\x18\x07 \x01(\x01\x12\x19\n\x11\x62\x65gan_unix_millis\x18\x08 \x01(\x03\"]\n\x0e\x41\x63tivityReport\x12,\n\nactivities\x18\x01 \x03(\x0b\x32\x18.branchgraph.v1.Activity\x12\x0e\n\x06silent\x18\x02 \x03(\t\x12\r\n\x05total\x18\x03 \x01(\r\"\x1e\n\x0cUsageRequest\x12\x0e\n\x06millis\x18\x01 \x01(\x03\"]\n\tUserUsage\x12\x0c\n\x04user\x18\x01 \x01(\t\x12\x13\n\x0b\x63pu_seconds\x18\x02 \x01(\x01\x12\r\n\x05reads\x18\x03 \x01(\x03\x12\x0f\n\x07\x63ommits\x18\x04 \x01(\x03\x12\r\n\x05\x62ytes\x18\x05 \x01(\x03\"\x83\x01\n\x0bUsageReport\x12(\n\x05users\x18\x01 \x03(\x0b\x32\x19.branchgraph.v1.UserUsage\x12)\n\x07slowest\x18\x02 \x03(\x0b\x32\x18.branchgraph.v1.Activity\x12\x0e\n\x06silent\x18\x03 \x03(\t\x12\x0f\n\x07started\x18\x04 \x03(\t2\xfe\x01\n\nActivities\x12T\n\x0cListActivity\x12\x1f.branchgraph.v1.ActivityRequest\x1a\x1e.branchgraph.v1.ActivityReport\"\x03\x90\x02\x01\x12N\n\x06\x43\x61ncel\x12\x1f.branchgraph.v1.ActivityRequest\x1a\x1e.branchgraph.v1.ActivityReport\"\x03\x90\x02\x02\x12J\n\x08GetUsage\x12\x1c.branchgraph.v1.UsageRequest\x1a\x1b.branchgraph.v1.UsageReport\"\x03\x90\x02\x01\x42&\n\x13org.branchgraph.apiB\rActivityProtoP\x01\x62\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'branchgraph.v1.activity_pb2', globals())
@@ -32,13 +32,13 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _ACTIVITY._serialized_start=95
   _ACTIVITY._serialized_end=239
   _ACTIVITYREPORT._serialized_start=241
-  _ACTIVITYREPORT._serialized_end=319
-  _USAGEREQUEST._serialized_start=321
-  _USAGEREQUEST._serialized_end=351
-  _USERUSAGE._serialized_start=353
-  _USERUSAGE._serialized_end=446
-  _USAGEREPORT._serialized_start=449
-  _USAGEREPORT._serialized_end=580
-  _ACTIVITIES._serialized_start=583
-  _ACTIVITIES._serialized_end=837
+  _ACTIVITYREPORT._serialized_end=334
+  _USAGEREQUEST._serialized_start=336
+  _USAGEREQUEST._serialized_end=366
+  _USERUSAGE._serialized_start=368
+  _USERUSAGE._serialized_end=461
+  _USAGEREPORT._serialized_start=464
+  _USAGEREPORT._serialized_end=595
+  _ACTIVITIES._serialized_start=598
+  _ACTIVITIES._serialized_end=852
 # @@protoc_insertion_point(module_scope)

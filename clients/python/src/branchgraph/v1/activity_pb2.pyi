@@ -26,12 +26,14 @@ class Activity(_message.Message):
     def __init__(self, id: _Optional[str] = ..., user: _Optional[str] = ..., node: _Optional[str] = ..., branch: _Optional[str] = ..., operation: _Optional[str] = ..., query: _Optional[str] = ..., seconds: _Optional[float] = ..., began_unix_millis: _Optional[int] = ...) -> None: ...
 
 class ActivityReport(_message.Message):
-    __slots__ = ["activities", "silent"]
+    __slots__ = ["activities", "silent", "total"]
     ACTIVITIES_FIELD_NUMBER: _ClassVar[int]
     SILENT_FIELD_NUMBER: _ClassVar[int]
+    TOTAL_FIELD_NUMBER: _ClassVar[int]
     activities: _containers.RepeatedCompositeFieldContainer[Activity]
     silent: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, activities: _Optional[_Iterable[_Union[Activity, _Mapping]]] = ..., silent: _Optional[_Iterable[str]] = ...) -> None: ...
+    total: int
+    def __init__(self, activities: _Optional[_Iterable[_Union[Activity, _Mapping]]] = ..., silent: _Optional[_Iterable[str]] = ..., total: _Optional[int] = ...) -> None: ...
 
 class ActivityRequest(_message.Message):
     __slots__ = ["id", "user"]

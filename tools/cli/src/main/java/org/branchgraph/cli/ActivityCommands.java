@@ -28,10 +28,10 @@ final class ActivityCommands {
     @Override
     void run(Database db) {
       ActivityReport report = db.activity(user);
+ int unlisted = report.getTotal() - report.getActivitiesCount();
       output.result(
           ProtoJson.of(report),
-          table(report.getActivitiesList(), "Nothing is running.")
-              + silent(report.getSilentList()));
+          table(report.getActivitiesList(), "Nothing is running.") + (unlisted > 0 ? unlisted + " younger ones are not listed." : "") + silent(report.getSilentList()));
     }
   }
 
@@ -61,7 +61,7 @@ final class ActivityCommands {
             "'%s' is not running, or is making a change; see `activity`%s".formatted(id, silent));
       }
       String count =
-          Words.count(ended.getActivitiesCount(), "transaction or call", "transactions and calls");
+          Words.count(ended.getTotal(), "transaction or call", "transactions and calls");
       output.result(ProtoJson.of(ended), "Cancelled " + count + "." + silent);
     }
   }

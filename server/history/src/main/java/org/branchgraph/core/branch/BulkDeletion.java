@@ -1,5 +1,8 @@
 package org.branchgraph.core.branch;
 
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.branchgraph.core.shard.LayerState;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.Collection;
@@ -25,6 +28,7 @@ import org.slf4j.LoggerFactory;
 record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest request) {
   private static final Logger LOG = LoggerFactory.getLogger(BulkDeletion.class);
   private static final int BRANCHES_MAX = 20_000;
+ private static final int REMINDERS_PER_UPDATE = 2000;
 
   DeletedBranches run(Deadline deadline) {
     if (request.getNamesCount() > BRANCHES_MAX) {
@@ -49,7 +53,9 @@ record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest reques
             });
     Set<String> names = lifecycle.namesIn(receipt);
     LOG.info("User '{}' deleted the branches {}", caller.user(), names);
-    lifecycle.awaitShards(names, deadline);
+    List<LayerState> told = lifecycle.awaitShards(names, deadline);
+ // Until the reminders are gone, every fork goes through them. The janitor begins at the other end.
+ gateway.lane().start(() -> Lists.partition(told, REMINDERS_PER_UPDATE).reversed().forEach(some -> gateway.catalog().change(deadline, update -> some.forEach(state -> Lifecycle.noteTold(update, state)))));
 
     DeletedBranches.Builder reply =
         DeletedBranches.newBuilder().setCount(receipt.getBranchesCount());

@@ -88,7 +88,7 @@ public final class Janitor {
       Deadline deadline = lane.deadline(STEP_MILLIS);
       List<LayerState> told = new ArrayList<>();
       List<Promise<Done>> calls = new ArrayList<>();
-      for (LayerState state : batch) {
+      for (LayerState state : Iterables.filter(batch, this::isUntold)) {
         calls.add(
             lane.start(
                 () -> {
@@ -99,16 +99,13 @@ public final class Janitor {
       calls.forEach(Promise::settle);
       inBatches(
           told,
-          (update, state) -> {
-            String key = Integer.toString(state.getLayer());
-            if (Objects.equals(state, update.get(LayerStates.UNTOLD, key))) {
-              update.remove(LayerStates.UNTOLD, key);
-            }
-          });
+          Lifecycle::noteTold);
     }
   }
 
-  private void discardReceipts() {
+  private boolean isUntold(LayerState state) { return catalog.view().get(LayerStates.UNTOLD, Integer.toString(state.getLayer())) != null; }
+
+ private void discardReceipts() {
     CatalogView view = catalog.view();
     Ages ages = gateway.ages();
     inBatches(lane.offload(() -> Receipts.surplus(view, ages)).await(), Receipts::discard);

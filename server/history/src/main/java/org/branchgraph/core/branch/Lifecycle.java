@@ -217,9 +217,9 @@ public record Lifecycle(Gateway gateway) {
 
   /**
    * A change to these names is complete only once the shards of all their holders, former ones too,
-   * know whether they live. {@link Liveness} relies on that.
+   * know whether they live. {@link Liveness} relies on that. Returns what it has told them.
    */
-  public void awaitShards(Set<String> names, Deadline deadline) {
+  public List<LayerState> awaitShards(Set<String> names, Deadline deadline) {
     CatalogView view = gateway.catalog().view();
     List<LayerState> untold =
         view.rows(LayerStates.UNTOLD, "").values().stream()
@@ -230,9 +230,16 @@ public record Lifecycle(Gateway gateway) {
             .toList();
     if (gateway.lane().start(() -> tell(untold, deadline)).settle() != null) {
       throw OUTCOME_UNKNOWN.because(
-          "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it");
-    }
-  }
+          "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it"); }
+ return untold; }
+
+ /** Spares the janitor from telling the shards again. */
+ static void noteTold(Catalog.Update update, LayerState state) {
+   String key = Integer.toString(state.getLayer());
+   if (state.equals(update.get(LayerStates.UNTOLD, key))) {
+     update.remove(LayerStates.UNTOLD, key);
+   }
+ }
 
   void tell(List<LayerState> states, Deadline deadline) {
     Map<Integer, ReplicaStatus> leaders = new TreeMap<>();

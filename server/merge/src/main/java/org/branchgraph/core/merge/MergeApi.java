@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Done;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
@@ -215,7 +217,7 @@ public final class MergeApi {
               deadline,
               update -> newJob(update, caller, request, target).filter(job -> from.stands(update)))
           .ifPresentOrElse(
-              driver -> start(new LargeMerge(driver, caller, request, from)),
+              driver -> JobTask.show(driver, caller, "merge", start(new LargeMerge(driver, caller, request, from))),
               () -> from.release(0, deadline));
     }
     return result.filter(
@@ -233,10 +235,8 @@ public final class MergeApi {
             update ->
                 newJob(update, caller, request, old)
                     .map(job -> job.setDraft(draft.applyAsInt(update))))
-        .map(
-            driver ->
-                new Rebase(driver, caller, request, (merge, step) -> advance(caller, merge, step)))
-        .ifPresent(rebase -> gateway.lane().start(rebase::run));
+        .ifPresent(driver -> { Rebase rebase = new Rebase(driver, caller, request, (merge, step) -> advance(caller, merge, step));
+ JobTask.show(driver, caller, "rebase", gateway.lane().start(rebase::run)); });
     return Optional.empty();
   }
 
@@ -286,8 +286,7 @@ public final class MergeApi {
         : Optional.empty();
   }
 
-  private void start(LargeMerge merge) {
-    gateway.lane().spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
+  private Promise<Done> start(LargeMerge merge) { return gateway.lane().spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
   }
 
   /** How the request's job has ended, or else by the deadline how far it is. */

@@ -18,7 +18,7 @@ public final class Tab {
     this.user = user;
     this.lane = lane;
     this.history = history;
-    stopwatch = new Stopwatch(lane);
+    stopwatch = new Stopwatch(lane, user);
   }
 
   public Stopwatch stopwatch() {

@@ -34,7 +34,7 @@ public final class Tabs {
   private final Supplier<Stream<? extends Task>> transactions;
   private final UsageHistory history;
   private final Map<String, Tab> byUser = new LinkedHashMap<>();
-  private final Set<Call> calls = new LinkedHashSet<>();
+  private final Set<Task> calls = new LinkedHashSet<>();
 
   public Tabs(Lane lane, LongSupplier unixMillis, Supplier<Stream<? extends Task>> transactions) {
     this.lane = lane;
@@ -44,6 +44,12 @@ public final class Tabs {
 
   public Tab of(String user) {
     return byUser.computeIfAbsent(user, unused -> new Tab(user, lane, history));
+  }
+
+  /** Lists work that outlasts its call, until it is done. */
+  public void show(Task job, Promise<?> work) {
+    calls.add(job);
+    work.onDone(unused -> calls.remove(job));
   }
 
   /** Call it every few seconds. */
@@ -111,7 +117,7 @@ public final class Tabs {
         task -> !matches(wanted, task.label()) || (reason != null && !task.cancel(reason)));
     found.sort(Comparator.comparingLong(task -> task.label().beganNanos));
 
-    ActivityReport.Builder report = ActivityReport.newBuilder();
+    ActivityReport.Builder report = ActivityReport.newBuilder().setTotal(found.size());
     for (Task task : Iterables.limit(found, Reports.ACTIVITIES_MAX)) {
       Task.Label label = task.label();
       if (label.id.isEmpty()) {

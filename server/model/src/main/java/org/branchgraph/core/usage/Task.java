@@ -3,7 +3,7 @@ package org.branchgraph.core.usage;
 import org.branchgraph.api.Activity;
 import org.branchgraph.core.runtime.Failure;
 
-/** An open transaction, or a call under way. */
+/** An open transaction, a call under way, or a job that a call has begun. */
 public interface Task {
   Label label();
 
@@ -15,7 +15,7 @@ public interface Task {
     return false;
   }
 
-  /** Returns false if it has to go on. */
+  /** Returns false if it has to go on. It may wait. */
   boolean cancel(Failure reason);
 
   /** Whose it is, and since when. It gets an id only once somebody looks. */

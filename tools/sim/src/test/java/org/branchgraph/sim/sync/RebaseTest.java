@@ -1,5 +1,8 @@
 package org.branchgraph.sim.sync;
 
+import java.util.concurrent.atomic.LongAdder;
+import org.branchgraph.api.ActivityRequest;
+import org.branchgraph.api.ActivitiesGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -356,6 +359,33 @@ class RebaseTest {
             assertThatThrownBy(() -> Site.graph(branch.at(then))).hasMessageContaining("rebased");
           }
         });
+  }
+
+  @Test
+  void aRebaseOrALargeMergeThatIsCancelledChangesNothingAndFreesItsTarget() {
+ LongAdder stopped = new LongAdder();
+    Site.play(10, site -> {
+      site.branch("main").fork("wet");
+      site.populate("wet", "dam", 20);
+      
+      for (int round = 0; round < 8; round++) {
+        boolean rebases = round % 2 == 0;
+        site.populate("main", "r" + round, 20);
+        Graph before = site.graph("wet");
+        var job = site.world.lane().spawn(() -> String.valueOf(ClientError.codeOf(() -> new Commits(site).run(rebases ? "wet" : "main", "wet",
+            request -> (rebases ? request.setRebaseAt(0) : request).setPieceRecords(10)))));
+        site.world.sleep(site.world.random().nextInt(200));
+        boolean cancelled = site.cluster.client()
+            .call(ActivitiesGrpc.getCancelMethod(), ActivityRequest.newBuilder().setUser("admin").build())
+            .getActivitiesList().stream().anyMatch(each -> each.getOperation().matches("merge|rebase"));
+
+        assertThat(job.await()).isEqualTo(cancelled ? "DENIED" : "null");
+        assertThat(site.graph("wet").equals(before)).isEqualTo(cancelled);
+        site.populate("wet", "weir" + round, 1);
+        stopped.add(cancelled ? 1 : 0);
+      }
+      assertNoDraft(site); site.assertSound(); });
+ assertThat(stopped.sum()).isPositive();
   }
 
   /** Keeps each handle until it is refused, as a program would. */

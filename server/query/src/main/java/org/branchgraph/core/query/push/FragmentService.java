@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.usage.Tabs;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ public final class FragmentService {
 
   private final Lane lane;
   private final HeapBudget heap;
+ private final Tabs tabs;
   private final TableCache cache;
   private final ImageReader images;
   private final LastWrites lastWrites;
@@ -54,6 +56,7 @@ public final class FragmentService {
     this.images = images;
     lane = gateway.lane();
     heap = gateway.heap();
+ tabs = gateway.sessions().tabs();
     lastWrites = new LastWrites(replicas);
     workers = new Workers(lane, replicas);
     ViewScanner scanner =
@@ -93,7 +96,7 @@ public final class FragmentService {
   private Job start(FragmentRequest request) {
     Job job = new Job(lane, heap);
     jobs.put(request, job);
-    job.reply.follow(lane.spawn(() -> run(request, job)));
+    job.reply.follow(tabs.of(request.getUser()).stopwatch().spawn(() -> run(request, job)));
     return job;
   }
 

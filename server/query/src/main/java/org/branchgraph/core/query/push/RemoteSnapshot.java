@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.push;
 
+import org.branchgraph.core.runtime.Stopwatch;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.Iterator;
@@ -137,7 +138,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
       return null;
     }
     try {
-      return FragmentRequest.newBuilder()
+      return FragmentRequest.newBuilder().setUser(Stopwatch.payer())
           .setView(withLastWrite(ViewNames.of(view, sites.router.map())))
           .addAllEdited(edited)
           .setEditedLinks(!transaction.editsOnlyProps())
