@@ -34,5 +34,6 @@ Three nodes and the client on four heavily shared cores, with 100,000 entities. 
 | Reset of a few props | 149 ms, at worst 283 |
 | Rebase of one small fork | 155 ms, at worst 199 |
 | `rebase` of 200 forks with 20 changes each | 9.7 s, and 8.3 s a second time. The next sync sent 4,209 records, and 4,400 |
+| The same since a rebase seals the old branch, four times in a row | 9.1, 6.2, 6.2 and 5.9 s |
 | Revert of the import of 100,000 entities and links | 18 s |
 | Reset to before that import | 8.3 s |

@@ -4,7 +4,7 @@
 
 **Cause.** The name goes to a new fork, and before its fork point a fork shows its parent. Only tags were looked up on the old branch.
 
-**Fix.** The new branch stores which one it replaces, and `Succession` resolves every stamp that a user gives: below `rebased_at` it means the old branch, which stays stored for a retention like any deleted one. Where that is gone or out of reach (after a restore or a purge, on a later fork, on a mirror) the stamp is refused.
+**Fix.** The new branch stores which one it replaces, and `Rebases` resolves every stamp that a user gives: below `rebased_at` it means the old branch, which stays stored for a retention like any deleted one. Where that is gone or out of reach (after a restore or a purge, on a later fork, on a mirror) the stamp is refused.
 
 - The boundary cannot be the stamp of the merge into the new fork, since the old branch serves reads until the swap. The rebase now seals the old branch and takes one more stamp, which costs two rounds of its shard.
 - The log shows the rebase at that stamp, and its changes are the difference between the two branches. Had they stayed the branch's own changes, the stamp before the commit would still have meant the parent, and reverting a rebase would have dropped the work too.

@@ -52,6 +52,7 @@ class TransportTest {
     final EventLoopGroup group;
     final List<EventLoop> loops;
     final HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
+    final Certificates keys;
     final Transport transport;
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
@@ -64,8 +65,8 @@ class TransportTest {
     Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
       group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
       loops = Stream.generate(group::next).limit(lanes).toList();
-      transport =
-          new Transport(address, Certificates.load(certificates), loops, budget, handshakesMax);
+      keys = Certificates.load(certificates);
+      transport = new Transport(address, keys, loops, budget, handshakesMax);
       transport.network().listen(this);
     }
 
@@ -117,6 +118,23 @@ class TransportTest {
   @AfterEach
   void close() {
     peers.forEach(Peer::close);
+  }
+
+  @Test
+  void aConnectionEndsOnceItsAuthorityIsDropped() throws Exception {
+    Peer retired = start("one", freeAddress("127.0.0.1"));
+    Peer member = start("one", freeAddress("127.0.0.1"));
+    Peer renewed = start("two", freeAddress("127.0.0.1"));
+    retired.send(member.address(), (byte) 1);
+    assertThat(member.frames.take()).containsExactly(1);
+
+    member.keys.replaceWith(renewed.keys);
+    member.keys.endEarlierConnections();
+
+    retired.send(member.address(), (byte) 2);
+    assertThat(retired.losses.take()).isEqualTo(member.address());
+    renewed.send(member.address(), (byte) 3);
+    assertThat(member.frames.take()).containsExactly(3);
   }
 
   @Test

@@ -28,10 +28,12 @@ final class ActivityCommands {
     @Override
     void run(Database db) {
       ActivityReport report = db.activity(user);
- int unlisted = report.getTotal() - report.getActivitiesCount();
+      int unlisted = report.getTotal() - report.getActivitiesCount();
       output.result(
           ProtoJson.of(report),
-          table(report.getActivitiesList(), "Nothing is running.") + (unlisted > 0 ? unlisted + " younger ones are not listed." : "") + silent(report.getSilentList()));
+          table(report.getActivitiesList(), "Nothing is running.")
+              + (unlisted > 0 ? unlisted + " younger ones are not listed." : "")
+              + silent(report.getSilentList()));
     }
   }
 
@@ -60,8 +62,7 @@ final class ActivityCommands {
         throw new Failure(
             "'%s' is not running, or is making a change; see `activity`%s".formatted(id, silent));
       }
-      String count =
-          Words.count(ended.getTotal(), "transaction or call", "transactions and calls");
+      String count = Words.count(ended.getTotal(), "transaction or call", "transactions and calls");
       output.result(ProtoJson.of(ended), "Cancelled " + count + "." + silent);
     }
   }

@@ -1,12 +1,11 @@
 package org.branchgraph.core.branch;
 
-import com.google.common.collect.Lists;
-import java.util.List;
-import org.branchgraph.core.shard.LayerState;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.api.DeleteBranchesRequest;
@@ -19,6 +18,7 @@ import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest request) {
   private static final Logger LOG = LoggerFactory.getLogger(BulkDeletion.class);
   private static final int BRANCHES_MAX = 20_000;
- private static final int REMINDERS_PER_UPDATE = 2000;
+  private static final int REMINDERS_PER_UPDATE = 2000;
 
   DeletedBranches run(Deadline deadline) {
     if (request.getNamesCount() > BRANCHES_MAX) {
@@ -54,8 +54,22 @@ record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest reques
     Set<String> names = lifecycle.namesIn(receipt);
     LOG.info("User '{}' deleted the branches {}", caller.user(), names);
     List<LayerState> told = lifecycle.awaitShards(names, deadline);
- // Until the reminders are gone, every fork goes through them. The janitor begins at the other end.
- gateway.lane().start(() -> Lists.partition(told, REMINDERS_PER_UPDATE).reversed().forEach(some -> gateway.catalog().change(deadline, update -> some.forEach(state -> Lifecycle.noteTold(update, state)))));
+    // Until the reminders are gone, every fork goes through them. The janitor begins at the other
+    // end.
+    gateway
+        .lane()
+        .start(
+            () ->
+                Lists.partition(told, REMINDERS_PER_UPDATE)
+                    .reversed()
+                    .forEach(
+                        some ->
+                            gateway
+                                .catalog()
+                                .change(
+                                    deadline,
+                                    update ->
+                                        some.forEach(state -> Lifecycle.noteTold(update, state)))));
 
     DeletedBranches.Builder reply =
         DeletedBranches.newBuilder().setCount(receipt.getBranchesCount());

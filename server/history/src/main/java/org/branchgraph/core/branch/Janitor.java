@@ -97,15 +97,15 @@ public final class Janitor {
                 }));
       }
       calls.forEach(Promise::settle);
-      inBatches(
-          told,
-          Lifecycle::noteTold);
+      inBatches(told, Lifecycle::noteTold);
     }
   }
 
-  private boolean isUntold(LayerState state) { return catalog.view().get(LayerStates.UNTOLD, Integer.toString(state.getLayer())) != null; }
+  private boolean isUntold(LayerState state) {
+    return catalog.view().get(LayerStates.UNTOLD, Integer.toString(state.getLayer())) != null;
+  }
 
- private void discardReceipts() {
+  private void discardReceipts() {
     CatalogView view = catalog.view();
     Ages ages = gateway.ages();
     inBatches(lane.offload(() -> Receipts.surplus(view, ages)).await(), Receipts::discard);

@@ -230,16 +230,18 @@ public record Lifecycle(Gateway gateway) {
             .toList();
     if (gateway.lane().start(() -> tell(untold, deadline)).settle() != null) {
       throw OUTCOME_UNKNOWN.because(
-          "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it"); }
- return untold; }
+          "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it");
+    }
+    return untold;
+  }
 
- /** Spares the janitor from telling the shards again. */
- static void noteTold(Catalog.Update update, LayerState state) {
-   String key = Integer.toString(state.getLayer());
-   if (state.equals(update.get(LayerStates.UNTOLD, key))) {
-     update.remove(LayerStates.UNTOLD, key);
-   }
- }
+  /** Spares the janitor from telling the shards again. */
+  static void noteTold(Catalog.Update update, LayerState state) {
+    String key = Integer.toString(state.getLayer());
+    if (Objects.equals(state, update.get(LayerStates.UNTOLD, key))) {
+      update.remove(LayerStates.UNTOLD, key);
+    }
+  }
 
   void tell(List<LayerState> states, Deadline deadline) {
     Map<Integer, ReplicaStatus> leaders = new TreeMap<>();

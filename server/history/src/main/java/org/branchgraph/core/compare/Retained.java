@@ -71,6 +71,19 @@ public final class Retained {
         .contains(stamp);
   }
 
+  /** A branch that a rebase has replaced stays stored for its tags, with all that it inherits. */
+  public boolean holdsForEarlierTags(Branch branch, long stamp) {
+    Set<Integer> holders =
+        catalog
+            .branches()
+            .filter(heir -> heir.getDeletedAt() == 0)
+            .flatMap(heir -> heir.getTagHoldersList().stream())
+            .collect(Collectors.toSet());
+    return findForkPoints(catalog, each -> holders.contains(each.getId()))
+        .getOrDefault(branch.getId(), Collections.emptyNavigableSet())
+        .contains(stamp);
+  }
+
   private boolean holdsOwn(Branch branch, long stamp) {
     boolean recent =
         branch.getMirror()

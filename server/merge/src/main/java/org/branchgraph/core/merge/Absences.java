@@ -108,6 +108,7 @@ final class Absences {
     private static boolean isForgotten(CatalogView catalog, View side, Layer layer) {
       Descents descents = new Descents(catalog);
       GlobalSnapshot name = descents.name(layer.id(), layer.stamp());
+      Retained retained = new Retained(catalog);
       // A restored branch is as much its own as the original was.
       return side.layers().stream()
           .filter(own -> own.stamp() > layer.stamp())
@@ -115,7 +116,8 @@ final class Absences {
               own -> own.id() != layer.id() && descents.name(own.id(), layer.stamp()).equals(name))
           .map(own -> Snapshots.branch(catalog, own.id()))
           .filter(own -> !own.getMirror() && !own.getKeepsRemains())
-          .anyMatch(own -> !new Retained(catalog).holds(own, layer.stamp()));
+          .filter(own -> !retained.holds(own, layer.stamp()))
+          .anyMatch(own -> !retained.holdsForEarlierTags(own, layer.stamp()));
     }
   }
 

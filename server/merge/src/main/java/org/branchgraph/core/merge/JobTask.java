@@ -1,12 +1,15 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.usage.Task;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.transaction.Gateway;
-import org.branchgraph.core.runtime.Failure;
+import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+
+import org.branchgraph.api.Activity;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.api.Activity;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.Task;
+
 /** A large merge or a rebase, as operators see it. */
 record JobTask(Driver driver, String operation, Task.Label label) implements Task {
   private static final long CANCEL_MILLIS = 2000;
@@ -20,7 +23,9 @@ record JobTask(Driver driver, String operation, Task.Label label) implements Tas
   @Override
   public Activity.Builder describe() {
     Branch target = driver.gateway().catalog().view().branch(driver.job().getTarget());
-    return Activity.newBuilder().setOperation(operation).setBranch(target == null ? "" : target.getName());
+    return Activity.newBuilder()
+        .setOperation(operation)
+        .setBranch(target == null ? "" : target.getName());
   }
 
   /** Takes an undecided job from its driver. The janitor then clears up, as after a crash. */
@@ -28,15 +33,20 @@ record JobTask(Driver driver, String operation, Task.Label label) implements Tas
   public boolean cancel(Failure reason) {
     Gateway gateway = driver.gateway();
     Job own = driver.job();
-    return gateway.catalog().update(gateway.lane().deadline(CANCEL_MILLIS), update -> {
-      Job row = Driver.jobOn(update, own.getTarget());
-      if (row == null || row.getDriver() != own.getDriver() || row.hasEnding()) {
-        return false;
-      }
-      Job.Builder orphan = row.toBuilder().clearDriver().clearTouchedAt();
-      orphan.getEndingBuilder().setFailure(reason.kind().name()).setReason(reason.getMessage());
-      update.put(Driver.JOBS, Integer.toString(own.getTarget()), orphan.build());
-      return true;
-    });
+    return gateway
+        .catalog()
+        .update(
+            gateway.lane().deadline(CANCEL_MILLIS),
+            update -> {
+              Job row = Driver.jobOn(update, own.getTarget());
+              if (row == null || row.getDriver() != own.getDriver() || row.hasEnding()) {
+                return false;
+              }
+              // Not DENIED, which clients take for a merge that may yet have been made.
+              Job.Builder orphan = row.toBuilder().clearDriver().clearTouchedAt();
+              orphan.getEndingBuilder().setFailure(EXPIRED.name()).setReason(reason.getMessage());
+              update.put(Driver.JOBS, Integer.toString(own.getTarget()), orphan.build());
+              return true;
+            });
   }
 }

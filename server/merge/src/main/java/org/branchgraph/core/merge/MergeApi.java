@@ -1,7 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.runtime.Done;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
@@ -24,8 +22,10 @@ import org.branchgraph.core.cluster.hosting.RoomCheck;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.transaction.Gateway;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,7 +217,12 @@ public final class MergeApi {
               deadline,
               update -> newJob(update, caller, request, target).filter(job -> from.stands(update)))
           .ifPresentOrElse(
-              driver -> JobTask.show(driver, caller, "merge", start(new LargeMerge(driver, caller, request, from))),
+              driver ->
+                  JobTask.show(
+                      driver,
+                      caller,
+                      "merge",
+                      start(new LargeMerge(driver, caller, request, from))),
               () -> from.release(0, deadline));
     }
     return result.filter(
@@ -235,8 +240,13 @@ public final class MergeApi {
             update ->
                 newJob(update, caller, request, old)
                     .map(job -> job.setDraft(draft.applyAsInt(update))))
-        .ifPresent(driver -> { Rebase rebase = new Rebase(driver, caller, request, (merge, step) -> advance(caller, merge, step));
- JobTask.show(driver, caller, "rebase", gateway.lane().start(rebase::run)); });
+        .ifPresent(
+            driver -> {
+              Rebase rebase =
+                  new Rebase(
+                      driver, caller, request, (merge, step) -> advance(caller, merge, step));
+              JobTask.show(driver, caller, "rebase", gateway.lane().start(rebase::run));
+            });
     return Optional.empty();
   }
 
@@ -286,7 +296,10 @@ public final class MergeApi {
         : Optional.empty();
   }
 
-  private Promise<Done> start(LargeMerge merge) { return gateway.lane().spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
+  private Promise<Done> start(LargeMerge merge) {
+    return gateway
+        .lane()
+        .spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
   }
 
   /** How the request's job has ended, or else by the deadline how far it is. */

@@ -9,18 +9,21 @@ public final class Stopwatch {
   private static final long STEP_NANOS_MAX = 20_000_000;
 
   final Lane lane;
- private final String payer;
+  private final String payer;
   private final AtomicLong workerNanos = new AtomicLong();
   private long laneNanos;
 
-  public Stopwatch(Lane lane, String payer) { this.payer = payer;
+  public Stopwatch(Lane lane, String payer) {
+    this.payer = payer;
     this.lane = lane;
   }
 
   /** Who pays for the calling fiber; empty for the cluster's own work. */
- public static String payer() { return Fiber.stopwatch() instanceof Stopwatch watch ? watch.payer : ""; }
+  public static String payer() {
+    return Fiber.stopwatch() instanceof Stopwatch watch ? watch.payer : "";
+  }
 
- /** As {@link Lane#spawn}, on this watch. */
+  /** As {@link Lane#spawn}, on this watch. */
   public <T> Promise<T> spawn(Supplier<T> body) {
     return lane.spawn(this, body);
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
@@ -14,6 +15,7 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.merge.Ending;
+import org.branchgraph.core.merge.Job;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
@@ -163,7 +165,7 @@ class MergeProgressTest {
   @Test
   @KnownIssue(
       cause = "a large merge that was overtaken twice holds its target while it is made again",
-      failsWith = "a large merge is being written")
+      failsWith = "UNAVAILABLE while the merge holds its target")
   void soDoesOneThatKeepsMakingNewConflicts() {
     Site.play(
         1,
@@ -174,6 +176,19 @@ class MergeProgressTest {
               Side.TARGET,
               tx -> tx.set("r" + next.getAndIncrement() % 1000, Map.of("flow", -2)));
         });
+  }
+
+  private static boolean isHeld(Site site) {
+    return site
+        .cluster
+        .node(0)
+        .gateway()
+        .catalog()
+        .view()
+        .rows(new Table<>("merging", Job.parser()), "")
+        .values()
+        .stream()
+        .anyMatch(job -> job.getEpoch() != 0);
   }
 
   private record Overtaken(MergeRequest.Builder request, MergeResult result) {}
@@ -191,7 +206,10 @@ class MergeProgressTest {
     while (!merge.isDone()) {
       SimTransaction tx = site.branch("main").weak();
       edit.accept(tx);
-      tx.commit();
+      ErrorCode error = ClientError.codeOf(tx::commit);
+      assertThat(error)
+          .as("%s while the merge %s its target", error, isHeld(site) ? "holds" : "does not hold")
+          .isNull();
       site.world.sleep(1000);
     }
     return new Overtaken(request, merge.await());

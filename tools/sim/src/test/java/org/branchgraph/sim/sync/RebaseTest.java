@@ -1,8 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import java.util.concurrent.atomic.LongAdder;
-import org.branchgraph.api.ActivityRequest;
-import org.branchgraph.api.ActivitiesGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.branchgraph.api.ActivitiesGrpc;
+import org.branchgraph.api.ActivityRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
@@ -26,6 +26,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -363,29 +364,99 @@ class RebaseTest {
 
   @Test
   void aRebaseOrALargeMergeThatIsCancelledChangesNothingAndFreesItsTarget() {
- LongAdder stopped = new LongAdder();
-    Site.play(10, site -> {
-      site.branch("main").fork("wet");
-      site.populate("wet", "dam", 20);
-      
-      for (int round = 0; round < 8; round++) {
-        boolean rebases = round % 2 == 0;
-        site.populate("main", "r" + round, 20);
-        Graph before = site.graph("wet");
-        var job = site.world.lane().spawn(() -> String.valueOf(ClientError.codeOf(() -> new Commits(site).run(rebases ? "wet" : "main", "wet",
-            request -> (rebases ? request.setRebaseAt(0) : request).setPieceRecords(10)))));
-        site.world.sleep(site.world.random().nextInt(200));
-        boolean cancelled = site.cluster.client()
-            .call(ActivitiesGrpc.getCancelMethod(), ActivityRequest.newBuilder().setUser("admin").build())
-            .getActivitiesList().stream().anyMatch(each -> each.getOperation().matches("merge|rebase"));
+    LongAdder stopped = new LongAdder();
+    Site.play(
+        10,
+        site -> {
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 20);
 
-        assertThat(job.await()).isEqualTo(cancelled ? "DENIED" : "null");
-        assertThat(site.graph("wet").equals(before)).isEqualTo(cancelled);
-        site.populate("wet", "weir" + round, 1);
-        stopped.add(cancelled ? 1 : 0);
-      }
-      assertNoDraft(site); site.assertSound(); });
- assertThat(stopped.sum()).isPositive();
+          for (int round = 0; round < 8; round++) {
+            boolean rebases = round % 2 == 0;
+            site.populate("main", "r" + round, 20);
+            Graph before = site.graph("wet");
+            var job =
+                site.world
+                    .lane()
+                    .spawn(
+                        () ->
+                            String.valueOf(
+                                ClientError.codeOf(
+                                    () ->
+                                        new Commits(site)
+                                            .run(
+                                                rebases ? "wet" : "main",
+                                                "wet",
+                                                request ->
+                                                    (rebases ? request.setRebaseAt(0) : request)
+                                                        .setPieceRecords(10)))));
+            site.world.sleep(site.world.random().nextInt(200));
+            boolean cancelled =
+                site
+                    .cluster
+                    .client()
+                    .call(
+                        ActivitiesGrpc.getCancelMethod(),
+                        ActivityRequest.newBuilder().setUser("admin").build())
+                    .getActivitiesList()
+                    .stream()
+                    .anyMatch(each -> each.getOperation().matches("merge|rebase"));
+
+            assertThat(job.await()).isEqualTo(cancelled ? "EXPIRED" : "null");
+            assertThat(site.graph("wet").equals(before)).isEqualTo(cancelled);
+            site.populate("wet", "weir" + round, 1);
+            stopped.add(cancelled ? 1 : 0);
+          }
+          assertNoDraft(site);
+          site.assertSound();
+        });
+    assertThat(stopped.sum()).isPositive();
+  }
+
+  @Test
+  void aDeletionMergesThoughThePartnerHasForkedATaggedBranchBeforeItsRebase() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRetention(5000),
+        pair -> mergeADeletionPastAPartnersOldFork(pair, true));
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a rebase lets go of the fork point that a partner's fork of the old mirror rests on",
+      failsWith = "deleted or collected")
+  void soDoesItIfThatHadNoTag() {
+    Pair.play(
+        2,
+        SimSpec.of(3).withRetention(5000),
+        pair -> mergeADeletionPastAPartnersOldFork(pair, false));
+  }
+
+  private static void mergeADeletionPastAPartnersOldFork(Pair pair, boolean tagged) {
+    Site site = pair.source;
+    site.populate("main", "r", 2);
+    site.branch("main").fork("wet");
+    site.populate("wet", "dam", 1);
+    pair.sync(0, "*");
+    pair.target.branch("origin/wet").fork("study");
+    pair.target.populate("study", "weir", 1);
+    if (tagged) {
+      site.tag("wet", "before", 0);
+    }
+    site.populate("main", "later", 1);
+    new Commits(site).rebase("wet", Side.NEITHER);
+    pair.sync(0, "*");
+    site.remove("wet", "r1");
+    site.age();
+    new Pump(pair.target.client.remote(), pair.target.workers)
+        .sync(site.client.remote(), "peer", List.of("study"), 0, moved -> {});
+    Merges merges = new Merges(site);
+    merges.merge("peer/study", "wet", Side.TARGET);
+    merges.merge("peer/study", "main", Side.TARGET);
+    site.age();
+
+    assertThat(merges.merge("wet", "main").getConflictsList()).isEmpty();
+    assertThat(site.graph("main").entities()).containsKey("weir0").doesNotContainKey("r1");
   }
 
   /** Keeps each handle until it is refused, as a program would. */

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.sim.Nemesis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,6 +16,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.SetRetentionRequest;
 import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
@@ -112,28 +112,32 @@ class RetentionTest {
 
   @Test
   void aForkOfAnOldStampMergesAndSyncsAsOneThatWasMadeThen() {
-    Pair.play(10, pair -> {
-      Site site = pair.source;
-      set(site, "", SHORT_MILLIS);
-      site.scramble("main", 30);
-      set(site, "main", LONG_MILLIS);
-      site.world.sleep(LONG_MILLIS / 2);
-      long then = site.branch("main").fork("early").info().getForkedAt();
-      Graph expected = site.graph("early");
-      site.client.deleteBranch("early");
-      site.scramble("main", 10);
-      pass(site, LONG_MILLIS / 2 + SHORT_MILLIS);
-      pass(site, 4 * SHORT_MILLIS);
+    Pair.play(
+        10,
+        pair -> {
+          Site site = pair.source;
+          set(site, "", SHORT_MILLIS);
+          site.scramble("main", 30);
+          set(site, "main", LONG_MILLIS);
+          site.world.sleep(LONG_MILLIS / 2);
+          long then = site.branch("main").fork("early").info().getForkedAt();
+          Graph expected = site.graph("early");
+          site.client.deleteBranch("early");
+          site.scramble("main", 10);
+          pass(site, LONG_MILLIS / 2 + SHORT_MILLIS);
+          pass(site, 4 * SHORT_MILLIS);
 
-      site.branch("main").forkAt("late", then);
-      site.branch("late").write(tx -> expected.entities().keySet().forEach(id -> tx.link("root", "holds", id)));
-      assertThat(site.graph("late").entities()).isEqualTo(expected.entities());
-      pair.sync(0, "*");
-      pair.assertMirrored("late");
-      new Merges(site).merge("late", "main", MergeRequest.Side.SOURCE);
-      assertThat(site.graph("main").live()).containsAll(expected.entities().keySet());
-      site.assertSound();
-    });
+          site.branch("main").forkAt("late", then);
+          site.branch("late")
+              .write(
+                  tx -> expected.entities().keySet().forEach(id -> tx.link("root", "holds", id)));
+          assertThat(site.graph("late").entities()).isEqualTo(expected.entities());
+          pair.sync(0, "*");
+          pair.assertMirrored("late");
+          new Merges(site).merge("late", "main", MergeRequest.Side.SOURCE);
+          assertThat(site.graph("main").live()).containsAll(expected.entities().keySet());
+          site.assertSound();
+        });
   }
 
   private record Past(String branch, long stamp, long millis, Graph graph) {}
@@ -150,7 +154,8 @@ class RetentionTest {
               new HashMap<>(Map.of("", SHORT_MILLIS, "main", 0L, "wet", 0L));
           List<Past> pasts = new ArrayList<>();
           Set<Past> lapsed = new HashSet<>();
- Nemesis nemesis = Nemesis.start(site.cluster, Set.of(Nemesis.Fault.SPLIT, Nemesis.Fault.MOVE), 8000);
+          Nemesis nemesis =
+              Nemesis.start(site.cluster, Set.of(Nemesis.Fault.SPLIT, Nemesis.Fault.MOVE), 8000);
           for (int step = 0; step < 60; step++) {
             String branch = world.pick(List.of("main", "wet"));
             long began = world.millis();
@@ -182,7 +187,7 @@ class RetentionTest {
             }
           }
           nemesis.stop();
- site.assertSound();
+          site.assertSound();
         });
   }
 

@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.usage.Tabs;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.usage.Tabs;
 
 /** Runs other nodes' fragments on one lane's share of the entities. */
 public final class FragmentService {
@@ -41,7 +41,7 @@ public final class FragmentService {
 
   private final Lane lane;
   private final HeapBudget heap;
- private final Tabs tabs;
+  private final Tabs tabs;
   private final TableCache cache;
   private final ImageReader images;
   private final LastWrites lastWrites;
@@ -56,7 +56,7 @@ public final class FragmentService {
     this.images = images;
     lane = gateway.lane();
     heap = gateway.heap();
- tabs = gateway.sessions().tabs();
+    tabs = gateway.sessions().tabs();
     lastWrites = new LastWrites(replicas);
     workers = new Workers(lane, replicas);
     ViewScanner scanner =

@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.push;
 
-import org.branchgraph.core.runtime.Stopwatch;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.Iterator;
@@ -17,6 +16,7 @@ import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Stopwatch;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.read.BatchReader;
@@ -138,7 +138,8 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
       return null;
     }
     try {
-      return FragmentRequest.newBuilder().setUser(Stopwatch.payer())
+      return FragmentRequest.newBuilder()
+          .setUser(Stopwatch.payer())
           .setView(withLastWrite(ViewNames.of(view, sites.router.map())))
           .addAllEdited(edited)
           .setEditedLinks(!transaction.editsOnlyProps())
