@@ -23,7 +23,7 @@ The old code, on 30 nodes and one seed:
 
 ## What a node is sent
 
-The rules are in [Architecture](../../docs/design/architecture.md#slow-and-silent-peers). These options were thought through and not built:
+The rules are in [Architecture](../../docs/design/load.md#slow-and-silent-peers). These options were thought through and not built:
 
 | Option | Why not |
 | --- | --- |

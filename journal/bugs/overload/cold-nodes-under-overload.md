@@ -6,7 +6,7 @@
 After 700 ms each was settled, and after a second its prepares were recovered, both of which cost more than the commit. In the simulation, six nodes that make 700 commits a second made 70 when offered 2,100,
 and 97% of the outcomes stayed unknown.
 
-**Fix.** See [overload](../../../docs/design/architecture.md#overload). The steps, with the commits a second in that simulation:
+**Fix.** See [overload](../../../docs/design/load.md#overload). The steps, with the commits a second in that simulation:
 
 | Step | Commits a second | Unknown outcomes |
 | --- | --- | --- |
