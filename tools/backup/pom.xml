@@ -19,6 +19,10 @@
   <dependencies>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-pump</artifactId>
     </dependency>
     <dependency>

@@ -18,6 +18,7 @@
 | [fork-of-mirror-moves-the-clock](fork-of-mirror-moves-the-clock.md) | A fork of a mirror moved the partner's clock |
 | [full-backup-does-not-supersede-pattern](full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
 | [large-versions-unrestorable](large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
+| [listed-backup-lacks-chunks](listed-backup-lacks-chunks.md) | A backup was listed while its chunks lay elsewhere |
 | [lost-commits-in-hidden-copy](lost-commits-in-hidden-copy.md) | A partner merged lost commits away if no named mirror had them |
 | [lost-history-replaces-mirror](lost-history-replaces-mirror.md) | A source that went back in time replaced mirrors unasked, by files or through a reused name |
 | [main-restored-twice](main-restored-twice.md) | A later whole backup of main split main from its forks in a restore |
@@ -42,6 +43,7 @@
 | [restored-cluster-cannot-fork](restored-cluster-cannot-fork.md) | A restored cluster could not fork once its first `main` was gone |
 | [restored-cluster-takes-newer-mirror](restored-cluster-takes-newer-mirror.md) | A restored cluster replaced a mirror that was ahead of it, unasked |
 | [restored-forks-of-mirrors](restored-forks-of-mirrors.md) | Forks of two mirrors could not be merged after a restore |
+| [resumed-backup-blocks-all](resumed-backup-blocks-all.md) | A backup that could not be resumed blocked all later ones |
 | [revived-mirror-stays-a-base](revived-mirror-stays-a-base.md) | After a revival on a partner, a merge took a damaged mirror for its base |
 | [rival-histories](rival-histories.md) | A study from the time on a cold copy deleted the newer history's commits |
 | [rollback-with-memory](rollback-with-memory.md) | After a rollback with memory, merges missed the lost history |

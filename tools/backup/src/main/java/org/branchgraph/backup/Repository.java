@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Run;
+import org.branchgraph.client.ExpiredException;
+import org.branchgraph.client.NotFoundException;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
@@ -80,12 +82,15 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
         .orElse(null);
   }
 
-  /** Null if not one more chunk could be had, as when its snapshots have been let go. */
+  /** Null if one of its snapshots is gone, or not one more chunk could be had. */
   private static @Nullable Moved resume(Upload begun, Pump pump, Consumer<Moved> progress) {
     begun.readNotes();
     int before = begun.chunkCount();
     try {
       return begun.run(pump, progress).moved();
+    } catch (ExpiredException | NotFoundException gone) {
+      // Pins do not keep a deleted branch past retention.
+      return null;
     } catch (RuntimeException failure) {
       if (begun.chunkCount() > before) {
         throw failure;
@@ -119,6 +124,12 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     // Planning fails if any snapshot is missing, and the backup is then never listed.
     plan(needed);
     if (!upload.isOver()) {
+      // A node's mount may show the pass, and yet keep what is written to itself.
+      List<String> absent = absences(backup, needed.getLast());
+      if (!absent.isEmpty()) {
+        throw new IllegalStateException(
+            absent.getFirst() + "; check the nodes' mounts, or add --through-command");
+      }
       store.put(backup.indexKey(), needed.getLast().encode());
     }
     upload.removeNotes();
@@ -166,14 +177,9 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
   private List<BackupIndex> inspect(List<Backup> backups, Consumer<String> problems) {
     List<BackupIndex> indexes = new ArrayList<>();
     for (Backup backup : backups) {
-      Map<String, Long> sizes =
-          store.list(Backup.chunksOf(backup.id())).stream()
-              .collect(Collectors.toMap(ObjectStore.Listed::key, ObjectStore.Listed::bytes));
       try {
         BackupIndex index = BackupIndex.read(store, backup);
-        index.chunks().stream()
-            .filter(chunk -> sizes.getOrDefault(chunk.label(), 0L) != chunk.size())
-            .forEach(chunk -> problems.accept(absence(chunk)));
+        absences(backup, index).forEach(problems);
         indexes.add(index);
       } catch (UncheckedIOException e) {
         problems.accept(
@@ -181,6 +187,16 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
       }
     }
     return indexes;
+  }
+
+  private List<String> absences(Backup backup, BackupIndex index) {
+    Map<String, Long> sizes =
+        store.list(Backup.chunksOf(backup.id())).stream()
+            .collect(Collectors.toMap(ObjectStore.Listed::key, ObjectStore.Listed::bytes));
+    return index.chunks().stream()
+        .filter(chunk -> sizes.getOrDefault(chunk.label(), 0L) != chunk.size())
+        .map(Repository::absence)
+        .toList();
   }
 
   private static String absence(StoredChunk chunk) {

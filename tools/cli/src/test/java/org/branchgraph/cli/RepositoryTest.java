@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,13 +20,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.branchgraph.api.CutRequest;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.backup.Backup;
 import org.branchgraph.backup.ObjectStore;
 import org.branchgraph.backup.Repository;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.ExpiredException;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Poll;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Workers;
@@ -177,6 +184,58 @@ class RepositoryTest {
       assertThat(progress(heir, "restore", "--repo", dir)).doesNotContain(THROUGH_COMMAND);
       assertThat(digest(heir, "main")).isEqualTo(digest(own, "main"));
     }
+  }
+
+  @Test
+  void anInterruptedBackupOfABranchThatIsErasedSinceGivesWayToANewOne() {
+    try (LocalCluster own = SyncCommandsTest.oneNode();
+        Database large = own.connect()) {
+      fill(large.branch("main"), 20);
+      put(large.branch("main").fork("doomed"), "weir", 1);
+      AtomicLong seconds = new AtomicLong(Instant.now().getEpochSecond());
+      Repository repository =
+          new Repository(
+              ObjectStore.at(dir.toString(), null),
+              Workers.threads(1),
+              () -> Instant.ofEpochSecond(seconds.addAndGet(5)));
+      Pump pump = new Pump(large::call, Workers.threads(1));
+      Consumer<Moved> fuse = moved -> checkState(moved.bytes() < 6 << 20, "the command died");
+      assertThatThrownBy(() -> repository.backUp(pump, Instant.MIN, fuse))
+          .hasMessage("the command died");
+
+      CutRequest.Builder cut = CutRequest.newBuilder();
+      SyncPlan plan = pump.planBackup(List.of("doomed"), 0);
+      cut.addPiecesBuilder().setRun(plan.getWavesList().getLast().getRuns(0).getRun());
+      large.deleteBranch("doomed");
+      on(own, "retention", "1s");
+      ThrowingCallable read = () -> large.call(SyncSourceGrpc.getCutChunksMethod(), cut.build());
+      assertThat(
+              Poll.until(
+                  Duration.ofMinutes(3), () -> catchThrowable(read) instanceof ExpiredException))
+          .isTrue();
+      on(own, "retention", "1h");
+
+      repository.backUp(pump, Instant.MIN, sofar -> {});
+
+      assertThat(repository.list()).map(Backup::isFull).containsExactly(true);
+      assertThat(repository.verify()).isEmpty();
+    }
+  }
+
+  @Test
+  void aBackupIsNotListedIfAChunkThatWasReportedIsNotThere() {
+    ObjectStore store = ObjectStore.at(dir.toString(), null);
+    Repository repository = new Repository(store, Workers.threads(1), Instant::now);
+    Pump pump = new Pump(db::call, Workers.threads(1));
+    Consumer<Moved> lose = moved -> store.list("chunks/").forEach(each -> store.delete(each.key()));
+
+    assertThatThrownBy(() -> repository.backUp(pump, Instant.MIN, lose))
+        .hasMessageContaining("is missing");
+    assertThat(repository.list()).isEmpty();
+
+    repository.backUp(pump, Instant.MIN, moved -> {});
+    assertThat(repository.list()).isNotEmpty();
+    assertThat(repository.verify()).isEmpty();
   }
 
   @Test
