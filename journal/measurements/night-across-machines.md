@@ -86,3 +86,7 @@ So short a run includes much compiling, which may hide a gain.
 
 What do a machine's power cut, a slow disk and a partition do to the night, and to the benchmark's own checks? One machine can neither drop a host's unsynced writes nor slow one host's disk.
 A tenth of the whole test answers that: 96 nodes on 12 machines.
+
+## With entities in the image
+
+Misses now go to few holders, and the hot entity and the collector have changed. Do the sockets and the cost fall, does a pass end, and what sets the p99 now? Those all depend on the number of nodes. 60 nodes come first, to find plain faults cheaply.
