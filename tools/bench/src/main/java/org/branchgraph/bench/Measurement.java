@@ -161,6 +161,7 @@ final class Measurement {
     }
     result.putTraffic(tally, workload.strong().oneRequest());
     result.putSpending(spending, tally.get(Sum.COMMITS));
+    progress.accept("The nodes took " + result.count("server_micros_per_commit") + " µs a commit");
     result.put("fork_all_seconds", scenarios.forkSeconds());
     check(scenarios, audit);
     return new Outcome(tally, scenarios);
