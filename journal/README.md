@@ -19,6 +19,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [freshness](design/freshness.md) | When a weak snapshot may be stale |
 | [reads-and-later-edits](design/reads-and-later-edits.md) | Which of its transaction's edits a read of several pages sees |
 | [indexes](design/indexes.md) | Indexes are supersets in memory |
+| [tables](design/tables.md) | Scans and walks run on tables |
 | [bolt](design/bolt.md) | Bolt is a translator on the node |
 | [queries](design/queries.md) | How Cypher is parsed, planned and run inside a transaction |
 
@@ -31,10 +32,13 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [sockets-on-lanes](design/sockets-on-lanes.md) | Reading and writing sockets on the thread that does the work |
 | [lean-path](design/lean-path.md) | Reads and commits as plain steps on one lane, and a write set that is packed once |
 | [pace](design/pace.md) | When a lane gathers its work: clients say whether they wait |
+| [fewer-events](design/fewer-events.md) | Fewer wake-ups, packets and syncs |
+| [reply-bursts](design/reply-bursts.md) | A packed leader's replies, and what else its lane pays for |
 | [batching](design/batching.md) | Finding out by trial whether batching pays. *Replaced* |
 | [inherited-reads](design/inherited-reads.md) | Caching what forks inherit, and reading it ahead |
 | [point-reads](design/point-reads.md) | Point reads of what forks inherit |
 | [image](design/image.md) | The image of a parent's links |
+| [entity-image](design/entity-image.md) | The image of entities, and the roster |
 | [long-entities](design/long-entities.md) | Sending only the changes to a long list of links |
 | [flat-sessions](design/flat-sessions.md) | Sessions as flat frames |
 | [direct-path](design/direct-path.md) | A way through the gateway without a fiber |
@@ -79,6 +83,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | --- | --- |
 | [record-tables](design/record-tables.md) | Keeping the graph's records in tables of our own |
 | [store](design/store.md) | RocksDB without its own log, and repacking content |
+| [store-upkeep](design/store-upkeep.md) | Back-pressure, paced compactions and faster repair |
 | [row-cache](design/row-cache.md) | One cache of rows, outside the heap |
 | [damage-and-full-disks](design/damage-and-full-disks.md) | Scrubbing, repairing single replicas, and a reserve of disk space |
 | [starting-afresh](design/starting-afresh.md) | How a node gives up its data and refills without an operator |
@@ -90,6 +95,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [catalog](design/catalog.md) | Guarded updates on each node's copy of the catalog |
 | [catalog-changes](design/catalog-changes.md) | Making each change to the catalog act once |
 | [steward](design/steward.md) | Founding a cluster, and moving and splitting its shards |
+| [relief](design/relief.md) | When and how an overloaded lane is relieved |
+| [rolling-upgrades](design/rolling-upgrades.md) | Rolling upgrades rest on one number |
+| [usage-and-quotas](design/usage-and-quotas.md) | Usage is counted where requests arrive |
 | [packing](design/packing.md) | Packing forks on few leaders, and copysets |
 | [branch-identity](design/branch-identity.md) | Why a handle never meets another branch |
 | [deleted-names](design/deleted-names.md) | Who may say that a branch lives |
@@ -104,6 +112,9 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | Entry | Subject |
 | --- | --- |
 | [mark](design/mark.md) | One traversal for all branches |
+| [mark-on-many-nodes](design/mark-on-many-nodes.md) | The mark on many nodes |
+| [sweep-on-many-nodes](design/sweep-on-many-nodes.md) | The sweep on many nodes |
+| [branch-retention](design/branch-retention.md) | A branch's own retention is a second horizon |
 | [sweep](design/sweep.md) | Removing garbage in a strong transaction |
 | [pruning](design/pruning.md) | Removing old versions through the log |
 | [incremental-collection](design/incremental-collection.md) | Marks and pruning that read only what has changed |
@@ -126,6 +137,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [undo-and-rebase](design/undo-and-rebase.md) | Undo, pick and rebase are kinds of merge |
 | [timelines](design/timelines.md) | Telling a cluster's histories apart |
 | [sync](design/sync.md) | Chunks as key ranges, and hashes as sums |
+| [carrying](design/carrying.md) | Bulk jobs: the nodes carry the chunks |
 | [own-layer-hashes](design/own-layer-hashes.md) | Syncing a fork without looking up its parent |
 | [backup-repository](design/backup-repository.md) | A repository of backups, and pruning mirrors |
 | [backup-chains](design/backup-chains.md) | Backups that restore to exactly their own state |

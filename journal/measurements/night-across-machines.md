@@ -87,6 +87,43 @@ So short a run includes much compiling, which may hide a gain.
 What do a machine's power cut, a slow disk and a partition do to the night, and to the benchmark's own checks? One machine can neither drop a host's unsynced writes nor slow one host's disk.
 A tenth of the whole test answers that: 96 nodes on 12 machines.
 
+61657964 was offered 19,500 commits a second there from the first second, with `main` on 393 shards and `torture` beside it. **It was overloaded before any fault came**, at 1,393 µs a commit, so the run says little about the faults.
+It committed 16,800 a second with an edit p99 of 3.8 s, and refused until 45 s after the heal. Three of the twelve machines were struck at once, and one branch waited for 46 s. Nodes with little to do cost a fifth of a core each, and the [compilers](../design/compiler.md#thin-nodes) most of all.
+
+The run also showed two faults of the tools. The benchmark's checks failed on `main`, which had more links and entities than it had added, and a digest that differed from its mirror's.
+`torture` was still writing there, which would explain all three, though I did not match them record by record. The benchmark now counts only its own. And `torture` did not end, most likely since it restores all of `main` on one local node. It now leaves that out on a large cluster.
+
 ## With entities in the image
 
 Misses now go to few holders, and the hot entity and the collector have changed. Do the sockets and the cost fall, does a pass end, and what sets the p99 now? Those all depend on the number of nodes. 60 nodes come first, to find plain faults cheaply.
+
+Each column is one run, on other machines. The load was ramped over 90 s, and measured after 180.
+
+| | 60 nodes, 635cce7e, 90 s | 600 nodes, f5a32ea9, 300 s | 600 nodes, 73555714, 300 s |
+| --- | --- | --- | --- |
+| Commits a second | 20,535 | 204,921 | 204,975 |
+| Refused | None | 0.17% | 0.13% |
+| µs a commit | 458 | About 433, from the processes' counters | 424 |
+| Median of edits, reads and strong transactions, ms | 13, 9.4, 25 | | 16, 10, 29 |
+| Their p99 | 40, 35, 71 | 147, 109, 532 | 112, 74, 461 |
+| Median walk; p99 | 36; 165 | | 103; 733 |
+| Remote reads; packets | 0.46; 3.8 | | 0.59; 4.2 |
+| The longest pass, s | 10 | 25 | 24 |
+| Checks | Passed | Unknown | Passed |
+
+I gave the second run's machines back while its checks were still counting, by a mistake in my script, and so lost its result. The benchmark now says the cost before it checks.
+
+**The cost no longer grows with the cluster**, as far as runs on different machines can show. In the last run's profile, session, commit and read logic had 83 µs, peers' sockets 78, sleeping and waking 46, and syncs, served calls, applying and Raft about 30 each.
+The collector had 25 in that window and 1 in the run before, the control lanes 21, and the compilers 10. Nothing is large any more. The sockets stayed near half a million, since the load and the collector open them, but few carry much.
+
+**The limits are still missed.** In no period of 5 s was the edit p99 under 51 ms, or the strong one under 109. Three causes are in sight, and the runs do not tell their shares apart:
+
+- 67 of the 120 machines lost over a quarter of their processor time to their hosts at some point, in 4.6% of all periods. That is more than a p99 leaves. Nodes now give up their leaderships then, which made 673 handovers and 558 marks: they flap.
+- The nodes that refused most were among those with the most requests. Splitting the hottest forks did not end that, though splits fell from 24 to 11.
+- `main`'s hottest entity is full at a round trip of about 12 ms between all parties.
+
+The last run took 249 s to load, against 103. It had half as many generators, and 57 of its nodes ran the scratch cluster, presumably because the load had begun before they first heard the cluster's pace.
+
+## The whole test's size
+
+What gives way on 1,000 nodes with `main` on 4,096 shards, with the full load from the first second and faults of whole machines, and can a partner take the sync? The tenth above could not show what grows with the number of shards and peers.

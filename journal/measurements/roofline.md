@@ -11,12 +11,18 @@ So only figures from the same machines compare.
 | Change | Gain by itself |
 | --- | --- |
 | [Gathering beside a blocking caller](../design/pace.md) | 385 to 186 µs on packed lanes with blocking callers, and nothing without |
-| [A longer beat](../design/pace.md) | 181 to 158 µs on packed lanes at 8 ms. It is 6, for the median edit's sake |
+| [A longer beat](../design/pace.md) | 181 to 158 µs on packed lanes at 8 ms |
 | [Flat sessions](../design/flat-sessions.md) | Not timed apart from those two |
 | [A path without fibers](../design/direct-path.md) | 1 to 2%, so it was taken out |
 | [Point reads](../design/point-reads.md) | A remote read from about 170 to 140 µs. The night's total did not move beyond the noise |
 | [The image](../design/image.md) | A walk from about 120 calls to 45, in one pair of runs on 18 nodes |
 | [Python on a socket](../design/python-socket.md) | A call costs the client 0.36 to 0.46 of what it did |
+| [The image of entities, and the roster](../design/entity-image.md) | Remote reads from 1.17 to 0.59 a commit on 8 nodes, with a change to walks. A miss still costs its holder an estimated 55 to 70 µs, since a call carries only 1.04 |
+| [Fewer events](../design/fewer-events.md) | 0, 11 and 12% of the lanes and syncs on 18 nodes |
+| [A parser by hand, replies in bursts, and fewer rows on followers](../design/reply-bursts.md) | 4 to 7 µs, about 6, and 3.6 on each follower |
+| Relayed nodes poll the catalog at most every 0.3 s | Not timed alone. The control lanes had 14 and 21 µs in two runs on 600 nodes |
+
+Together, the night on 600 nodes went from 1,000 to 424 µs, on different machines. [Its entry](night-across-machines.md#with-entities-in-the-image) has what is left, stage by stage.
 
 ## The floors
 
