@@ -127,3 +127,7 @@ The last run took 249 s to load, against 103. It had half as many generators, an
 ## The whole test's size
 
 What gives way on 1,000 nodes with `main` on 4,096 shards, with the full load from the first second and faults of whole machines, and can a partner take the sync? The tenth above could not show what grows with the number of shards and peers.
+
+**The load gave way, so the night was never reached.** On 125 machines of 5 cores, 73555714 had stored 4.5 GB of an estimated 21 after 205 s, and only 0.7 in the last minute. I ended the run there, at about 125 core-hours.
+Each of the loader's commits has 16,000 edits and so prepares on nearly all 4,096 shards, with a few records for each. The shards logged 83,000 to 92,000 commits a second, and in one look most had a commit that was undecided for over 5 s.
+While the cluster was being founded, 438 nodes stopped answering for some seconds.
