@@ -75,4 +75,4 @@ Three runs of 8ac53de3 met an overbooked host: their processors waited for 1,100
 | 16 clients | 3,217; 1,819; 2,308 | 4,552 |
 | One client | 299; 431; 195 | |
 
-To look for a regression, that build and one from before these changes then ran side by side on four busy cores, with 128 clients each. They cost 397 and 405 µs a commit. The runs need repeating on a quiet machine.
+To look for a regression, that build and one from before these changes then ran side by side on four busy cores, with 128 clients each. They cost 397 and 405 µs a commit. On a quiet machine, [waiting clients were no slower than in 0.3.2](../measurements/cost-elsewhere.md).

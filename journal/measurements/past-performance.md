@@ -1,6 +1,6 @@
-# Performance of 0.1.0 and 0.2.0
+# Performance of 0.1.0 to 0.3.0
 
-> This was the manual's page on performance at 0.2.0. "Now" means the commit that a table or its text names, and "the customer's load" is one
+> Up to [the last section](#release-030), this was the manual's page on performance at 0.2.0. "Now" means the commit that a table or its text names, and "the customer's load" is one
 > node's share of the night. [docs/performance.md](../../docs/reference/performance.md) has today's figures.
 
 There are two goals, and neither is met: a tenth of release 0.1.0's cost at the customer's load, and ten times PostgreSQL's
@@ -192,3 +192,40 @@ which loads a million entities and two million links from CSV.
 | Import into a fork | 165,000 to 189,000 | 300,000 |
 | Import into `main`, with the importer of 0.3.0 | 77,000, in one run with one node and the importer on six cores of a busy host. It also runs in a heap of 256 MB | 300,000 |
 | Merge of that fork | 105,000 to 125,000 | |
+
+## Release 0.3.0
+
+These are from the builds that led to commit 880b21b. [cost-of-the-fixes.md](cost-of-the-fixes.md) has what the later bug fixes cost,
+and [cost-elsewhere.md](cost-elsewhere.md) compares 0.4.0 with 0.3.2.
+
+**The night.** The 18 nodes ran `real-night.json` at 6,156 commits a second, with 90 forks and 90 clients.
+Each cell has the runs of one build, made in turn with the other's. Latencies are medians over the runs, in ms for weak edits, weak reads and strong transactions.
+
+| Run | Release | µs a commit | Median | p99 |
+| --- | --- | --- | --- | --- |
+| 18 nodes on 28 cores | 0.3.0 | 618, 585, 618 | 9.9, 3.4, 17 | 18, 9, 27 |
+| | 0.2.0 | 834, 837, 854 | 6.3, 1.9, 7.9 | 25, 13, 36 |
+| `packed.json` on 6 cores | 0.3.0 | 334, 345, 349 | 7.9, 3.2, 12 | 20, 14, 28 |
+| | 0.2.0 | 368, 384, 475 | 5.5, 1.5, 6.8 | 414, 406, 434 |
+| `night.json` at 20,000 a second, on 6 cores | 0.3.0 | 168, 165, 172 | 12, 4.1, 21 | 71, 47, 119 |
+| | 0.2.0 | 211, 210, 215 | 19, 5.5, 31 | 103, 52, 159 |
+
+These are short runs on virtual machines, of 15 to 25 s after a warm-up of 45 to 75 s, with smaller content or graphs than the files have. Gathering trades a longer median for less work.
+The first two rows of 0.3.0 were measured with a tick of 2 ms on every lane. The highest rate that three nodes hold has not been measured for this release.
+
+**Waiting clients,** on `mix.json` with 12 cores for the nodes and 4 for the generator.
+With 50,000 entities, for 8 s after a warm-up of 12, on a machine that ran nothing else. PostgreSQL 18 runs the same edits and reads on an overlay
+schema, with a primary, two standbys and quorum commit.
+
+| Clients | Commits a second | Release 0.2.0 | PostgreSQL |
+| --- | --- | --- | --- |
+| 1 | 381, 369, 307 | 330, 343, 338 | Not run |
+| 16 | 9,055, 8,715, 8,730 | 3,918, 4,922, 4,668 | 8,713, 8,048 |
+| 128 | 36,619 to 36,947 | 17,688 to 27,857 | 17,334 to 18,132 |
+
+**Long jobs.** Both figures below are from a virtual machine whose other cores were busy.
+
+| Work | Records a second | Measured on |
+| --- | --- | --- |
+| Import of a million entities and two million links from CSV | 77,000 | One node and the importer on six cores; one run |
+| Sync of 990 forks with 500 edits each | 151,000 to 165,000 | Two clusters of three nodes and the command on eight cores; three runs of `probe sync --scale 0.33` |
