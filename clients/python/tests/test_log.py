@@ -18,6 +18,8 @@ from branchgraph import (
     LinkChange,
     MergeConflict,
     NotFound,
+    OutcomeUnknown,
+    Unavailable,
 )
 from branchgraph._nodes import Nodes
 
@@ -120,6 +122,17 @@ def test_revert_reset_and_cherry_pick(branch: Branch) -> None:
     branch.cherry_pick(second, into=other)
     assert flow(other) == 2
     assert [commit.message for commit in other.log()] == ["Two"]
+
+
+def test_a_rebase_that_was_made_is_not_reported_as_unavailable(branch: Branch) -> None:
+    old = branch.fork(uuid.uuid4().hex)
+    with (
+        patch.object(Database, "branch", side_effect=Unavailable("no answer")),
+        pytest.raises(OutcomeUnknown, match="was rebased"),
+    ):
+        old.rebase()
+    with pytest.raises(NotFound):
+        set_flow(old, 4)
 
 
 def test_rebase(branch: Branch) -> None:

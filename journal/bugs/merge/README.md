@@ -22,6 +22,7 @@
 | [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
+| [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |
 | [removed-link-that-was-not-there](removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
 | [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |

@@ -15,6 +15,8 @@ from branchgraph._errors import (
     Expired,
     InvalidArgument,
     NodeLost,
+    OutcomeUnknown,
+    Unavailable,
 )
 from branchgraph._inherited import InheritedFrames
 from branchgraph._log import Commit
@@ -365,7 +367,11 @@ class Branch:
         """
         parent = self if at is None or self.parent is None else self._other(self.parent)
         _, ref = self._merge(self, MergeRequest(rebase_at=parent._stamp(at)), prefer, message)
-        rebased = self._database.branch(ref)
+        try:
+            rebased = self._database.branch(ref)
+        except Unavailable as error:  # That would say that nothing has changed.
+            advice = f"'{self.name}' was rebased; look its name up again. Cause: {error}"
+            raise OutcomeUnknown(advice) from None
         rebased._route.committed(self._route.own_last)
         return rebased
 
