@@ -26,6 +26,7 @@
 | [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
 | [puts-starve](puts-starve.md) | Many puts never committed beside one writer |
 | [query-crowds-itself-out](query-crowds-itself-out.md) | A query's large write was told to try later on an idle node |
+| [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
 | [refusals-after-a-kill](refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
 | [request-crowds-itself-out](request-crowds-itself-out.md) | A large request was told to try later on an idle node |
 | [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit, and deposed its leader |

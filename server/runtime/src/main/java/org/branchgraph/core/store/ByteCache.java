@@ -3,7 +3,8 @@ package org.branchgraph.core.store;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ByteCache {
   public static final int VALUE_BYTES_MAX = 8 << 10;
+  public static final int STRIPES_MAX = 64;
 
   private static final int SHORT_VALUE_BYTES = 64;
-  private static final int STRIPES_MAX = 64;
   private static final long STRIPE_BYTES_MIN = 1 << 20;
 
   private final CacheStripe[] stripes;
-  private final AtomicInteger owners = new AtomicInteger();
+  private final AtomicLong owners = new AtomicLong();
 
   /** Takes the memory from the arena as it fills. */
   public ByteCache(SegmentAllocator arena, long bytes) {
@@ -42,8 +43,12 @@ public final class ByteCache {
   }
 
   /** A number that nobody has had, to make keys with. Giving it up drops all its values at once. */
-  public int newOwner() {
+  public long newOwner() {
     return owners.incrementAndGet();
+  }
+
+  public long lastOwner() {
+    return owners.get();
   }
 
   /**
@@ -76,6 +81,13 @@ public final class ByteCache {
 
   public void put(long key, byte[] value, int from, int to) {
     stripe(key).put(key, value, from, to - from);
+  }
+
+  /** Goes through one of {@link #STRIPES_MAX} parts, so that a caller can spread the work. */
+  public void removeIf(int stripe, LongPredicate isUnwanted) {
+    if (stripe < stripes.length) {
+      stripes[stripe].removeIf(isUnwanted);
+    }
   }
 
   /** Whether a new value under this key would push others out. */

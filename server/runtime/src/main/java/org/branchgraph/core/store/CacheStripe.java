@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
+import java.util.function.LongPredicate;
 import org.branchgraph.core.runtime.Invariants;
 
 /**
@@ -145,6 +146,17 @@ final class CacheStripe {
     if (entry >= 0) {
       block(entry).set(JAVA_BYTE, offset(entry) + STATE, DEAD);
       vacate(slot);
+    }
+  }
+
+  synchronized void removeIf(LongPredicate isUnwanted) {
+    for (int i = 0; i < blocks.length; i++) {
+      for (int at = 0; at < ends[i]; at += blocks[i].get(JAVA_SHORT, at + SIZE)) {
+        long key = blocks[i].get(JAVA_LONG, at);
+        if (isUnwanted.test(key)) {
+          remove(key);
+        }
+      }
     }
   }
 

@@ -2,9 +2,15 @@ package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.shard.cache.RowCache;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.SimStore;
 import org.junit.jupiter.api.Test;
@@ -57,6 +63,40 @@ class RowCacheTest {
             }
           }
         });
+  }
+
+  /** A follower uses up a number whenever it drops a layer's rows, so a busy one gets there. */
+  @Test
+  void forksKeepTheirOwnRowsWhenTheOwnersNumbersComeRoundAgain() {
+    Seeds.run(
+        1,
+        world -> {
+          world.giveCachesRoom();
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(1));
+          SimBranch main = cluster.client().branch("main");
+          List<SimBranch> forks = new ArrayList<>();
+          addForksWithOneEntity(main, forks);
+
+          RowCache sameMemory = new RowCache(cluster.node(0).host().store().cache(), 0);
+          for (long owner = 0; owner < (1 << 29) - 1; ) {
+            owner = sameMemory.newOwner();
+          }
+          addForksWithOneEntity(main, forks);
+
+          for (SimBranch fork : forks) {
+            assertThat(fork.<Long>read(tx -> tx.number("e", "fork"))).isEqualTo(fork.id());
+          }
+        });
+  }
+
+  private static void addForksWithOneEntity(SimBranch main, List<SimBranch> forks) {
+    for (int i = 0; i < 20; i++) {
+      SimBranch fork = main.fork("fork" + forks.size());
+      assertThat(fork.<Boolean>read(tx -> tx.get("e") == null)).as("%s is empty", fork).isTrue();
+      fork.write(tx -> tx.create("e", "Reach", Map.of("fork", fork.id())));
+      assertThat(fork.<Long>read(tx -> tx.number("e", "fork"))).isEqualTo(fork.id());
+      forks.add(fork);
+    }
   }
 
   @Test

@@ -30,7 +30,7 @@ public final class AnswerCache {
   private final RowCache memory;
 
   /** Taken on first use. */
-  private int owner;
+  private long owner;
 
   public AnswerCache(RowCache memory) {
     this.memory = memory;
@@ -71,9 +71,9 @@ public final class AnswerCache {
   }
 
   private long key(PointRead read) {
-    owner = owner == 0 ? memory.newOwner() : owner;
+    owner = owner == 0 || memory.hasExpired(owner) ? memory.newOwner() : owner;
     long hash = Keys.wideHash(read.bounds(), 0, read.bounds().length) + layerOf(read);
-    return RowCache.key(owner, RowCache.Kind.ANSWER, HashCommon.mix(hash) >>> Integer.SIZE);
+    return RowCache.key((int) owner, RowCache.Kind.ANSWER, HashCommon.mix(hash) >>> Integer.SIZE);
   }
 
   private static int layerOf(PointRead read) {

@@ -50,7 +50,7 @@ final class LayerRows {
   /** The rows of one position that a worker is loading, and the versions stored there meanwhile. */
   private record Loading(long position, Set<Side> sides, List<Batch.Put> missed) {}
 
-  final int owner;
+  final long owner;
   private final Lane lane;
 
   private final Store store;
@@ -76,7 +76,7 @@ final class LayerRows {
     owner = cache.newOwner();
     long from = Math.max(shard.getFrom(), Keys.firstPosition(layer));
     long to = Math.min(shard.getTo(), Keys.firstPosition(layer + 1));
-    filter = new LayerFilter(lane, store, owner, from, to, leads);
+    filter = new LayerFilter(lane, store, (int) owner, from, to, leads);
   }
 
   /** As {@link Rows#read}. The rows that are not in memory are loaded together, with one seek. */
@@ -373,10 +373,10 @@ final class LayerRows {
   }
 
   private long headerKey(long hash) {
-    return RowCache.key(owner, RowCache.Kind.HEADER_KEY, hash);
+    return RowCache.key((int) owner, RowCache.Kind.HEADER_KEY, hash);
   }
 
   private long key(long position, Side side) {
-    return RowCache.key(owner, side.kind, Keys.hashAt(position));
+    return RowCache.key((int) owner, side.kind, Keys.hashAt(position));
   }
 }

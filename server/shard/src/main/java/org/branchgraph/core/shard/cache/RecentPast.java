@@ -30,6 +30,13 @@ public final class RecentPast {
    */
   private static final class Entity {
     final Map<ByteString, Versions> records = new HashMap<>();
+
+    /** Its name has only the low bits, which a later owner may share. */
+    final long owner;
+
+    Entity(long owner) {
+      this.owner = owner;
+    }
   }
 
   private record Write(Entity entity, ByteString key, Versions versions, int bytes) {}
@@ -54,8 +61,8 @@ public final class RecentPast {
   @Nullable Version at(LayerRows layer, ByteString key, long stamp) {
     long name = name(layer, Keys.hash(key));
     Entity entity = entities.getAndMoveToLast(name);
-    if (entity == null) {
-      entities.put(name, new Entity());
+    if (entity == null || entity.owner != layer.owner) {
+      entities.put(name, new Entity(layer.owner));
       if (entities.size() > ENTITIES_MAX) {
         entities.removeFirst();
       }
@@ -104,13 +111,14 @@ public final class RecentPast {
   }
 
   private @Nullable Entity entityOf(LayerRows layer, byte[] stored) {
-    return entities.isEmpty()
+    Entity entity = entities.isEmpty()
         ? null
         : entities.get(name(layer, Keys.hashAt(Longs.fromByteArray(stored))));
+    return entity != null && entity.owner == layer.owner ? entity : null;
   }
 
   private static long name(LayerRows layer, long hash) {
-    return (long) layer.owner << Integer.SIZE | hash;
+    return layer.owner << Integer.SIZE | hash;
   }
 
   private void forget(Write oldest) {

@@ -1,7 +1,8 @@
 package org.branchgraph.core.shard.cache;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import org.branchgraph.core.runtime.Invariants;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.branchgraph.core.store.ByteCache;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,17 @@ import org.jspecify.annotations.Nullable;
  * A node's memory for rows, which all its replicas share, so that it goes to those that are read.
  * Nearly all is outside the heap. Only the few long rows, which are edited in place, are on it.
  * Thread-safe; a key and its row belong to one lane.
+ *
+ * <p>A key has room for only the low 29 bits of its owner's number, so those go round in a ring. An
+ * owner expires after a quarter of a turn, and while one quarter is given out, the next is cleared
+ * of its former owners' entries. The quarter in between lets an expired owner's last loads end.
  */
 public final class RowCache {
   private static final int KIND_BITS = 3;
+  private static final int OWNER_BITS = Integer.SIZE - KIND_BITS;
+  private static final int QUARTERS = 4;
+  private static final int OWNERS_PER_QUARTER = (1 << OWNER_BITS) / QUARTERS;
+  private static final int OWNERS_PER_STRIPE = OWNERS_PER_QUARTER / ByteCache.STRIPES_MAX;
   private static final int LONG_ROW_OVERHEAD_BYTES = 256;
 
   /** What an entry holds. */
@@ -43,11 +52,22 @@ public final class RowCache {
     this.heapBytesMax = heapBytesMax;
   }
 
-  /** See {@link ByteCache#newOwner}. */
-  int newOwner() {
-    int owner = offHeap.newOwner();
-    Invariants.check(owner >>> (Integer.SIZE - KIND_BITS) == 0, "an owner fits in a key");
+  /** A number that nobody has had. Its holder must give it up once it {@link #hasExpired}. */
+  public long newOwner() {
+    long owner = offHeap.newOwner();
+    if (owner % OWNERS_PER_STRIPE == 0) {
+      long next = (owner / OWNERS_PER_QUARTER + 1) % QUARTERS;
+      LongPredicate isInNext = key -> (key >>> (Long.SIZE - OWNER_BITS)) / OWNERS_PER_QUARTER == next;
+      offHeap.removeIf((int) (owner % OWNERS_PER_QUARTER / OWNERS_PER_STRIPE), isInNext);
+      synchronized (this) {
+        LongStream.of(longRows.keySet().toLongArray()).filter(isInNext).forEach(this::removeLong);
+      }
+    }
     return owner;
+  }
+
+  boolean hasExpired(long owner) {
+    return offHeap.lastOwner() - owner >= OWNERS_PER_QUARTER;
   }
 
   @SuppressWarnings("EnumOrdinal") // Never stored.

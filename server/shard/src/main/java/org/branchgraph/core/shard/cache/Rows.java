@@ -190,7 +190,7 @@ public final class Rows {
     for (Batch.Change change : batch.changes()) {
       switch (change) {
         case Batch.Put(Column column, byte[] key, byte[] value) -> {
-          LayerRows rows = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
+          LayerRows rows = column == Column.GRAPH ? kept(Keys.layer(key)) : null;
           if (rows != null) {
             past.put(rows, key, value);
             rows.put(key, value, useOf(Keys.layer(key), batch));
@@ -200,7 +200,7 @@ public final class Rows {
           }
         }
         case Batch.Delete(Column column, byte[] key) -> {
-          LayerRows rows = column == Column.GRAPH ? layers.get(Keys.layer(key)) : null;
+          LayerRows rows = column == Column.GRAPH ? kept(Keys.layer(key)) : null;
           if (rows != null) {
             past.delete(rows, key);
             rows.delete(key, () -> mayUncover(entry));
@@ -236,8 +236,13 @@ public final class Rows {
     return layer == loading && batch.changes().size() >= BULK_MIN ? Use.HEADERS : Use.ROWS;
   }
 
-  private LayerRows of(int layer) {
+  private @Nullable LayerRows kept(int layer) {
     LayerRows rows = layers.get(layer);
+    return rows == null || cache.hasExpired(rows.owner) ? null : rows;
+  }
+
+  private LayerRows of(int layer) {
+    LayerRows rows = kept(layer);
     if (rows == null) {
       rows = new LayerRows(replica.lane, store, cache, layer, replica.shard(), replica.isLeader());
       layers.put(layer, rows);
