@@ -11,16 +11,21 @@ final class Backlog {
   private static final long GRACE_MIN = MILLISECONDS.toNanos(1000);
   private static final long GRACE_MAX = MILLISECONDS.toNanos(5000);
 
+  /** A pile counts as draining if its wait falls by a second in so many. */
+  private static final int SLOWEST_DRAIN = 10;
+
   /** A new leader is cold, and takes seconds over calls that still have time. */
   private final long grace;
 
-  /** A queue that is this long gets only the least grace: its calls would soon run out of time. */
+  /** Unless it drains, so long a queue gets the least grace: its calls would run out of time. */
   private final long tooLate;
 
   private volatile boolean standing;
   private boolean late;
   private long lateSince;
   private long stoodAt;
+  private long peakWait;
+  private long peakAt;
 
   Backlog(long now, long timeoutNanos) {
     grace = Math.max(GRACE_MIN, Math.min(timeoutNanos / 2, GRACE_MAX));
@@ -43,8 +48,13 @@ final class Backlog {
     if (!late) {
       lateSince = now;
     }
+    if (!late || shortestWait >= peakWait) {
+      peakWait = shortestWait;
+      peakAt = now;
+    }
+    boolean draining = SLOWEST_DRAIN * (peakWait - shortestWait) > now - peakAt;
     late = shortestWait > LATE;
-    long allowed = shortestWait > tooLate ? GRACE_MIN : grace;
+    long allowed = shortestWait > tooLate && !draining ? GRACE_MIN : grace;
     // A queue that stood a moment ago has only been cut short by refusals, and gets no new grace.
     standing = late && (now - lateSince >= allowed || now - stoodAt < GRACE_MIN);
     if (standing) {

@@ -43,6 +43,22 @@ class BacklogTest {
   }
 
   @Test
+  void aLongPileIsNoBacklogWhileItShrinks() {
+    backlog = new Backlog(0, SECONDS.toNanos(10));
+    for (int tenths = 0; tenths < 50; tenths++) {
+      assertThat(standsAt(5000 + 100 * tenths, 2000 - 20 * tenths)).as("at %s", tenths).isFalse();
+    }
+  }
+
+  @Test
+  void aPileThatStopsShrinkingIsABacklog() {
+    backlog = new Backlog(0, SECONDS.toNanos(10));
+    assertThat(standsAt(5000, 2000)).isFalse();
+    assertThat(standsAt(6000, 1800)).isFalse();
+    assertThat(standsAt(7100, 1800)).isTrue();
+  }
+
+  @Test
   void aQueueThatHasEmptiedIsForgotten() {
     assertThat(standsAt(5000, 400)).isFalse();
     assertThat(standsAt(6000, 900)).isTrue();
