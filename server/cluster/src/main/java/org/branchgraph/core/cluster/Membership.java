@@ -204,6 +204,7 @@ public final class Membership {
     rejoining.start();
     Delta charter = admission.findCluster();
     if (charter != null) {
+      warming.skip();
       hosting.found(charter);
     }
     parts.catalog().startFeed();

@@ -15,6 +15,11 @@ final class Warming {
     pending = warmUp;
   }
 
+  /** For a founder, whose peers are all as cold as it is, however soon the load begins. */
+  void skip() {
+    pending = null;
+  }
+
   /** The first word of the cluster's pace decides. */
   void hear(Pace pace) {
     WarmUp warmUp = pending;

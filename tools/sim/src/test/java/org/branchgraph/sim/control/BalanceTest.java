@@ -64,6 +64,35 @@ class BalanceTest {
   }
 
   @Test
+  void aFounderDoesNotWarmUpEvenIfTheLoadComesBeforeItsFirstSurvey() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.empty(world, SimSpec.of(3));
+          cluster.addNode();
+          SimNode founder = cluster.addNode();
+          AtomicBoolean asked = new AtomicBoolean();
+          founder.crash();
+          founder.warmUpWith(wanted -> CompletableFuture.completedFuture(asked.getAndSet(true)));
+          founder.start();
+          cluster.addNode();
+          while (!founder.isReady()) {
+            world.sleep(1);
+          }
+          founder.pause();
+          world.sleep(5000);
+          Writer writer = new Writer(cluster, cluster.client(cluster.node(0)).branch("main"), 12, 10);
+          world.sleep(10_000);
+
+          founder.resume();
+          world.sleep(5000);
+
+          writer.stopAndCheck();
+          assertThat(asked).isFalse();
+        });
+  }
+
+  @Test
   void aNodeThatReturnsToAQuietClusterTakesItsShardsBackCold() {
     Seeds.run(
         1,

@@ -117,6 +117,9 @@ public final class Census {
 
   private static final double IDLE_REQUESTS = 30;
 
+  /** Reads a second. {@code up} reads one entity through each node, so they all meet at one shard. */
+  private static final double PROBES_PER_NODE = 5;
+
   public final CatalogView view;
   public final Rules rules;
   private final List<NodeReport> answers;
@@ -171,7 +174,16 @@ public final class Census {
 
   /** Whether the nodes that have any work are busy, on average. */
   public boolean isBusy() {
-    return reports.values().stream()
+    return areBusy(reports.values());
+  }
+
+  static boolean areBusy(Collection<NodeReport> nodes) {
+    boolean onlyProbed =
+        nodes.stream().mapToDouble(Census::requestsLed).sum() < PROBES_PER_NODE * nodes.size()
+            && nodes.stream()
+                .flatMap(node -> node.getReplicasList().stream())
+                .allMatch(replica -> replica.getCommitsPerSecond() < IDLE_REQUESTS);
+    return !onlyProbed && nodes.stream()
             .mapToDouble(Census::requestsLed)
             .filter(requests -> requests > 0)
             .average()
