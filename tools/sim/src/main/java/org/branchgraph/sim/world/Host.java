@@ -16,6 +16,7 @@ public final class Host {
   private @Nullable SimProcess process;
   private long clockErrorMillis;
   private double stallChance;
+  private double coldness = 1;
   private int slowness = 1;
   private int messageMicros;
   private SimFolder folder;
@@ -133,6 +134,15 @@ public final class Host {
   /** Its lanes take this many times as long for the same work. */
   public void setSlowness(int factor) {
     slowness = factor;
+  }
+
+  /** On a {@link Machine}, its work takes this many times the processor time, as cold code does. */
+  public void setColdness(double factor) {
+    coldness = factor;
+  }
+
+  double coldness() {
+    return coldness;
   }
 
   /** What each request or call costs the lane that serves it, on top of the lane's turns. */

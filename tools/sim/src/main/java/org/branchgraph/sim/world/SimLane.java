@@ -146,7 +146,8 @@ final class SimLane implements Lane {
       if (process.host().machine() instanceof Machine machine && process.isRunning()) {
         // A turn's cost is known only afterwards, so each pays for the tasks of the one before.
         long waking = world.nanos() == lastTurnNanos ? 0 : Machine.WAKE_NANOS;
-        long work = waking + unpaidTasks * Machine.TASK_NANOS;
+        long warm = waking + unpaidTasks * Machine.TASK_NANOS;
+        long work = (long) (warm * process.host().coldness());
         long taken = machine.compute(work);
         withoutCoreNanos += taken - machine.processorNanos(work);
         wait += taken;

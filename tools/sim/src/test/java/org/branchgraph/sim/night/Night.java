@@ -168,7 +168,7 @@ final class Night {
         .collect(Collectors.toSet());
   }
 
-  private List<SimNode> nodesOf(Shard shard) {
+  List<SimNode> nodesOf(Shard shard) {
     List<String> members = shard.getMembersList().stream().map(Member::getNode).toList();
     return cluster.nodes().stream().filter(node -> members.contains(node.address())).toList();
   }

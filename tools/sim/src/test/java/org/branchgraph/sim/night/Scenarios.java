@@ -47,6 +47,11 @@ final class Scenarios {
   private static final long SILENT_MILLIS = 800;
   private static final long RETRANSMISSION_MILLIS = 200;
 
+  /** As on real nodes, where a full lane needs about 15 s to become warm. */
+  private static final int OPERATIONS_TO_WARM = 10_000;
+
+  private static final double COLDNESS = 2.5;
+
   private record Line(SimNode node, SimClient client) {}
 
   private final class Scenario {
@@ -92,6 +97,7 @@ final class Scenarios {
   private final World world;
   private final Map<String, SimNode> nodes = new HashMap<>();
   private final Map<SimNode, Long> heardMillis = new HashMap<>();
+  private final Map<SimNode, Integer> operationsToWarm = new HashMap<>();
   private final int entities;
   private final BranchInfo main;
   private final List<Scenario> scenarios;
@@ -139,6 +145,12 @@ final class Scenarios {
       weightsUpTo[i] += more;
     }
     commitsPerSecond *= (total + more) / total;
+  }
+
+  /** The nodes that serve no client now will be slow at first when they do. */
+  void chillOtherNodes() {
+    cluster.nodes().forEach(node -> operationsToWarm.put(node, OPERATIONS_TO_WARM));
+    gateways().forEach(operationsToWarm::remove);
   }
 
   /** Each fork's shards, the busiest fork's first. */
@@ -251,6 +263,7 @@ final class Scenarios {
         passCard(Objects.requireNonNull(line.node().host().machine()));
         perform(operation.kind, line.client().branch(branch), ids);
         operation.endedMillis = world.millis();
+        warm(line.node());
       } catch (ClientError error) {
         boolean passing =
             error.code() == ErrorCode.CONFLICT
@@ -262,6 +275,13 @@ final class Scenarios {
           operation.endedMillis = world.millis();
         }
       }
+    }
+  }
+
+  private void warm(SimNode node) {
+    Integer left = operationsToWarm.computeIfPresent(node, (unused, was) -> Math.max(0, was - 1));
+    if (left != null) {
+      node.host().setColdness(1 + (COLDNESS - 1) * left / OPERATIONS_TO_WARM);
     }
   }
 

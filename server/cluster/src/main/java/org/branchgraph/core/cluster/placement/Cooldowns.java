@@ -14,6 +14,7 @@ public final class Cooldowns {
   private static final long AFTER_CHANGE_NANOS = 4_000_000_000L;
   private static final long AFTER_ABSENCE_NANOS = 15_000_000_000L;
   private static final long AFTER_HANDOVER_NANOS = 60_000_000_000L;
+  private static final long COLD_NANOS = Relief.WARMING_MILLIS * 1_000_000;
 
   private final Map<Integer, Long> handedOverNanos = new HashMap<>();
   private final Map<String, Long> changedNanos = new HashMap<>();
@@ -40,6 +41,10 @@ public final class Cooldowns {
 
   boolean wasJustHandedOver(int shard) {
     return handedOverNanos.containsKey(shard);
+  }
+
+  boolean hasColdLeader(int shard) {
+    return handedOverNanos.get(shard) instanceof Long since && nowNanos - since < COLD_NANOS;
   }
 
   /** If so, changes that can wait do. */

@@ -43,6 +43,7 @@ public final class Plan {
   private final Cooldowns cooldowns;
   private final Map<String, Machine> machines = new HashMap<>();
   private final boolean busy;
+  private final double usualStretch;
   private final List<NodeRow> staying;
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Copyset> copysets = new ArrayList<>();
@@ -64,6 +65,12 @@ public final class Plan {
       seats.put(
           address, new Seat(node, census, busy && cooldowns.hasJustReturned(address), machine));
     }
+    usualStretch =
+        machines.values().stream()
+            .filter(machine -> machine.hasWork() && !machine.isStarved())
+            .mapToDouble(Machine::stretch)
+            .average()
+            .orElse(1);
     formCopysets();
     for (Census.Group group : census.groups()) {
       for (Member member : group.row.getMembersList()) {
@@ -163,6 +170,16 @@ public final class Plan {
 
   boolean hasJustMoved(Census.Group group) {
     return cooldowns.wasJustHandedOver(group.id());
+  }
+
+  /** Whether its forks came to their leader so lately that they cost it more than they will. */
+  boolean hasColdLeader(Census.Group group) {
+    return cooldowns.hasColdLeader(group.id());
+  }
+
+  /** The {@link Machine#stretch} that work would meet there. An idle machine cannot show its own. */
+  double stretchAt(Seat seat) {
+    return seat.machine.hasWork() ? seat.machine.stretch() : usualStretch;
   }
 
   /** Whether the group has just regained its majority. */
@@ -273,6 +290,7 @@ public final class Plan {
       shift(group, from, to.lanes, from.following(group) + (leads ? from.leading(group) : 0));
       if (leads) {
         settle(group, to);
+        noteNewLeader(group);
       }
     }
   }
@@ -299,14 +317,18 @@ public final class Plan {
     former.machine.lead(group, -1);
     seat(leader).machine.lead(group, 1);
     cooldowns.noteChange(former, seat(leader));
-    if (group.isPacked()) {
-      cooldowns.noteHandover(group.id());
-    }
+    noteNewLeader(group);
     seat(leader).leaders++;
     decide(
         group,
         "Asking %s to lead %s".formatted(seat(leader).node.getName(), Groups.name(group.id())),
         update -> Groups.put(update, Groups.preferring(group.row, leader)));
+  }
+
+  private void noteNewLeader(Census.Group group) {
+    if (group.isPacked()) {
+      cooldowns.noteHandover(group.id());
+    }
   }
 
   /** The nodes that could lead the group now, without changing its home. */

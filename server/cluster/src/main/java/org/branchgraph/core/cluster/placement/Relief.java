@@ -33,7 +33,7 @@ final class Relief {
   private static final double SATURATED = 0.95;
 
   /** A new leader has cold caches and code, and for so long seems busier than it will be. */
-  private static final long WARMING_MILLIS = 30_000;
+  static final long WARMING_MILLIS = 30_000;
 
   private static final double DISK_FULL = 0.8;
 

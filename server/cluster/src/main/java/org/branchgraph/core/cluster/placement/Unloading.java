@@ -17,6 +17,9 @@ import org.branchgraph.core.cluster.status.Census;
  * <p>Say a lane leads 48 forks, of which one makes half of the commits. The others are split off
  * and handed to a follower, and the busy fork keeps its warm lane. It is divided only if that is
  * not enough, since a branch on several shards commits in two rounds.
+ *
+ * <p>Forks that have just come to a lane are not copied on. It is cold, and would be warm by the
+ * time that the copy gave them to another cold one.
  */
 final class Unloading {
   /** A shard with more of its lane's time would only overload the next lane if it went whole. */
@@ -86,8 +89,8 @@ final class Unloading {
             group -> !isDominant(group) && move(group),
             this::splitWithinSet,
             this::handOver,
-            this::move,
-            this::splitForCopy)
+            this::splitForCopy,
+            this::move)
         .anyMatch(remedy -> shards.stream().anyMatch(remedy));
   }
 
@@ -118,6 +121,7 @@ final class Unloading {
   private boolean move(Census.Group group) {
     return lane.busy() > (isDominant(group) ? WORTH_A_COPY : Relief.OVERLOADED)
         && group.isWhole()
+        && !plan.hasColdLeader(group)
         && !plan.isRepairing()
         && group.commitsPerSecond() > COPIED_COMMITS_MIN * rules.getSplitLoad()
         && LaneLoads.isWorthCopying(group, from.share(group))
@@ -136,6 +140,7 @@ final class Unloading {
   private boolean splitForCopy(Census.Group group) {
     return lane.busy() > WORTH_A_COPY
         && isDominant(group)
+        && !plan.hasColdLeader(group)
         && plan.working().stream().anyMatch(seat -> hasRoomForPart(seat, group))
         && split(
             group,
@@ -189,6 +194,6 @@ final class Unloading {
 
   private boolean fits(Seat to, double busy, double cost) {
     return !to.machine.isStarved()
-        && busy + cost * to.machine.stretch() < RECEIVER_BELOW * lane.busy();
+        && busy + cost * plan.stretchAt(to) < RECEIVER_BELOW * lane.busy();
   }
 }
