@@ -16,7 +16,7 @@ The nodes counted only 64,167 refusals in the whole run, retried ones included. 
 
 ## The shard that was passed on
 
-Its first leader carried it with half a core. That machine lost time to other tenants, and handed it to a follower, which needed a whole core. Three seconds later the steward found that lane full, and began a copy.
+Its leader had carried it with half a core. That machine lost time to other tenants, and handed it to a follower, which needed a whole core. Three seconds later the steward found that lane full, and began a copy.
 The copy took 12 s, in which hardly anything was refused. Its receiver had never had the shard, and its process used 1.4 to 1.7 cores at first. Within four seconds the steward began the next copy, and so on.
 While a node sent a copy, its machine sent about 20,000 more packets a second. A split ended the series after two minutes. Another shard had gone the same way three times during the warm-up.
 
@@ -39,7 +39,8 @@ The old steward then does as the real one did: it finds the successor hot, copie
 | Edit p99 half a minute later | 16 ms | 26 ms |
 
 The last row is the price: the forks stay on fewer lanes. A shard that is really too much for its new leader, and has no replica to share with, also waits 30 s for its copy.
-Neither version refuses anything there, since the simulated client has no refusals of its own. The change had not run across machines when this was written.
+In `HotForksTest`, whose nodes are never cold, the settled edit p99 of three seeds was 41, 26 and 28 ms before, and is 74, 26 and 28.
+Neither version refuses anything in these tests, and the simulated client has no refusals of its own. The change had not run across machines when this was written.
 
 ## The client
 

@@ -16,4 +16,4 @@ While one quarter is given out, the entries that are left in the next are remove
 
 **Cost.** One comparison when a layer is looked up. On such a follower each layer's rows are loaded again every three days, and a lane passes over one stripe about once an hour. Neither was timed.
 
-**Test.** `RowCacheTest.forksKeepTheirOwnRowsWhenTheOwnersNumbersComeRoundAgain` uses up all the numbers.
+**Test.** `RowCacheTest.forksKeepTheirOwnRowsWhenTheOwnersNumbersComeRoundAgain` uses up all the numbers. With the removal left out, it finds another fork's entity.

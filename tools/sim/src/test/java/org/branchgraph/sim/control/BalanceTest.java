@@ -81,7 +81,8 @@ class BalanceTest {
           }
           founder.pause();
           world.sleep(5000);
-          Writer writer = new Writer(cluster, cluster.client(cluster.node(0)).branch("main"), 12, 10);
+          Writer writer =
+              new Writer(cluster, cluster.client(cluster.node(0)).branch("main"), 12, 10);
           world.sleep(10_000);
 
           founder.resume();

@@ -177,7 +177,9 @@ public final class Plan {
     return cooldowns.hasColdLeader(group.id());
   }
 
-  /** The {@link Machine#stretch} that work would meet there. An idle machine cannot show its own. */
+  /**
+   * The {@link Machine#stretch} that work would meet there. An idle machine cannot show its own.
+   */
   double stretchAt(Seat seat) {
     return seat.machine.hasWork() ? seat.machine.stretch() : usualStretch;
   }

@@ -117,7 +117,9 @@ public final class Census {
 
   private static final double IDLE_REQUESTS = 30;
 
-  /** Reads a second. {@code up} reads one entity through each node, so they all meet at one shard. */
+  /**
+   * Reads a second. {@code up} reads one entity through each node, so they all meet at one shard.
+   */
   private static final double PROBES_PER_NODE = 5;
 
   public final CatalogView view;
@@ -183,12 +185,13 @@ public final class Census {
             && nodes.stream()
                 .flatMap(node -> node.getReplicasList().stream())
                 .allMatch(replica -> replica.getCommitsPerSecond() < IDLE_REQUESTS);
-    return !onlyProbed && nodes.stream()
-            .mapToDouble(Census::requestsLed)
-            .filter(requests -> requests > 0)
-            .average()
-            .orElse(0)
-        >= BUSY_REQUESTS;
+    return !onlyProbed
+        && nodes.stream()
+                .mapToDouble(Census::requestsLed)
+                .filter(requests -> requests > 0)
+                .average()
+                .orElse(0)
+            >= BUSY_REQUESTS;
   }
 
   public Collection<Group> groups() {

@@ -111,9 +111,10 @@ public final class RecentPast {
   }
 
   private @Nullable Entity entityOf(LayerRows layer, byte[] stored) {
-    Entity entity = entities.isEmpty()
-        ? null
-        : entities.get(name(layer, Keys.hashAt(Longs.fromByteArray(stored))));
+    Entity entity =
+        entities.isEmpty()
+            ? null
+            : entities.get(name(layer, Keys.hashAt(Longs.fromByteArray(stored))));
     return entity != null && entity.owner == layer.owner ? entity : null;
   }
 

@@ -57,7 +57,8 @@ public final class RowCache {
     long owner = offHeap.newOwner();
     if (owner % OWNERS_PER_STRIPE == 0) {
       long next = (owner / OWNERS_PER_QUARTER + 1) % QUARTERS;
-      LongPredicate isInNext = key -> (key >>> (Long.SIZE - OWNER_BITS)) / OWNERS_PER_QUARTER == next;
+      LongPredicate isInNext =
+          key -> (key >>> (Long.SIZE - OWNER_BITS)) / OWNERS_PER_QUARTER == next;
       offHeap.removeIf((int) (owner % OWNERS_PER_QUARTER / OWNERS_PER_STRIPE), isInNext);
       synchronized (this) {
         LongStream.of(longRows.keySet().toLongArray()).filter(isInNext).forEach(this::removeLong);
