@@ -27,6 +27,7 @@
     <module>server/merge</module>
     <module>server/collector</module>
     <module>server/image</module>
+    <module>server/cypher</module>
     <module>server/query</module>
     <module>server/assembly</module>
     <module>server/raft</module>
@@ -115,6 +116,11 @@
       <dependency>
         <groupId>org.branchgraph</groupId>
         <artifactId>branchgraph-image</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-cypher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

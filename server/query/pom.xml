@@ -10,7 +10,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>branchgraph-query</artifactId>
-  <description>Cypher queries.</description>
+  <description>Plans Cypher queries, and runs them on the store.</description>
 
   <dependencies>
     <dependency>
@@ -18,12 +18,8 @@
       <artifactId>branchgraph-image</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.google.re2j</groupId>
-      <artifactId>re2j</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.neo4j</groupId>
-      <artifactId>cypher-v25-antlr-parser</artifactId>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-cypher</artifactId>
     </dependency>
   </dependencies>
 

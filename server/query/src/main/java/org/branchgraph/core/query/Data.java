@@ -18,12 +18,12 @@ import org.branchgraph.api.Entity;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.graph.Props;
 import org.branchgraph.core.query.run.Rows;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.Path;
 import org.branchgraph.core.query.value.Relationship;
 
@@ -181,7 +181,7 @@ final class Data {
   /** One that the query has deleted has only its id. */
   private Entity.Builder entity(Node node) {
     Entity.Builder entity = Entity.newBuilder().setId(node.id());
-    Graph.Body body = graph.body(node);
+    NodeBody body = graph.body(node);
     return body == null
         ? entity
         : entity

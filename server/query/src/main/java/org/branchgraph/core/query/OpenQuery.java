@@ -61,6 +61,7 @@ final class OpenQuery {
   private final int editsSeen;
   private final Account account;
   private final Meter meter;
+  private final EditedGraph graph;
   private final Environment environment;
   private final Data data;
   private final IndexReader indexReader;
@@ -94,9 +95,9 @@ final class OpenQuery {
     indexReader = new IndexReader(transaction, router, heapBytes, meter);
     remote = new RemoteSnapshot(transaction, host.reader(), sites, meter);
     StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
-    environment =
-        new Environment(new EditedGraph(stored, meter, random), meter, random, new Regexes());
-    data = new Data(environment.graph(), meter);
+    graph = new EditedGraph(stored, meter, random);
+    environment = new Environment(graph, meter, random, new Regexes());
+    data = new Data(graph, meter);
   }
 
   /**
@@ -199,7 +200,7 @@ final class OpenQuery {
     }
     return new Planned(
         checked,
-        new Execution(statement, checked.plan(), parameters, indexes, environment, remote),
+        new Execution(statement, checked.plan(), parameters, indexes, graph, environment, remote),
         writes);
   }
 
@@ -216,11 +217,11 @@ final class OpenQuery {
     do {
       ready.add(fill(transaction.deadline()));
     } while (!exhausted);
-    List<Edit> edits = environment.graph().edits();
+    List<Edit> edits = graph.edits();
     QueryError.checking(() -> host.edits().accept(edits));
     return next()
         .setEdits(edits.size())
-        .putAllCounts(environment.graph().counts())
+        .putAllCounts(graph.counts())
         .setAnchor(edits.isEmpty() ? "" : Anchors.of(edits.getFirst()));
   }
 

@@ -14,6 +14,9 @@
  *       entities are.
  * </ol>
  *
+ * <p>The language is in the module {@code cypher}, which knows nothing of the store: {@code parse},
+ * {@code syntax}, {@code check}, {@code value}, {@code function} and {@code error}.
+ *
  * <p>This package serves requests: it decodes parameters, cuts a result into pages, and hands the
  * writes of a query that has succeeded to the transaction as ordinary edits. So a query has no
  * isolation, locks or commit of its own.

@@ -30,15 +30,17 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.index.Criterion;
+import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.Relationship;
 import org.branchgraph.core.transaction.read.BatchReader;
 import org.jspecify.annotations.Nullable;
 
 /** A graph with one query's writes over it. No listing of it may be under way during a write. */
-public final class EditedGraph implements Graph {
+public final class EditedGraph implements Graph, Elements {
   private static final int CHANGE_BYTES = 400;
   private static final Node ROOT = new Node(Keys.ROOT);
 
@@ -171,7 +173,7 @@ public final class EditedGraph implements Graph {
   }
 
   @Override
-  public @Nullable Body body(Node node) {
+  public @Nullable NodeBody body(Node node) {
     NodeChange change = nodes.get(node);
     if (change == null) {
       return stored.body(node);
@@ -180,8 +182,9 @@ public final class EditedGraph implements Graph {
   }
 
   /** The body of a node that was found or created. */
-  public Body existing(Node node) {
-    Body body = body(node);
+  @Override
+  public NodeBody existing(Node node) {
+    NodeBody body = body(node);
     if (body == null) {
       throw gone(node);
     }
@@ -216,6 +219,7 @@ public final class EditedGraph implements Graph {
   }
 
   /** Sorted by name. */
+  @Override
   public Map<String, Object> props(Relationship link) {
     if (isDeleted(link)) {
       throw new QueryError("a relationship has been deleted by this query, and cannot be used");
@@ -315,7 +319,7 @@ public final class EditedGraph implements Graph {
   /** Null removes the prop. */
   public void set(Node node, String name, Object value) {
     requireExisting(node);
-    requireProp(name, value, ID);
+    requireProp(name, value, Elements.ID);
     keep(name, value, change(node).props.put(name, value));
     PropTable table = written.get(name);
     if (table != null) {
@@ -325,7 +329,7 @@ public final class EditedGraph implements Graph {
 
   /** Null removes the prop. */
   public void set(Relationship link, String name, Object value) {
-    requireProp(name, value, KEY);
+    requireProp(name, value, Elements.KEY);
     LinkChange change = links.get(link);
     Map<String, Object> props = change == null || isDeleted(link) ? null : change.props;
     if (props == null) {

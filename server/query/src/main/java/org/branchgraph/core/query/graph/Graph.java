@@ -5,11 +5,11 @@ import com.google.common.collect.Lists;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.Relationship;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * and then asks one thing at a time. A fetch only saves round trips: answers do not depend on it.
  */
 public interface Graph {
-  /** The prop that stands for an entity's id. */
-  String ID = "~id";
-
-  /** The prop that stands for a link's key. */
-  String KEY = "~key";
-
   int NODES_PER_FETCH = 1024;
 
   /**
@@ -38,19 +32,6 @@ public interface Graph {
           && node.equals(incoming ? link.target() : link.source())
           && (otherEnd == null || otherEnd.equals(link.otherEnd(node)));
     }
-  }
-
-  /** An entity without its links and content. */
-  interface Body {
-    String type();
-
-    boolean isKept();
-
-    /** Cypher's null if it has none of that name. */
-    Object prop(String name);
-
-    /** Sorted by name. */
-    Map<String, Object> props();
   }
 
   /** The nodes of a type, or all, within a range of hashes. */
@@ -76,7 +57,7 @@ public interface Graph {
   void fetchBodies(Collection<Node> nodes);
 
   /** Absent if there is no such node. */
-  @Nullable Body body(Node node);
+  @Nullable NodeBody body(Node node);
 
   /** Those of the nodes that exist, read in batches. */
   default Iterator<Node> existing(List<Node> nodes) {

@@ -8,6 +8,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.Relationship;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public final class NoGraph implements Graph {
   public void fetchBodies(Collection<Node> nodes) {}
 
   @Override
-  public Graph.@Nullable Body body(Node node) {
+  public @Nullable NodeBody body(Node node) {
     return null;
   }
 

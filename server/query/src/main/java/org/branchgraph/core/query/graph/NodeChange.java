@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,8 @@ final class NodeChange {
   Position at = Position.START;
 
   /** The node as it is now, given the stored one unless it was created. */
-  Graph.Body over(Graph.@Nullable Body stored) {
-    return new Graph.Body() {
+  NodeBody over(@Nullable NodeBody stored) {
+    return new NodeBody() {
       @Override
       public String type() {
         return type != null ? type : Invariants.present(stored, "a stored entity").type();

@@ -11,10 +11,11 @@ import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.NodeBody;
 import org.jspecify.annotations.Nullable;
 
 /** An entity's records. A prop is decoded each time that it is asked for. */
-final class StoredBody implements Graph.Body {
+final class StoredBody implements NodeBody {
   private final Page records;
   private final Meter meter;
   private @Nullable Map<String, ByteString> encoded;

@@ -27,6 +27,7 @@ import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.Relationship;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.transaction.read.BatchReader;
@@ -52,7 +53,7 @@ public final class StoredGraph implements Graph {
   /** Most expressions ask one node for several props in a row. */
   private @Nullable Node lastNode;
 
-  private @Nullable Body lastBody;
+  private @Nullable NodeBody lastBody;
 
   public StoredGraph(BatchReader reader, Candidates index, Meter meter) {
     this.index = index;
@@ -130,7 +131,7 @@ public final class StoredGraph implements Graph {
   }
 
   @Override
-  public @Nullable Body body(Node node) {
+  public @Nullable NodeBody body(Node node) {
     if (!node.equals(lastNode)) {
       if (bodies.get(node) == null) {
         fetchBodies(List.of(node));

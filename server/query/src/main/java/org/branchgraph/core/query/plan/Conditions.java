@@ -2,10 +2,10 @@ package org.branchgraph.core.query.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.PathPattern.Element;
 import org.branchgraph.core.query.syntax.PathPattern.LinkPattern;
+import org.branchgraph.core.query.value.Elements;
 
 /** Takes conditions apart, and finds those that can start a search. */
 final class Conditions {
@@ -59,7 +59,7 @@ final class Conditions {
   /**
    * That a node's prop is one of some values.
    *
-   * @param prop {@link Graph#ID} for its id
+   * @param prop {@link Elements#ID} for its id
    * @param many whether the value is a list of them
    */
   record Lookup(String node, String prop, Expr value, boolean many) {}
@@ -80,7 +80,7 @@ final class Conditions {
       } else if (sides.getFirst() instanceof Expr.Call id
           && (id.name().equals("elementid") || id.name().equals("id"))
           && id.arguments().getFirst() instanceof Expr.Variable node) {
-        lookups.add(new Lookup(node.name(), Graph.ID, sides.getLast(), many));
+        lookups.add(new Lookup(node.name(), Elements.ID, sides.getLast(), many));
       }
     }
     return lookups;

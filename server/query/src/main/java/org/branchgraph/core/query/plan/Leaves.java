@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.function.Functions;
-import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Elements;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,7 @@ public final class Leaves {
   }
 
   public static Optional<String> propOf(Expr leaf) {
-    return leaf instanceof Expr.Property prop && !prop.key().equals(Graph.ID)
+    return leaf instanceof Expr.Property prop && !prop.key().equals(Elements.ID)
         ? Optional.of(prop.key())
         : Optional.empty();
   }

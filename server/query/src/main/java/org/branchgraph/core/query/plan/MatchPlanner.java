@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Functions;
-import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.plan.Conditions.Lookup;
 import org.branchgraph.core.query.syntax.Clause;
@@ -32,6 +31,7 @@ import org.branchgraph.core.query.syntax.Labels;
 import org.branchgraph.core.query.syntax.Names;
 import org.branchgraph.core.query.syntax.PathPattern;
 import org.branchgraph.core.query.syntax.PathPattern.Repetition;
+import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
@@ -251,7 +251,7 @@ final class MatchPlanner {
             || !isKnown(Names.in(value).elementSet())
             || Functions.varies(value)) {
           continue;
-        } else if (lookup.prop().equals(Graph.ID)) {
+        } else if (lookup.prop().equals(Elements.ID)) {
           Expr ids = lookup.many() ? value : new Expr.ListOf(List.of(value), value.at());
           starts.add(
               new Start(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all operators and expressions of one query share. */
 final class Context {
+  private final EditedGraph graph;
   private final Environment environment;
   private final Map<String, Object> parameters;
   private final Indexes indexes;
@@ -35,12 +36,14 @@ final class Context {
   final IdentityHashMap<Step.Aggregate, Groups> openGroups = new IdentityHashMap<>();
 
   Context(
+      EditedGraph graph,
       Environment environment,
       Map<String, Object> parameters,
       Indexes indexes,
       @Nullable Remote remote,
       boolean writes) {
     this.indexes = indexes;
+    this.graph = graph;
     this.environment = environment;
     this.parameters = parameters;
     this.remote = remote;
@@ -52,7 +55,12 @@ final class Context {
     RandomGenerator unused = new SplittableRandom(0);
     EditedGraph graph = new EditedGraph(new NoGraph(), meter, unused);
     return new Context(
-        new Environment(graph, meter, unused, new Regexes()), Map.of(), Indexes.NONE, null, false);
+        graph,
+        new Environment(graph, meter, unused, new Regexes()),
+        Map.of(),
+        Indexes.NONE,
+        null,
+        false);
   }
 
   Remote remote() {
@@ -93,7 +101,7 @@ final class Context {
   }
 
   EditedGraph graph() {
-    return environment.graph();
+    return graph;
   }
 
   /** Call it for each step of the query and of its subqueries. */

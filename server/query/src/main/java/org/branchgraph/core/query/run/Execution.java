@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.function.Environment;
+import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.plan.Explainer;
 import org.branchgraph.core.query.plan.Plan;
@@ -23,11 +24,13 @@ public final class Execution {
       Plan plan,
       Map<String, Object> parameters,
       Indexes indexes,
+      EditedGraph graph,
       Environment environment,
       Remote remote) {
     mode = statement.mode();
     this.plan = plan;
-    var context = new Context(environment, parameters, indexes, remote, statement.query().writes());
+    var context =
+        new Context(graph, environment, parameters, indexes, remote, statement.query().writes());
     program = new Program(plan, Layout.EMPTY, context);
     meter = environment.meter();
   }

@@ -17,13 +17,14 @@ import org.branchgraph.core.query.function.Builtin;
 import org.branchgraph.core.query.function.Functions;
 import org.branchgraph.core.query.function.GraphFunctions;
 import org.branchgraph.core.query.function.Signature;
-import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.plan.Planner;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
+import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.Relationship;
 
 /** Turns an expression into a function of a row, and notes what that will read. */
@@ -89,7 +90,7 @@ final class ExpressionCompiler {
       case Expr.Variable it -> throw Layout.unknown(it.name()).at(it.at());
       case Expr.Property it -> {
         Evaluator subject =
-            it.key().equals(Graph.ID) ? compile(it.subject()) : withBody(it.subject());
+            it.key().equals(Elements.ID) ? compile(it.subject()) : withBody(it.subject());
         yield row -> GraphFunctions.prop(subject.apply(row), it.key(), context.graph());
       }
       case Expr.Call it -> call(it);
@@ -201,7 +202,7 @@ final class ExpressionCompiler {
     return row ->
         switch (Signature.require(Signature.ELEMENT, "a test of labels", subject.apply(row))) {
           case Node node ->
-              context.graph().body(node) instanceof Graph.Body body && labels.matches(body.type());
+              context.graph().body(node) instanceof NodeBody body && labels.matches(body.type());
           case Relationship link -> labels.matches(link.type());
           default -> NULL;
         };

@@ -15,9 +15,9 @@ import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.GraphFunctions;
 import org.branchgraph.core.query.function.Signature;
-import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Clause;
+import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
@@ -90,7 +90,7 @@ record Writing(Context context, Layout input) {
       throw new QueryError("MERGE cannot match a prop that is null");
     }
     boolean isNode = creation.ends().length == 0;
-    String reserved = isNode ? Graph.ID : Graph.KEY;
+    String reserved = isNode ? Elements.ID : Elements.KEY;
     Object name = props.remove(reserved);
     if (name != null && !(name instanceof String)) {
       throw Kind.of(name).refusedBy("'" + reserved + "'", Signature.STRING);

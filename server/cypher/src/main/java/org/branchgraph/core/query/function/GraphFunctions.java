@@ -12,8 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.core.query.graph.EditedGraph;
-import org.branchgraph.core.query.graph.Graph;
+import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.Path;
@@ -52,12 +51,12 @@ public final class GraphFunctions {
   }
 
   /** The value of {@code subject.name}. */
-  public static Object prop(Object subject, String name, EditedGraph graph) {
+  public static Object prop(Object subject, String name, Elements graph) {
     Object value =
         switch (subject) {
-          case Node node -> name.equals(Graph.ID) ? node.id() : graph.existing(node).prop(name);
+          case Node node -> name.equals(Elements.ID) ? node.id() : graph.existing(node).prop(name);
           case Relationship link ->
-              name.equals(Graph.KEY) ? link.key() : graph.props(link).get(name);
+              name.equals(Elements.KEY) ? link.key() : graph.props(link).get(name);
           case Map<?, ?> map -> map.get(name);
           default -> Signature.require(WITH_PROPS, "reading a prop", subject);
         };

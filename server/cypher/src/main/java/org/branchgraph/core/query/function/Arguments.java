@@ -1,7 +1,7 @@
 package org.branchgraph.core.query.function;
 
 import java.util.List;
-import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Meter;
 
 /** The arguments of one call, whose kinds have been checked. */
@@ -37,7 +37,7 @@ public record Arguments(List<Object> all, Environment environment) {
     return environment.meter();
   }
 
-  EditedGraph graph() {
+  Elements graph() {
     return environment.graph();
   }
 }

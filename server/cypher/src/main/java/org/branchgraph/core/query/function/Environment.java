@@ -1,9 +1,8 @@
 package org.branchgraph.core.query.function;
 
 import java.util.random.RandomGenerator;
-import org.branchgraph.core.query.graph.EditedGraph;
+import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Meter;
 
 /** What a running query can use. */
-public record Environment(
-    EditedGraph graph, Meter meter, RandomGenerator random, Regexes regexes) {}
+public record Environment(Elements graph, Meter meter, RandomGenerator random, Regexes regexes) {}
