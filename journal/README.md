@@ -179,6 +179,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [cost-of-the-fixes](measurements/cost-of-the-fixes.md) | What the bug fixes cost, without faults and with a node killed |
 | [night-across-machines](measurements/night-across-machines.md) | The night across machines, with budgets for peers |
 | [night-by-role](measurements/night-by-role.md) | The night's cost, by role and stage |
+| [cost-elsewhere](measurements/cost-elsewhere.md) | What the night's gains cost other work |
 | [cost-of-stored-facts](measurements/cost-of-stored-facts.md) | What the fixes of 0.4.0 cost the night on 18 nodes |
 | [queries](measurements/queries.md) | What queries cost in each client, beside the older calls |
 | [past-performance](measurements/past-performance.md) | The figures of 0.1.0 and 0.2.0 on one machine, beside PostgreSQL's |

@@ -4,6 +4,6 @@
 
 **Cause.** The reply names the new branch, and the client then looks it up. That second call's error was passed on as the rebase's.
 
-**Fix.** Python raises `OutcomeUnknown`, and says to look the name up again. Java makes the same look-up and is not fixed. If the reply described the new branch, neither would need it.
+**Fix.** Both clients raise `OutcomeUnknown`, and say to look the name up again. If the reply described the new branch, neither would need it.
 
-**Test.** `test_a_rebase_that_was_made_is_not_reported_as_unavailable` in `test_log.py`.
+**Test.** `test_a_rebase_that_was_made_is_not_reported_as_unavailable` in `test_log.py`, and `RebaseOutcomeTest`.

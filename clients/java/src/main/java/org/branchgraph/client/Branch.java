@@ -348,9 +348,15 @@ public final class Branch {
   public Rebased rebase(long at, MergeRequest.Side prefer) {
     MergeResult result =
         mergeInto(this, MergeRequest.newBuilder().setRebaseAt(at).setPrefer(prefer).build());
-    Branch heir = result.getRebased().isEmpty() ? this : database.branch(result.getRebased());
-    heir.route.committed(result.getStamp());
-    return new Rebased(heir, result);
+    try {
+      Branch heir = result.getRebased().isEmpty() ? this : database.branch(result.getRebased());
+      heir.route.committed(result.getStamp());
+      return new Rebased(heir, result);
+    } catch (UnavailableException e) {
+      // That would say that nothing has changed.
+      throw new OutcomeUnknownException(
+          "'" + name() + "' was rebased; look its name up again. Cause: " + e.getMessage(), null);
+    }
   }
 
   /** The branch's own commits within retention, newest first. */
