@@ -122,7 +122,7 @@ The collector had 25 in that window and 1 in the run before, the control lanes 2
 - The nodes that refused most were among those with the most requests. Splitting the hottest forks did not end that, though splits fell from 24 to 11.
 - `main`'s hottest entity is full at a round trip of about 12 ms between all parties.
 
-The last run took 249 s to load, against 103. It had half as many generators, and 57 of its nodes ran the scratch cluster, presumably because the load had begun before they first heard the cluster's pace.
+The last run took 249 s to load, against 103. It had half as many generators, and 599 of its nodes [ran the scratch cluster](../design/cold-successors.md) by mistake. So its nodes were warmer than they will be again, which may flatter its cost and its p99.
 
 ## The whole test's size
 
@@ -130,4 +130,4 @@ What gives way on 1,000 nodes with `main` on 4,096 shards, with the full load fr
 
 **The load gave way, so the night was never reached.** On 125 machines of 5 cores, 73555714 had stored 4.5 GB of an estimated 21 after 205 s, and only 0.7 in the last minute. I ended the run there, at about 125 core-hours.
 Each of the loader's commits has 16,000 edits and so prepares on nearly all 4,096 shards, with a few records for each. The shards logged 83,000 to 92,000 commits a second, and in one look most had a commit that was undecided for over 5 s.
-While the cluster was being founded, 438 nodes stopped answering for some seconds.
+While the cluster was being founded, 995 nodes ran the scratch cluster, and 438 stopped answering for some seconds.
