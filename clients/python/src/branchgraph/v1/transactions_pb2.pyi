@@ -315,12 +315,16 @@ class Rollback(_message.Message):
     def __init__(self) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ["cursor", "type"]
+    __slots__ = ["cursor", "part", "parts", "type"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
     cursor: bytes
+    part: int
+    parts: int
     type: str
-    def __init__(self, type: _Optional[str] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
 
 class SetContent(_message.Message):
     __slots__ = ["content", "id"]

@@ -153,7 +153,18 @@ public final class Transaction implements AutoCloseable {
 
   /** Every entity of a type, or of all types, in no useful order and without content. */
   public Stream<Entity> scan(@Nullable String type) {
-    var scan = Scan.newBuilder();
+    return scan(type, Scan.newBuilder());
+  }
+
+  /**
+   * One of so many parts of a scan, counted from 0. The parts of one snapshot are about equal, and
+   * together hold each entity once.
+   */
+  public Stream<Entity> scan(@Nullable String type, int part, int parts) {
+    return scan(type, Scan.newBuilder().setPart(part).setParts(parts));
+  }
+
+  private Stream<Entity> scan(@Nullable String type, Scan.Builder scan) {
     if (type != null) {
       scan.setType(Values.text("a type", type));
     }

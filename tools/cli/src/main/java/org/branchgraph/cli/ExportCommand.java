@@ -6,6 +6,9 @@ import java.util.Locale;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.files.Exporter;
+import org.branchgraph.files.Part;
+import org.branchgraph.files.PartExporter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,13 +18,23 @@ final class ExportCommand extends BulkCommand {
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "The folder.")
   private Path dir;
 
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Write only this one of N parts, into the folders entities and links. Needs --at TAG. Run again, it resumes.")
+  private @Nullable String part;
+
   @Mixin private BranchOption branch;
   @Mixin private AtOption at;
 
   @Override
   void run(Database db) throws IOException {
     Branch source = branch.in(db);
-    Exporter.Result result = Exporter.run(source, at.stampOn(source), dir, output::progress);
+    Exporter.Result result = 
+        part == null
+            ? Exporter.run(source, at.stampOn(source), dir, output::progress)
+            : PartExporter.run(source, at.stampOn(source), Part.parse(part), dir, output::progress);
     output.result(
         result,
         String.format(

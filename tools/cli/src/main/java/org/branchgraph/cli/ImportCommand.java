@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.core.graph.Limits;
@@ -15,9 +16,14 @@ import org.branchgraph.files.ImportOptions;
 import org.branchgraph.files.ImportOptions.DecimalMark;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.branchgraph.files.Importer;
+import org.branchgraph.files.Part;
+import org.branchgraph.files.PartImporter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "import",
@@ -28,11 +34,18 @@ import picocli.CommandLine.Option;
           + " props. Nothing is written if a row is bad. After a crash, run it again to resume."
     })
 final class ImportCommand extends BulkCommand {
+  /** The options in which the parts of one import may differ. */
+  private static final Set<String> OWN_TO_A_PART =
+      Set.of("--part", "--entities", "--links", "--missing");
+
   private final ImportOptions options = new ImportOptions();
 
   /** The import's commits lie above the first stamp, and up to the second. */
   private record Document(@JsonUnwrapped Importer.Result result, long stampBefore, long stamp) {}
 
+  private record PartDocument(@JsonUnwrapped PartImporter.Result result, long stamp) {}
+
+  @Spec private CommandSpec spec;
   @Mixin private BranchOption branch;
   @Mixin private MessageOption message;
 
@@ -236,6 +249,18 @@ final class ImportCommand extends BulkCommand {
   }
 
   @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Load this one of N shares of the files into an empty branch, while the others run too. Needs --keep-all or --no-attach.")
+  private @Nullable String part;
+
+  @Option(
+      names = "--keep-all",
+      description = "With --part: add no links from root, and keep every entity.")
+  private boolean keepAll;
+
+  @Option(
       names = "--delimiter",
       paramLabel = "CHAR",
       description = "One character, 'tab' or 'space'. Default: whichever fits.")
@@ -323,6 +348,12 @@ final class ImportCommand extends BulkCommand {
     if ((options.skipLines != null && options.skipLines < 0) || "".equals(options.comment)) {
       throw new Failure("--skip-lines cannot be negative, nor --comment empty");
     }
+    if (part != null && keepAll != options.attach) {
+      throw new Failure(
+          "no part can tell what root does not reach, so --part attaches nothing; pass either --keep-all to keep every entity, or --no-attach to keep only those that an export marked");
+    } else if (part == null && keepAll) {
+      throw new Failure("--keep-all goes with --part; a whole import keeps every entity by default");
+    }
     options.header &= options.columns.isEmpty();
     options.existing =
         replaceAll
@@ -337,6 +368,10 @@ final class ImportCommand extends BulkCommand {
   @Override
   void run(Database db) throws IOException {
     Branch target = message.on(branch.in(db));
+    if (part != null) {
+      runPart(target, Part.parse(part));
+      return;
+    }
     long before = target.latestStamp();
     Importer.Result result = Importer.run(target, options, output::progress);
     output.result(
@@ -352,5 +387,25 @@ final class ImportCommand extends BulkCommand {
                 ? ""
                 : " Removed " + Words.count(result.removed(), "old link") + ".",
             result.deleted() == 0 ? "" : " Deleted " + Words.entities(result.deleted()) + "."));
+  }
+
+  private void runPart(Branch target, Part share) throws IOException {
+    PartImporter.Result result =
+        PartImporter.run(target, options, sharedOptions(), share, output::progress);
+    output.result(
+        new PartDocument(result, target.latestStamp()),
+        "The import is finished. Part %s had %s and %s."
+            .formatted(share, Words.entities(result.entities()), Words.count(result.links(), "link")));
+  }
+
+  /** Those that were given and say how to read the files, in one order. */
+  private String sharedOptions() {
+    return spec.commandLine().getParseResult().matchedOptionsSet().stream()
+        .filter(option -> !option.inherited() && !OWN_TO_A_PART.contains(option.longestName()))
+        .filter(option -> spec.mixins().values().stream().noneMatch(mixin -> mixin.options().contains(option)))
+        .map(option -> option.longestName() + (option.arity().max() == 0 ? "" : option.originalStringValues()))
+        .sorted()
+        .toList()
+        .toString();
   }
 }

@@ -22,7 +22,7 @@ import org.branchgraph.pump.Workers;
  */
 public final class Exporter {
   private static final int READERS = 8;
-  private static final int IDS_PER_READ = 500;
+  static final int IDS_PER_READ = 500;
   private static final int TRIES_MAX = 3;
 
   /** What was written, and the stamp of the snapshot. */

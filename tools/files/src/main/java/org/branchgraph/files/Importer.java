@@ -15,8 +15,8 @@ import org.branchgraph.client.NotFoundException;
 /** Loads files into a branch. */
 public final class Importer {
   private static final int TRIES_MAX = 3;
-  private static final int COMMIT_EDITS = 2_000;
-  private static final int COMMIT_BYTES = 1 << 20;
+  static final int COMMIT_EDITS = 2_000;
+  static final int COMMIT_BYTES = 1 << 20;
 
   /** How many commits of that size may be under way. An oversized one counts as several. */
   private static final int WINDOW = 24;

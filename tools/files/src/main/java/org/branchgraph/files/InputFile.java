@@ -73,6 +73,7 @@ record InputFile(
     Map<Path, InputFile> files = new LinkedHashMap<>();
     for (Kind kind : List.of(Kind.ENTITIES, Kind.LINKS)) {
       for (Path path : kind == Kind.ENTITIES ? options.entities : options.links) {
+        ExportFolder.requireWhole(path);
         for (Path part : Files.isDirectory(path) ? Partition.parts(path) : List.of(path)) {
           if (Files.exists(part) && !Files.isRegularFile(part)) {
             throw new BadFileException(part, "it is a pipe or a device; name a file or a folder");

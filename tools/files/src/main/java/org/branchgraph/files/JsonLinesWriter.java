@@ -94,7 +94,7 @@ final class JsonLinesWriter implements AutoCloseable {
     json.close();
   }
 
-  private synchronized void line(List<Object> namesAndValues) {
+  synchronized void line(List<Object> namesAndValues) {
     try {
       json.writeStartObject();
       for (int i = 0; i < namesAndValues.size(); i += 2) {

@@ -18,8 +18,8 @@ import org.branchgraph.files.ImportOptions.Existing;
  * alone, so a plan that is made after an interrupted one was partly written holds just the rest.
  */
 final class Plan {
-  private static final int PROPS_MAX = 50_000;
-  private static final int PROPS_BYTES_MAX = 16 << 20;
+  static final int PROPS_MAX = 50_000;
+  static final int PROPS_BYTES_MAX = 16 << 20;
 
   final Staging staging;
   final Outline outline;
@@ -155,11 +155,13 @@ final class Plan {
     long bytes = bytes(after);
     if (after.size() > Math.max(PROPS_MAX, before.size())
         || (bytes > PROPS_BYTES_MAX && bytes > bytes(before))) {
-      refusals.offer(
-          row,
-          "this row makes %s props of %s bytes, and the limits are 50,000 and 16 MiB; split them over entities"
-              .formatted(Progress.number(after.size()), Progress.number(bytes)));
+      refusals.offer(row, tooLarge(after));
     }
+  }
+
+  static String tooLarge(Map<String, Object> props) {
+    return "this row makes %s props of %s bytes, and the limits are 50,000 and 16 MiB; split them over entities"
+        .formatted(Progress.number(props.size()), Progress.number(bytes(props)));
   }
 
   /** Refuses to replace props if a null of the row's file leaves in doubt which of them go. */
@@ -176,7 +178,7 @@ final class Plan {
     }
   }
 
-  private static long bytes(Map<String, Object> props) {
+  static long bytes(Map<String, Object> props) {
     return Values.encode(props).stream().mapToLong(Prop::getSerializedSize).sum();
   }
 

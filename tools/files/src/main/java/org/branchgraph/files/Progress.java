@@ -11,6 +11,7 @@ final class Progress {
   private static final long GAP = TimeUnit.SECONDS.toNanos(1);
 
   private final Consumer<String> lines;
+  private final Consumer<String> notes;
   private final Set<String> noted = new HashSet<>();
   private String what = "";
   private long total;
@@ -18,7 +19,17 @@ final class Progress {
   private long reportedAt = System.nanoTime();
 
   Progress(Consumer<String> lines) {
+    this(lines, lines);
+  }
+
+  private Progress(Consumer<String> lines, Consumer<String> notes) {
     this.lines = lines;
+    this.notes = notes;
+  }
+
+  /** For one of several tasks that run at once, whose counts would mix. */
+  Progress notesOnly() {
+    return new Progress(_ -> {}, this::note);
   }
 
   /** Starts counting anew, towards a total, or with 0 towards an unknown end. */
@@ -40,7 +51,7 @@ final class Progress {
   /** Says it once, though a file may be read both for entities and for links. */
   synchronized void note(String line) {
     if (noted.add(line)) {
-      lines.accept(line);
+      notes.accept(line);
     }
   }
 

@@ -2,7 +2,9 @@ package org.branchgraph.files;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -114,7 +116,7 @@ final class Sheet {
   /** The parts of one table share it. Tables are numbered in the order of their first files. */
   int tableNumber;
 
-  Sheet(InputFile file, Progress progress) throws IOException {
+  private Sheet(InputFile file, Progress progress) throws IOException {
     this.file = file;
     this.table = file.open();
     this.folder = file.folder();
@@ -133,6 +135,34 @@ final class Sheet {
         hasKeys |= column.link == Role.KEY;
         noteRole(column);
       }
+    }
+  }
+
+  /** Gives a file its first reading. */
+  static Sheet of(InputFile file, Progress progress) throws IOException {
+    try {
+      return new Sheet(file, progress);
+    } catch (IOException | UncheckedIOException e) {
+      Throwable cause = Throwables.getRootCause(e);
+      if (cause instanceof IOException && file.isCompressed()) {
+        throw new BadFileException(
+            file.path(), "it is cut short or damaged (" + cause.getMessage() + ")");
+      }
+      throw e;
+    }
+  }
+
+  /** Call it if no link has got the type that the options give. */
+  void refuseOverruledLinkType() {
+    ImportOptions options = file.options();
+    if (options.linkType != null
+        && options.linkTypeColumn == null
+        && linkColumns.containsKey(Role.TYPE)) {
+      throw file.error(
+          firstLine,
+          ("the column 'type' gives every link another type than --link-type %s; pass"
+                  + " --link-type-column type to follow the column, or --rename type=NAME to make it a prop")
+              .formatted(BadValue.quote(options.linkType)));
     }
   }
 

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 import static org.branchgraph.files.Graph.ROOT;
 
-import com.google.common.base.Throwables;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -68,16 +66,7 @@ final class Staging {
     this.storedKeys = new StoredKeys(graph, scratch);
     Set<String> unseenColumns = options.optionalColumns();
     for (InputFile file : InputFile.all(options, unseenColumns)) {
-      try {
-        sheets.add(new Sheet(file, progress));
-      } catch (IOException | UncheckedIOException e) {
-        Throwable cause = Throwables.getRootCause(e);
-        if (cause instanceof IOException && file.isCompressed()) {
-          throw new BadFileException(
-              file.path(), "it is cut short or damaged (" + cause.getMessage() + ")");
-        }
-        throw e;
-      }
+      sheets.add(Sheet.of(file, progress));
     }
     if (!unseenColumns.isEmpty()) {
       throw error(
@@ -298,16 +287,8 @@ final class Staging {
       progress.note(
           "every row has a type of its own, so none gets --type; --rename type=NAME makes that column a prop");
     }
-    boolean unused =
-        options.linkType != null && !linkTypes.isEmpty() && !linkTypes.contains(options.linkType);
-    for (Sheet sheet : sheets) {
-      if (unused && options.linkTypeColumn == null && sheet.linkColumns.containsKey(Role.TYPE)) {
-        throw sheet.file.error(
-            sheet.firstLine,
-            ("the column 'type' gives every link another type than --link-type %s; pass"
-                    + " --link-type-column type to follow the column, or --rename type=NAME to make it a prop")
-                .formatted(quote(options.defaultLinkType())));
-      }
+    if (!linkTypes.isEmpty() && !linkTypes.contains(options.defaultLinkType())) {
+      sheets.forEach(Sheet::refuseOverruledLinkType);
     }
   }
 }

@@ -1,27 +1,20 @@
 package org.branchgraph.files;
 
 import com.google.common.collect.Maps;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.AlreadyExistsException;
 import org.branchgraph.client.Branch;
-import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.NotFoundException;
-import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.Transaction;
-import org.branchgraph.client.UnavailableException;
-import org.branchgraph.pump.Remote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * So one transaction stays open throughout: the collector waits for it.
  */
 final class Workspace implements Graph, AutoCloseable {
-  private static final Duration PAUSE = Duration.ofMillis(200);
-
   private final Branch branch;
   private final long startStamp;
   private final Transaction guard;
@@ -53,25 +44,14 @@ final class Workspace implements Graph, AutoCloseable {
    * own commits. It rides out failing nodes, so the function must be safe to repeat.
    */
   <T> T run(Function<Transaction, T> work) {
-    Instant giveUpAt = Instant.now().plus(Remote.PATIENCE);
-    OutcomeUnknownException unresolved = null;
-    while (true) {
-      try (Transaction transaction = branch.transactionAfter(Isolation.WEAK, startStamp)) {
-        if (unresolved != null) {
-          unresolved.resolve(); // Else it might yet land on top of what a later file sets.
-          unresolved = null;
-        }
-        T result = work.apply(transaction);
-        transaction.commit();
-        return result;
-      } catch (UnavailableException | ConflictException | OutcomeUnknownException e) {
-        unresolved = e instanceof OutcomeUnknownException unknown ? unknown : null;
-        LockSupport.parkNanos(PAUSE.toNanos());
-        if (Instant.now().isAfter(giveUpAt) || Thread.currentThread().isInterrupted()) {
-          throw e;
-        }
-      }
-    }
+    return Retry.patiently(
+        () -> {
+          try (Transaction transaction = branch.transactionAfter(Isolation.WEAK, startStamp)) {
+            T result = work.apply(transaction);
+            transaction.commit();
+            return result;
+          }
+        });
   }
 
   void commit(List<Edit> edits) {

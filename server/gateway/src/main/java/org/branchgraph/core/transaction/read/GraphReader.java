@@ -304,7 +304,7 @@ public final class GraphReader {
 
   public Answer scan(Scan scan) {
     Limits.checkName("type", scan.getType());
-    Span span = from(scan.getCursor(), Spans.all());
+    Span span = from(scan.getCursor(), rangeOf(scan));
     String type = scan.hasType() ? scan.getType() : null;
     if (type != null && TypeSearch.isRare(transaction, span, type)) {
       span = TypeSearch.narrowed(span, type);
@@ -320,6 +320,15 @@ public final class GraphReader {
     ByteString entities = Messages.entities(existing, false, false, cursor);
     return new Answer(
         Reply.ENTITIES_FIELD_NUMBER, entities, cursor.isEmpty(), null, takePropsCursor(existing));
+  }
+
+  private static Span rangeOf(Scan scan) {
+    long part = scan.getPart();
+    long parts = scan.getParts() == 0 ? 1 : scan.getParts();
+    if (part < 0 || part >= parts) {
+      throw INVALID_ARGUMENT.because("a scan's part must be from 0 to below its number of parts");
+    }
+    return Spans.hashes(Spans.HASHES * part / parts, Spans.HASHES * (part + 1) / parts);
   }
 
   /** Leaps over the rest of an entity, which may be a hub. */

@@ -1,0 +1,210 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+import static org.branchgraph.files.Graph.ROOT;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import org.branchgraph.api.Edit;
+import org.branchgraph.client.AlreadyExistsException;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.NotFoundException;
+import org.branchgraph.files.ImportOptions.Missing;
+import org.branchgraph.pump.Workers;
+
+/**
+ * Commits one step of one {@link LoneFile}, whatever an earlier run has committed of it.
+ *
+ * <p>It holds a window of rows in memory and sorts that by place, so that a commit touches few
+ * shards. The caller's thread reads, and others commit each full window.
+ */
+final class FileLoader {
+  private static final int WINDOW_BYTES = 32 << 20;
+  private static final int HEAP_BYTES_PER_ROW = 200;
+  private static final int COMMITS_AT_ONCE = 6;
+
+  /** The fact holds the edit in its encoded form, which takes a fraction of the heap. */
+  private record Pending(Fact fact, long line) {}
+
+  private record Change(Edit edit, long line) {}
+
+  private final Branch branch;
+  private final Workspace workspace;
+  private final InputFile file;
+  private final List<Pending> window = new ArrayList<>();
+  private final LongAdder skipped = new LongAdder();
+  private long added;
+  private long windowBytes;
+
+  FileLoader(Branch branch, Workspace workspace, InputFile file) {
+    this.branch = branch;
+    this.workspace = workspace;
+    this.file = file;
+  }
+
+  /** Creates them as kept, since no link reaches them yet. Counts all but root. */
+  long createEntities(LoneFile rows) {
+    rows.entities(
+        (entity, line) -> {
+          var encoded = Edits.encode(entity).toBuilder();
+          if (entity.id().equals(ROOT)) {
+            workspace.commit(List.of(Edit.newBuilder().setPut(encoded).build()));
+          } else {
+            add(Fact.place(entity.id()), Edit.newBuilder().setCreate(encoded.setKept(true)), line);
+          }
+        });
+    return flush();
+  }
+
+  /** Counts all but the skipped. */
+  long createLinks(LoneFile rows, Progress progress) {
+    rows.links(
+        (link, line) -> add(Fact.place(link), Edit.newBuilder().setLink(Edits.encode(link)), line));
+    long written = flush();
+    if (skipped.sum() > 0) {
+      progress.note(
+          "%s: links with a missing end are skipped (%s in all)"
+              .formatted(file.path(), Progress.number(skipped.sum())));
+    }
+    return written;
+  }
+
+  /** Releases the entities that were kept only until their links came. */
+  long releaseEntities(LoneFile rows) {
+    rows.entities(
+        (entity, line) -> {
+          if (!entity.kept() && !entity.id().equals(ROOT)) {
+            add(Fact.place(entity.id()), Edit.newBuilder().setRelease(entity.id()), line);
+          }
+        });
+    return flush();
+  }
+
+  private void add(int place, Edit.Builder edit, long line) {
+    Fact fact = Fact.of(place, edit.build());
+    window.add(new Pending(fact, line));
+    added++;
+    windowBytes += fact.body().byteSize() + HEAP_BYTES_PER_ROW;
+    if (windowBytes >= WINDOW_BYTES) {
+      flush();
+    }
+  }
+
+  private long flush() {
+    window.sort(Comparator.comparingInt(row -> row.fact().place()));
+    List<List<Pending>> batches = new ArrayList<>();
+    long bytes = 0;
+    for (Pending row : window) {
+      long size = row.fact().body().byteSize();
+      if (batches.isEmpty()
+          || batches.getLast().size() == Importer.COMMIT_EDITS
+          || bytes + size > Importer.COMMIT_BYTES) {
+        batches.add(new ArrayList<>());
+        bytes = 0;
+      }
+      batches.getLast().add(row);
+      bytes += size;
+    }
+    Workers.threads(COMMITS_AT_ONCE).forEach(batches, this::commit);
+    window.clear();
+    windowBytes = 0;
+    return added - skipped.sum();
+  }
+
+  /** It reads only after a refusal, so a first run of sound files reads nothing. */
+  private void commit(List<Pending> batch) {
+    List<Change> due =
+        batch.stream().map(row -> new Change(row.fact().edits().getFirst(), row.line())).toList();
+    while (true) {
+      try {
+        workspace.commit(Lists.transform(due, Change::edit));
+        return;
+      } catch (AlreadyExistsException | NotFoundException e) {
+        List<Change> rest = e instanceof NotFoundException ? withoutMissing(due) : withoutStored(due);
+        if (rest.size() == due.size()) {
+          throw e;
+        }
+        due = rest;
+      }
+    }
+  }
+
+  /** An earlier run has created some of them. One that differs comes of another row. */
+  private List<Change> withoutStored(List<Change> creations) {
+    Map<String, Change> rest = new HashMap<>();
+    for (Change row : creations) {
+      if (rest.put(row.edit().getCreate().getId(), row) != null) {
+        throw secondRow(row);
+      }
+    }
+    return Ledger.readLatest(
+        branch,
+        reader -> {
+          reader.forEach(
+              List.copyOf(rest.keySet()),
+              stored -> {
+                Change row = rest.remove(stored.id());
+                if (row != null && !isSame(stored, Entity.of(row.edit().getCreate()))) {
+                  throw secondRow(row);
+                }
+              },
+              _ -> {});
+          return List.copyOf(rest.values());
+        });
+  }
+
+  private static boolean isSame(Entity stored, Entity row) {
+    return stored.type().equals(row.type())
+        && stored.props().equals(row.props())
+        && stored.content().equals(row.content());
+  }
+
+  private BadFileException secondRow(Change row) {
+    return file.error(
+        row.line(),
+        "the id %s has another row too, and parts cannot join rows; make them one, or import without --part"
+            .formatted(quote(row.edit().getCreate().getId())));
+  }
+
+  /** An entity that an earlier run has released may have been collected since. */
+  private List<Change> withoutMissing(List<Change> rows) {
+    List<String> ids = rows.stream().flatMap(row -> needs(row.edit()).stream()).distinct().toList();
+    Set<String> stored =
+        Ledger.readLatest(branch, reader -> reader.getMany(ids, false)).stream()
+            .flatMap(Optional::stream)
+            .map(Entity::id)
+            .collect(Collectors.toSet());
+    List<Change> rest = new ArrayList<>();
+    for (Change row : rows) {
+      Optional<String> missing =
+          needs(row.edit()).stream().filter(id -> !stored.contains(id)).findFirst();
+      if (missing.isEmpty()) {
+        rest.add(row);
+      } else if (row.edit().hasLink() && file.options().missing != Missing.SKIP) {
+        throw file.error(
+            row.line(),
+            "%s is in none of the entity files; run this part again with --missing skip to leave out such links"
+                .formatted(quote(missing.get())));
+      }
+    }
+    skipped.add(rows.size() - rest.size());
+    return rest;
+  }
+
+  private static List<String> needs(Edit edit) {
+    return switch (edit.getKindCase()) {
+      case LINK -> List.of(edit.getLink().getSource(), edit.getLink().getTarget());
+      case RELEASE -> List.of(edit.getRelease());
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,216 @@
+package org.branchgraph.files;
+
+import static java.util.Objects.requireNonNull;
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Row.Cell;
+import org.branchgraph.files.Survey.Reading;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that is read with no knowledge of the import's others.
+ *
+ * <p>A whole import reads the cell 3 as 3.0 if any file has 3.5 in that column. A lone file cannot
+ * know, so {@link #check} lists what it has assumed, and the parts compare their lists. What no
+ * such list can settle, it refuses. One thread uses it at a time.
+ */
+final class LoneFile {
+  /** Repeats that lie further apart are found only when they are written, or counted. */
+  private static final int NAMES_REMEMBERED = 250_000;
+
+  /** The branch as it was when the import began. */
+  static final Graph EMPTY =
+      new Graph() {
+        @Override
+        public Map<String, Entity> entities(List<String> ids) {
+          return Map.of();
+        }
+
+        @Override
+        public void linksFrom(List<String> ids, Consumer<Link> links) {}
+
+        @Override
+        public void linksTo(List<String> ids, Consumer<Link> links) {}
+
+        @Override
+        public void scan(@Nullable String type, Predicate<Entity> goOn) {}
+      };
+
+  private final InputFile file;
+  private final Sheet sheet;
+  private final StoredKeys storedKeys;
+
+  LoneFile(InputFile file, StoredKeys storedKeys, Progress progress) {
+    this.file = file;
+    this.storedKeys = storedKeys;
+    try {
+      this.sheet = Sheet.of(file, progress.notesOnly());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    sheet.linkTable = file.kind().hasLinks() ? new LinkTable(sheet, 0) : null;
+    Typing.settle(List.of(sheet), EMPTY, progress);
+  }
+
+  /** Checks every row, and returns the answers that all files must share, by their questions. */
+  Map<String, String> check() {
+    var check = new Check();
+    read(check::add);
+    if (check.hasLinks && !check.usesLinkType) {
+      sheet.refuseOverruledLinkType();
+    }
+    return check.assumptions;
+  }
+
+  /** Hands over each entity with its line. */
+  void entities(ObjLongConsumer<Entity> entities) {
+    read((row, parsed) -> entities.accept(parsed.entity(), row.line));
+  }
+
+  void links(ObjLongConsumer<Link> links) {
+    read((row, parsed) -> linksOf(parsed).forEach(link -> links.accept(link, row.line)));
+  }
+
+  private List<Link> linksOf(ParsedRow row) {
+    if (row.key == null) {
+      row.key = sheet.joinsOthers() ? row.id : LinkKeys.counted(0);
+    }
+    List<Link> links = new ArrayList<>();
+    for (String source : row.sources) {
+      for (String target : row.targets) {
+        Link link = row.link(source, target);
+        links.add(link.origins().size() < 2 ? link : Edits.withOrigins(link, link.origins()));
+      }
+    }
+    return links;
+  }
+
+  private void read(BiConsumer<Row, ParsedRow> rows) {
+    try {
+      sheet.table.read(
+          row -> {
+            try {
+              rows.accept(row, new ParsedRow(sheet, row, Set.of(), storedKeys));
+            } catch (BadValue e) {
+              throw file.error(row.line, e.cause());
+            }
+          },
+          _ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class Check {
+    final Map<String, String> assumptions = new TreeMap<>();
+    boolean hasLinks;
+    boolean usesLinkType;
+
+    private final Set<String> typedColumns = new HashSet<>();
+    private final Set<HashCode> names = new HashSet<>();
+
+    void add(Row row, ParsedRow parsed) {
+      row.cells.forEach(this::addCell);
+      if (file.kind().hasEntities()) {
+        Entity entity = parsed.entity();
+        checkSize(Fact.of(entity, 0, row.line), entity.props());
+        if (repeats("entity " + entity.id())) {
+          throw new BadValue(
+              "the id %s has a second row, and parts cannot join rows; make them one, or import without --part",
+              quote(entity.id()));
+        } else if (entity.id().equals(Graph.ROOT)) {
+          assumptions.put("the hash of root's row", hash(Edits.encode(entity)).toString());
+        }
+      }
+      for (Link link : linksOf(parsed)) {
+        Fact fact = Fact.of(link, Fact.Tag.KEYED, 0, row.line, -1);
+        checkSize(fact, link.props());
+        hasLinks = true;
+        usesLinkType |= link.type().equals(file.options().linkType);
+        if (repeats("link " + link.key().length() + " " + link.key() + fact.name())) {
+          throw new BadValue(
+              "the link from %s to %s has a second row; give parallel links keys of their own, or import without --part",
+              quote(link.source()), quote(link.target()));
+        }
+      }
+    }
+
+    private static HashCode hash(org.branchgraph.api.Entity entity) {
+      return Hashing.murmur3_128().hashBytes(entity.toByteArray());
+    }
+
+    private static void checkSize(Fact row, Map<String, Object> props) {
+      if (props.size() > Plan.PROPS_MAX
+          || (row.body().byteSize() > Plan.PROPS_BYTES_MAX
+              && Plan.bytes(props) > Plan.PROPS_BYTES_MAX)) {
+        throw new BadValue("%s", Plan.tooLarge(props));
+      }
+    }
+
+    private boolean repeats(String name) {
+      if (names.size() == NAMES_REMEMBERED) {
+        names.clear();
+      }
+      return !names.add(Hashing.murmur3_128().hashUnencodedChars(name));
+    }
+
+    private void addCell(Cell cell) {
+      Column column = cell.column();
+      String text = cell.spelling();
+      if (text == null) {
+        return;
+      }
+      if ((column.holdsIds() || column.link == Role.KEY)
+          && column.type != CellType.TEXT
+          && !IdSpelling.isPlain(text)
+          && !(column.isEnd() && file.nulls().isEnd(text))) {
+        throw new BadValue(
+            "only the whole table can tell what %s in column %s names; pass --text-column to keep"
+                + " it as it is spelled, or --null if it means no link",
+            quote(text), quote(column.title));
+      }
+      if (column.isProp()
+          && column.isOpen()
+          && !typedColumns.contains(column.name)
+          && !file.nulls().isProp(text)) {
+        Sheet.Side side = sheet.sideOf(column);
+        Reading reading = requireNonNull(side.readings.get(column.name));
+        String subject =
+            "the %s column '%s'".formatted(side == sheet.links ? "links'" : "entities'", column.name);
+        assumptions.put(subject + ", where it has a cell such as NA,", lower(reading.gaps()) + " left out");
+        // A file with only gaps in the column fits any type.
+        if (reading.read(cell) != null) {
+          typedColumns.add(column.name);
+          assumptions.put(subject, describe(reading));
+        }
+      }
+    }
+
+    private static String describe(Reading reading) {
+      return lower(reading.type())
+          + (reading.mark() == ImportOptions.DecimalMark.COMMA ? " with decimal commas" : "");
+    }
+
+    private static String lower(Enum<?> constant) {
+      return constant.name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package org.branchgraph.files;
+
+import com.google.common.collect.Iterators;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.files.Exporter.Result;
+import org.branchgraph.pump.Workers;
+
+/**
+ * Writes one part of a snapshot: the entities in a range of hashes, with their outgoing links.
+ *
+ * <p>The range is cut into pieces. Each is read by one thread in a transaction of its own, and then
+ * gets a mark in the {@link ExportFolder}, so a second run writes only the rest. Between the
+ * transactions, a tag keeps the snapshot.
+ */
+public final class PartExporter {
+  private static final int PIECES_AT_ONCE = 8;
+
+  private final Branch branch;
+  private final long stamp;
+  private final Part part;
+  private final ExportFolder folder;
+
+  private PartExporter(Branch branch, long stamp, Part part, ExportFolder folder) {
+    this.branch = branch;
+    this.stamp = stamp;
+    this.part = part;
+    this.folder = folder;
+  }
+
+  /** Returns the counts of the whole part, with what earlier runs wrote of it. */
+  public static Result run(
+      Branch branch, long stamp, Part part, Path dir, Consumer<String> progressLines)
+      throws IOException {
+    if (!Retry.patiently(branch::tags).containsValue(stamp)) {
+      throw new InvalidArgumentException(
+          "an export in parts needs a tag to keep its snapshot; make one with 'tag create', and pass it to every part with --at");
+    }
+    var folder = new ExportFolder(dir, branch.id(), stamp, part);
+    return new PartExporter(branch, stamp, part, folder).writeAll(new Progress(progressLines));
+  }
+
+  private Result writeAll(Progress progress) throws IOException {
+    var entities = new LongAdder();
+    var links = new LongAdder();
+    progress.begin("pieces written", ExportFolder.PIECES);
+    Workers.threads(PIECES_AT_ONCE)
+        .forEach(
+            IntStream.range(0, ExportFolder.PIECES).boxed().toList(),
+            piece -> {
+              Result counts = Retry.patiently(() -> writeUnlessDone(piece));
+              entities.add(counts.entities());
+              links.add(counts.links());
+              progress.add(1);
+            });
+    return mark(folder.doneMark(), new Result(entities.sum(), links.sum(), stamp));
+  }
+
+  private Result writeUnlessDone(int piece) {
+    Path mark = folder.pieceMark(piece);
+    try {
+      if (Stream.of(mark, folder.entities(piece), folder.links(piece)).allMatch(Files::exists)
+          && JsonValues.parse(Files.readString(mark)) instanceof Map<?, ?> counts
+          && counts.get("entities") instanceof Long entities
+          && counts.get("links") instanceof Long links) {
+        return new Result(entities, links, stamp);
+      }
+      Files.deleteIfExists(folder.doneMark());
+      return mark(mark, write(piece));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Result write(int piece) throws IOException {
+    int range = (part.number() - 1) * ExportFolder.PIECES + piece;
+    try (Transaction reader = branch.transactionAt(stamp);
+        var entities = new JsonLinesWriter(folder.entities(piece));
+        var links = new JsonLinesWriter(folder.links(piece))) {
+      Stream<Entity> found = reader.scan(null, range, part.count() * ExportFolder.PIECES);
+      Iterators.partition(found.map(Entity::id).iterator(), Exporter.IDS_PER_READ)
+          .forEachRemaining(ids -> reader.forEach(ids, entities::write, links::write));
+      var counts = new Result(entities.publish(), links.publish(), stamp);
+      folder.syncPieces();
+      return counts;
+    }
+  }
+
+  private static Result mark(Path file, Result counts) throws IOException {
+    try (var mark = new JsonLinesWriter(file)) {
+      mark.line(List.of("entities", counts.entities(), "links", counts.links()));
+      mark.publish();
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,295 @@
+package org.branchgraph.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.branchgraph.files.BadValue.quote;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.DeniedException;
+import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.files.ImportOptions.Existing;
+import org.branchgraph.files.ImportOptions.Missing;
+import org.branchgraph.pump.Inspector.Digest;
+import org.branchgraph.pump.Workers;
+
+/**
+ * Loads a share of the files into an empty branch, while other processes load the rest.
+ *
+ * <p>The parts go through the same steps, and wait for each other in the {@link Ledger} after each:
+ *
+ * <ol>
+ *   <li>Check every row, and that all files read their columns alike.
+ *   <li>Create the entities. All are kept, so the collector leaves them however long the rest
+ *       takes.
+ *   <li>Create the links, whose ends are all there by now.
+ *   <li>Compare the branch's counts with the files', which shows a row that two files have.
+ *   <li>Release the entities that are not to stay kept.
+ * </ol>
+ *
+ * <p>A file gets a mark for each step, so a part that is started again repeats only the files that
+ * it was in. It works on a few files at once, each on a thread.
+ */
+public final class PartImporter {
+  private static final int FILES_AT_ONCE = 4;
+  private static final String CHECKED = "check";
+  private static final String HAS_ENTITIES = "has entities";
+
+  /** What the files of one part came to, with what earlier runs wrote. Root does not count. */
+  public record Result(long entities, long links) {}
+
+  /** A file of this part, with its number among all the import's. */
+  private record Share(int number, InputFile file) {}
+
+  private final Branch branch;
+  private final Part part;
+  private final Ledger ledger;
+  private final List<Share> shares;
+  private final StoredKeys storedKeys;
+  private final Progress progress;
+  private final Map<Integer, LoneFile> surveyed = new ConcurrentHashMap<>();
+  private final Map<String, String> agreed = new ConcurrentHashMap<>();
+
+  private PartImporter(
+      Branch branch, Part part, List<InputFile> files, Scratch scratch, Progress progress) {
+    this.branch = branch;
+    this.part = part;
+    this.ledger = Ledger.open(branch);
+    this.shares = sharesOf(part, files);
+    this.storedKeys = new StoredKeys(LoneFile.EMPTY, scratch);
+    this.progress = progress;
+  }
+
+  /**
+   * Runs one part, which ends only if all the others run too. It adds no links from root: {@link
+   * ImportOptions#attach} only decides whether every entity stays kept.
+   *
+   * @param settings stands for the options that say how to read the files, which all parts share
+   */
+  public static Result run(
+      Branch branch,
+      ImportOptions options,
+      String settings,
+      Part part,
+      Consumer<String> progressLines)
+      throws IOException {
+    refuseCorrections(options);
+    Set<String> unseenColumns = Sets.newConcurrentHashSet(options.optionalColumns());
+    List<InputFile> files = InputFile.all(options, unseenColumns);
+    try (var scratch = new Scratch()) {
+      var importer = new PartImporter(branch, part, files, scratch, new Progress(progressLines));
+      importer.join(files, settings);
+      importer.check(options);
+      return importer.write(options);
+    }
+  }
+
+  private static void refuseCorrections(ImportOptions options) {
+    if (options.existing != Existing.ASK
+        || options.removeLinks != null
+        || options.adopt
+        || options.retype) {
+      throw new InvalidArgumentException(
+          "a correction needs the whole table, so --part goes with none of --update, --replace, --replace-all, --add, --remove-links, --adopt and --retype");
+    } else if (options.missing == Missing.CREATE) {
+      throw new InvalidArgumentException(
+          "--part does not go with --missing create; give every entity a row");
+    }
+  }
+
+  /**
+   * Files that follow each other stay together. Those of an export are in the order of the shards,
+   * so dealt in turn they would send all parts to the same few shards at any time.
+   */
+  private static List<Share> sharesOf(Part part, List<InputFile> files) {
+    List<Share> shares = new ArrayList<>();
+    for (Kind kind : Kind.values()) {
+      int[] all = IntStream.range(0, files.size()).filter(i -> files.get(i).kind() == kind).toArray();
+      for (int i = 0; i < all.length; i++) {
+        if ((long) i * part.count() / all.length == part.number() - 1) {
+          shares.add(new Share(all[i], files.get(all[i])));
+        }
+      }
+    }
+    return shares;
+  }
+
+  private void join(List<InputFile> files, String settings) {
+    // Machines may have the folders in different places.
+    List<String> names =
+        files.stream()
+            .map(file -> file.kind() + " " + file.partition() + file.path().getFileName())
+            .toList();
+    String job =
+        "%s parts, %s files with the names %s, options %s"
+            .formatted(part.count(), files.size(), hash(names.toString()), settings);
+    String begun = ledger.propose("job", job);
+    if (!begun.equals(job)) {
+      throw mustStartAnew("this part has %s, but the import began with %s".formatted(job, begun));
+    } else if (ledger.get(HAS_ENTITIES).isPresent() && Ledger.isEmpty(branch)) {
+      throw mustStartAnew("what the import has written to %s is gone".formatted(branch));
+    }
+    if (shares.isEmpty()) {
+      progress.note("no file is left for this part; cut the tables into more files");
+    }
+  }
+
+  private InvalidArgumentException mustStartAnew(String cause) {
+    return new InvalidArgumentException(
+        "%s; to start anew on an empty branch, delete the branch %s".formatted(cause, ledger.name()));
+  }
+
+  private void check(ImportOptions options) {
+    forEach(shares, "files checked", this::checkFile);
+    finishStep(CHECKED, shares.size());
+    for (String column : options.optionalColumns()) {
+      if (!Boolean.parseBoolean(ledger.propose(columnMark(column), "false"))) {
+        throw mustStartAnew(
+            "no file has the column %s that an option names".formatted(quote(column)));
+      }
+    }
+  }
+
+  private void checkFile(Share share) {
+    InputFile file = share.file();
+    String mark = CHECKED + "/file/" + share.number();
+    String checksum = checksum(file);
+    String checked = ledger.get(mark).orElse(null);
+    if (checked == null) {
+      rowsOf(share).check().forEach((question, answer) -> agree(file, question, answer));
+      for (String column : Sets.difference(file.options().optionalColumns(), file.unseenColumns())) {
+        agreed.computeIfAbsent(columnMark(column), name -> ledger.propose(name, "true"));
+      }
+      checked = ledger.propose(mark, checksum);
+    }
+    if (!checked.equals(checksum)) {
+      throw mustStartAnew(file.path() + " has changed since the import checked it");
+    }
+  }
+
+  private void agree(InputFile file, String question, String answer) {
+    String first =
+        agreed.computeIfAbsent("assumed/" + hash(question), name -> ledger.propose(name, answer));
+    if (!first.equals(answer)) {
+      throw mustStartAnew(
+          ("%s: %s reads as %s here, and as %s in another file; state its type in the headers, as"
+                  + " in flow:double, or pass --text-column")
+              .formatted(file.path(), question, quote(answer), quote(first)));
+    }
+  }
+
+  private Result write(ImportOptions options) {
+    long entities = load("entities", Kind::hasEntities, FileLoader::createEntities);
+    long allEntities = finishStep("entities", entities);
+    long links = load("links", Kind::hasLinks, (loader, rows) -> loader.createLinks(rows, progress));
+    compareCounts(allEntities, finishStep("links", links));
+    if (!options.attach) {
+      finishStep("releases", load("releases", Kind::hasEntities, FileLoader::releaseEntities));
+    }
+    if (part.number() == 1) {
+      try {
+        ledger.expire();
+      } catch (DeniedException e) {
+        progress.note("another user began this import, and can delete the branch " + ledger.name());
+      }
+    }
+    return new Result(entities, links);
+  }
+
+  private long load(
+      String step, Predicate<Kind> concerns, ToLongBiFunction<FileLoader, LoneFile> work) {
+    var count = new LongAdder();
+    // A workspace that is made now sees all that the other parts wrote in the last step.
+    try (Workspace workspace = Retry.patiently(() -> new Workspace(branch))) {
+      forEach(
+          shares.stream().filter(share -> concerns.test(share.file().kind())).toList(),
+          "files' " + step + " written",
+          share -> {
+            var loader = new FileLoader(branch, workspace, share.file());
+            long rows =
+                ledger.once(
+                    step + "/file/" + share.number(), () -> work.applyAsLong(loader, rowsOf(share)));
+            if (rows > 0) {
+              agreed.computeIfAbsent(HAS_ENTITIES, name -> ledger.propose(name, "true"));
+            }
+            count.add(rows);
+          });
+    }
+    return count.sum();
+  }
+
+  /** Waits until all parts have finished the step, and returns the sum of their counts. */
+  private long finishStep(String step, long count) {
+    ledger.once(step + "/part/" + part.number(), () -> count);
+    return ledger.awaitSum(
+        IntStream.rangeClosed(1, part.count()).mapToObj(each -> step + "/part/" + each).toList(),
+        index ->
+            progress.note("waiting for part %s (%s)".formatted(new Part(index + 1, part.count()), step)));
+  }
+
+  /** The first part counts for all, since that reads the whole branch. */
+  private void compareCounts(long entities, long links) {
+    if (part.number() == 1 && ledger.get("stored/links").isEmpty()) {
+      progress.note("counting what the branch has");
+      Digest stored = Retry.patiently(branch::digest);
+      ledger.once("stored/entities", () -> stored.entities() - 1);
+      ledger.once("stored/links", stored::links);
+    }
+    long storedLinks = awaitCount("stored/links");
+    long storedEntities = awaitCount("stored/entities");
+    if (storedEntities != entities || storedLinks != links) {
+      throw mustStartAnew(
+          ("the files list %s entities and %s links, but %s got %s and %s. Either some are listed"
+                  + " twice, as parallel links without keys are, or something else wrote to it")
+              .formatted(entities, links, branch, storedEntities, storedLinks));
+    }
+  }
+
+  private long awaitCount(String mark) {
+    return ledger.awaitSum(List.of(mark), _ -> progress.note("waiting for the first part's count"));
+  }
+
+  private void forEach(List<Share> some, String what, Consumer<Share> work) {
+    progress.begin(what, some.size());
+    Workers.threads(FILES_AT_ONCE).forEach(some, work.andThen(_ -> progress.add(1)));
+  }
+
+  /** Not by computeIfAbsent, which would hold up other files for the length of a survey. */
+  private LoneFile rowsOf(Share share) {
+    LoneFile rows = surveyed.get(share.number());
+    if (rows == null) {
+      rows = new LoneFile(share.file(), storedKeys, progress);
+      surveyed.put(share.number(), rows);
+    }
+    return rows;
+  }
+
+  private static String columnMark(String column) {
+    return "column/" + hash(column);
+  }
+
+  private static String hash(String text) {
+    return Hashing.farmHashFingerprint64().hashString(text, UTF_8).toString();
+  }
+
+  private static String checksum(InputFile file) {
+    try {
+      return MoreFiles.asByteSource(file.path()).hash(Hashing.crc32c()).toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
