@@ -31,7 +31,7 @@ final class ExportCommand extends BulkCommand {
   @Override
   void run(Database db) throws IOException {
     Branch source = branch.in(db);
-    Exporter.Result result = 
+    Exporter.Result result =
         part == null
             ? Exporter.run(source, at.stampOn(source), dir, output::progress)
             : PartExporter.run(source, at.stampOn(source), Part.parse(part), dir, output::progress);

@@ -352,7 +352,8 @@ final class ImportCommand extends BulkCommand {
       throw new Failure(
           "no part can tell what root does not reach, so --part attaches nothing; pass either --keep-all to keep every entity, or --no-attach to keep only those that an export marked");
     } else if (part == null && keepAll) {
-      throw new Failure("--keep-all goes with --part; a whole import keeps every entity by default");
+      throw new Failure(
+          "--keep-all goes with --part; a whole import keeps every entity by default");
     }
     options.header &= options.columns.isEmpty();
     options.existing =
@@ -395,15 +396,22 @@ final class ImportCommand extends BulkCommand {
     output.result(
         new PartDocument(result, target.latestStamp()),
         "The import is finished. Part %s had %s and %s."
-            .formatted(share, Words.entities(result.entities()), Words.count(result.links(), "link")));
+            .formatted(
+                share, Words.entities(result.entities()), Words.count(result.links(), "link")));
   }
 
   /** Those that were given and say how to read the files, in one order. */
   private String sharedOptions() {
     return spec.commandLine().getParseResult().matchedOptionsSet().stream()
         .filter(option -> !option.inherited() && !OWN_TO_A_PART.contains(option.longestName()))
-        .filter(option -> spec.mixins().values().stream().noneMatch(mixin -> mixin.options().contains(option)))
-        .map(option -> option.longestName() + (option.arity().max() == 0 ? "" : option.originalStringValues()))
+        .filter(
+            option ->
+                spec.mixins().values().stream()
+                    .noneMatch(mixin -> mixin.options().contains(option)))
+        .map(
+            option ->
+                option.longestName()
+                    + (option.arity().max() == 0 ? "" : option.originalStringValues()))
         .sorted()
         .toList()
         .toString();

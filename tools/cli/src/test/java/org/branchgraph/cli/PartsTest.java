@@ -157,7 +157,7 @@ class PartsTest {
   @Test
   void filesThatReadAColumnDifferentlyAreRefusedBeforeAnythingIsWritten() throws IOException {
     write("links/a.csv", "source,target\n");
-    for (List<String> cells : List.of(List.of("3", "3.5"), List.of("NA", "word"))) {
+    for (List<String> cells : List.of(List.of("NA", "word"), List.of("3", "3.5"))) {
       write("entities/a.csv", "id,flow\na," + cells.getFirst());
       write("entities/b.csv", "id,flow\nb," + cells.getLast());
       Branch branch = empty();
@@ -166,6 +166,9 @@ class PartsTest {
           .hasMessageContainingAll("b.csv", "'flow'", "in another file");
       assertThat(branch.digest().entities()).isOne();
     }
+    Branch typed = empty();
+    succeed(importInParts(2, typed, "--keep-all", "--rename", "flow=flow:double"));
+    assertThat(rowsOf(typed)).anyMatch(row -> row.contains("{\"flow\":3.0}"));
   }
 
   @Test

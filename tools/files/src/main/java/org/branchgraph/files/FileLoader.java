@@ -129,7 +129,8 @@ final class FileLoader {
         workspace.commit(Lists.transform(due, Change::edit));
         return;
       } catch (AlreadyExistsException | NotFoundException e) {
-        List<Change> rest = e instanceof NotFoundException ? withoutMissing(due) : withoutStored(due);
+        List<Change> rest =
+            e instanceof NotFoundException ? withoutMissing(due) : withoutStored(due);
         if (rest.size() == due.size()) {
           throw e;
         }

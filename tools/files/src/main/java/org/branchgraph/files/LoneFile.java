@@ -194,8 +194,9 @@ final class LoneFile {
         Sheet.Side side = sheet.sideOf(column);
         Reading reading = requireNonNull(side.readings.get(column.name));
         String subject =
-            "the %s column '%s'".formatted(side == sheet.links ? "links'" : "entities'", column.name);
-        assumptions.put(subject + ", where it has a cell such as NA,", lower(reading.gaps()) + " left out");
+            "the %s column '%s'"
+                .formatted(side == sheet.links ? "links'" : "entities'", column.name);
+        assumptions.put("a cell such as NA in " + subject, describe(reading.gaps()));
         // A file with only gaps in the column fits any type.
         if (reading.read(cell) != null) {
           typedColumns.add(column.name);
@@ -205,12 +206,16 @@ final class LoneFile {
     }
 
     private static String describe(Reading reading) {
-      return lower(reading.type())
+      return reading.type().name().toLowerCase(Locale.ROOT)
           + (reading.mark() == ImportOptions.DecimalMark.COMMA ? " with decimal commas" : "");
     }
 
-    private static String lower(Enum<?> constant) {
-      return constant.name().toLowerCase(Locale.ROOT);
+    private static String describe(Survey.Gaps gaps) {
+      return switch (gaps) {
+        case ALL -> "missing";
+        case UNQUOTED -> "missing unless quoted";
+        case NONE -> "text";
+      };
     }
   }
 }

@@ -117,7 +117,8 @@ public final class PartImporter {
   private static List<Share> sharesOf(Part part, List<InputFile> files) {
     List<Share> shares = new ArrayList<>();
     for (Kind kind : Kind.values()) {
-      int[] all = IntStream.range(0, files.size()).filter(i -> files.get(i).kind() == kind).toArray();
+      int[] all =
+          IntStream.range(0, files.size()).filter(i -> files.get(i).kind() == kind).toArray();
       for (int i = 0; i < all.length; i++) {
         if ((long) i * part.count() / all.length == part.number() - 1) {
           shares.add(new Share(all[i], files.get(all[i])));
@@ -149,7 +150,8 @@ public final class PartImporter {
 
   private InvalidArgumentException mustStartAnew(String cause) {
     return new InvalidArgumentException(
-        "%s; to start anew on an empty branch, delete the branch %s".formatted(cause, ledger.name()));
+        "%s; to start anew on an empty branch, delete the branch %s"
+            .formatted(cause, ledger.name()));
   }
 
   private void check(ImportOptions options) {
@@ -170,7 +172,8 @@ public final class PartImporter {
     String checked = ledger.get(mark).orElse(null);
     if (checked == null) {
       rowsOf(share).check().forEach((question, answer) -> agree(file, question, answer));
-      for (String column : Sets.difference(file.options().optionalColumns(), file.unseenColumns())) {
+      for (String column :
+          Sets.difference(file.options().optionalColumns(), file.unseenColumns())) {
         agreed.computeIfAbsent(columnMark(column), name -> ledger.propose(name, "true"));
       }
       checked = ledger.propose(mark, checksum);
@@ -185,8 +188,8 @@ public final class PartImporter {
         agreed.computeIfAbsent("assumed/" + hash(question), name -> ledger.propose(name, answer));
     if (!first.equals(answer)) {
       throw mustStartAnew(
-          ("%s: %s reads as %s here, and as %s in another file; state its type in the headers, as"
-                  + " in flow:double, or pass --text-column")
+          ("%s: %s reads as %s here, and as %s in another file; give its type, as"
+                  + " in --rename flow=flow:double, or pass --text-column")
               .formatted(file.path(), question, quote(answer), quote(first)));
     }
   }
@@ -194,7 +197,8 @@ public final class PartImporter {
   private Result write(ImportOptions options) {
     long entities = load("entities", Kind::hasEntities, FileLoader::createEntities);
     long allEntities = finishStep("entities", entities);
-    long links = load("links", Kind::hasLinks, (loader, rows) -> loader.createLinks(rows, progress));
+    long links =
+        load("links", Kind::hasLinks, (loader, rows) -> loader.createLinks(rows, progress));
     compareCounts(allEntities, finishStep("links", links));
     if (!options.attach) {
       finishStep("releases", load("releases", Kind::hasEntities, FileLoader::releaseEntities));
@@ -221,7 +225,8 @@ public final class PartImporter {
             var loader = new FileLoader(branch, workspace, share.file());
             long rows =
                 ledger.once(
-                    step + "/file/" + share.number(), () -> work.applyAsLong(loader, rowsOf(share)));
+                    step + "/file/" + share.number(),
+                    () -> work.applyAsLong(loader, rowsOf(share)));
             if (rows > 0) {
               agreed.computeIfAbsent(HAS_ENTITIES, name -> ledger.propose(name, "true"));
             }
@@ -237,7 +242,8 @@ public final class PartImporter {
     return ledger.awaitSum(
         IntStream.rangeClosed(1, part.count()).mapToObj(each -> step + "/part/" + each).toList(),
         index ->
-            progress.note("waiting for part %s (%s)".formatted(new Part(index + 1, part.count()), step)));
+            progress.note(
+                "waiting for part %s (%s)".formatted(new Part(index + 1, part.count()), step)));
   }
 
   /** The first part counts for all, since that reads the whole branch. */

@@ -25,6 +25,12 @@
  *
  * <p>An interrupted import is finished by running it again, and memory does not grow with the
  * number of rows.
+ *
+ * <p>A plan needs one process, and scratch space for the whole graph. A {@link
+ * org.branchgraph.files.PartImporter} makes none: it reads each file alone ({@code LoneFile}),
+ * commits it as it goes ({@code FileLoader}), and meets the other parts in a {@code Ledger}. It
+ * refuses what only a plan could decide. {@link org.branchgraph.files.PartExporter} likewise writes
+ * one share of what an {@link org.branchgraph.files.Exporter} would.
  */
 @NullMarked
 package org.branchgraph.files;
