@@ -1,6 +1,8 @@
 package org.branchgraph.pump;
 
+import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -69,7 +71,13 @@ public final class Inspector {
 
   Map<String, Digest> digests(
       List<NamedSnapshot> snapshots, Function<PageRequest, DigestPage> fetch) {
-    List<PageRequest> steps = steps(snapshots);
+    return digests(snapshots, steps(snapshots), fetch);
+  }
+
+  private Map<String, Digest> digests(
+      List<NamedSnapshot> snapshots,
+      List<PageRequest> steps,
+      Function<PageRequest, DigestPage> fetch) {
     Map<Snapshot, DigestPage> sums = new HashMap<>();
     readAll(
         fetch,
@@ -88,6 +96,23 @@ public final class Inspector {
       digests.put(named.getName(), new Digest(hex, sum.getEntities(), sum.getLinks(), stamp));
     }
     return digests;
+  }
+
+  /** Of one of so many equal ranges of a branch, counted from 0. Their counts add up to its own. */
+  public Digest digestOfPart(String branch, int part, int parts) {
+    Range range =
+        Range.newBuilder().setFrom(boundary(part, parts)).setTo(boundary(part + 1, parts)).build();
+    List<NamedSnapshot> now = snapshots(List.of(branch), 0);
+    List<PageRequest> steps =
+        steps(now).stream().map(step -> step.toBuilder().setRange(range).build()).toList();
+    return digests(now, steps, pagesOf(CompareGrpc.getDigestMethod())).values().iterator().next();
+  }
+
+  private static ByteString boundary(int part, int parts) {
+    int hash = (int) (((long) part << Integer.SIZE) / parts);
+    return part == 0 || part == parts
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(hash).array());
   }
 
   /** Hands over the pages of the difference, one at a time, in no useful order. */

@@ -80,12 +80,7 @@ final class FileLoader {
 
   /** Releases the entities that were kept only until their links came. */
   long releaseEntities(LoneFile rows) {
-    rows.entities(
-        (entity, line) -> {
-          if (!entity.kept() && !entity.id().equals(ROOT)) {
-            add(Fact.place(entity.id()), Edit.newBuilder().setRelease(entity.id()), line);
-          }
-        });
+    rows.unkeptIds((id, line) -> add(Fact.place(id), Edit.newBuilder().setRelease(id), line));
     return flush();
   }
 

@@ -58,6 +58,9 @@ final class LoneFile {
   private final Sheet sheet;
   private final StoredKeys storedKeys;
 
+  /** A check that finds none spares the file a reading. */
+  private boolean mayHaveUnkept = true;
+
   LoneFile(InputFile file, StoredKeys storedKeys, Progress progress) {
     this.file = file;
     this.storedKeys = storedKeys;
@@ -77,12 +80,28 @@ final class LoneFile {
     if (check.hasLinks && !check.usesLinkType) {
       sheet.refuseOverruledLinkType();
     }
+    mayHaveUnkept = check.hasUnkept;
     return check.assumptions;
   }
 
   /** Hands over each entity with its line. */
   void entities(ObjLongConsumer<Entity> entities) {
     read((row, parsed) -> entities.accept(parsed.entity(), row.line));
+  }
+
+  void unkeptIds(ObjLongConsumer<String> ids) {
+    if (mayHaveUnkept) {
+      entities(
+          (entity, line) -> {
+            if (isUnkept(entity)) {
+              ids.accept(entity.id(), line);
+            }
+          });
+    }
+  }
+
+  private static boolean isUnkept(Entity entity) {
+    return !entity.kept() && !entity.id().equals(Graph.ROOT);
   }
 
   void links(ObjLongConsumer<Link> links) {
@@ -121,6 +140,7 @@ final class LoneFile {
 
   private final class Check {
     final Map<String, String> assumptions = new TreeMap<>();
+    boolean hasUnkept;
     boolean hasLinks;
     boolean usesLinkType;
 
@@ -131,6 +151,7 @@ final class LoneFile {
       row.cells.forEach(this::addCell);
       if (file.kind().hasEntities()) {
         Entity entity = parsed.entity();
+        hasUnkept |= isUnkept(entity);
         checkSize(Fact.of(entity, 0, row.line), entity.props());
         if (repeats("entity " + entity.id())) {
           throw new BadValue(

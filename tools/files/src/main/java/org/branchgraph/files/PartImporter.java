@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.files.BadValue.quote;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -15,7 +16,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.branchgraph.client.Branch;
@@ -156,7 +159,7 @@ public final class PartImporter {
 
   private void check(ImportOptions options) {
     forEach(shares, "files checked", this::checkFile);
-    finishStep(CHECKED, shares.size());
+    finishStep(CHECKED, shares::size);
     for (String column : options.optionalColumns()) {
       if (!Boolean.parseBoolean(ledger.propose(columnMark(column), "false"))) {
         throw mustStartAnew(
@@ -196,12 +199,13 @@ public final class PartImporter {
 
   private Result write(ImportOptions options) {
     long entities = load("entities", Kind::hasEntities, FileLoader::createEntities);
-    long allEntities = finishStep("entities", entities);
+    long allEntities = finishStep("entities", () -> entities);
     long links =
         load("links", Kind::hasLinks, (loader, rows) -> loader.createLinks(rows, progress));
-    compareCounts(allEntities, finishStep("links", links));
+    compareCounts(allEntities, finishStep("links", () -> links));
     if (!options.attach) {
-      finishStep("releases", load("releases", Kind::hasEntities, FileLoader::releaseEntities));
+      finishStep(
+          "releases", () -> load("releases", Kind::hasEntities, FileLoader::releaseEntities));
     }
     if (part.number() == 1) {
       try {
@@ -237,8 +241,8 @@ public final class PartImporter {
   }
 
   /** Waits until all parts have finished the step, and returns the sum of their counts. */
-  private long finishStep(String step, long count) {
-    ledger.once(step + "/part/" + part.number(), () -> count);
+  private long finishStep(String step, LongSupplier work) {
+    ledger.once(step + "/part/" + part.number(), work);
     return ledger.awaitSum(
         IntStream.rangeClosed(1, part.count()).mapToObj(each -> step + "/part/" + each).toList(),
         index ->
@@ -246,16 +250,11 @@ public final class PartImporter {
                 "waiting for part %s (%s)".formatted(new Part(index + 1, part.count()), step)));
   }
 
-  /** The first part counts for all, since that reads the whole branch. */
+  /** Each part counts one range of the branch. */
   private void compareCounts(long entities, long links) {
-    if (part.number() == 1 && ledger.get("stored/links").isEmpty()) {
-      progress.note("counting what the branch has");
-      Digest stored = Retry.patiently(branch::digest);
-      ledger.once("stored/entities", () -> stored.entities() - 1);
-      ledger.once("stored/links", stored::links);
-    }
-    long storedLinks = awaitCount("stored/links");
-    long storedEntities = awaitCount("stored/entities");
+    Supplier<Digest> own = Suppliers.memoize(() -> Retry.patiently(this::digestOfOwnRange));
+    long storedEntities = finishStep("count of entities", () -> own.get().entities()) - 1;
+    long storedLinks = finishStep("count of links", () -> own.get().links());
     if (storedEntities != entities || storedLinks != links) {
       throw mustStartAnew(
           ("the files list %s entities and %s links, but %s got %s and %s. Either some are listed"
@@ -264,8 +263,11 @@ public final class PartImporter {
     }
   }
 
-  private long awaitCount(String mark) {
-    return ledger.awaitSum(List.of(mark), _ -> progress.note("waiting for the first part's count"));
+  private Digest digestOfOwnRange() {
+    return branch
+        .database()
+        .inspector()
+        .digestOfPart(branch.ref(), part.number() - 1, part.count());
   }
 
   private void forEach(List<Share> some, String what, Consumer<Share> work) {
