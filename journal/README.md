@@ -156,6 +156,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [corrected-tables](design/corrected-tables.md) | An import as the difference between its rows and the branch |
 | [link-origins](design/link-origins.md) | A link stores the tables that list it |
 | [import](design/import.md) | An import with hashed keys and a checkpoint. *Replaced* |
+| [import-and-export-in-parts](design/import-and-export-in-parts.md) | Import and export in parts |
 | [console](design/console.md) | The web console's calls, latencies and drawing |
 | [start-up](design/start-up.md) | Starting the command line sooner |
 
