@@ -5,10 +5,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.net.Network;
-import org.branchgraph.core.net.Protos;
 import org.branchgraph.raft.consensus.Signal;
 import org.branchgraph.raft.format.Envelope;
-import org.branchgraph.raft.format.Packet;
 
 /** Hands what arrives from the peers to the lanes of the members that it is for. */
 record Inbox(
@@ -17,7 +15,7 @@ record Inbox(
   @Override
   public void received(String node, byte[] frame) {
     List<Envelope> absences = new ArrayList<>();
-    for (Envelope envelope : Protos.parseShared(Packet.parser(), frame, 0).getEnvelopesList()) {
+    for (Envelope envelope : Packet.decode(frame)) {
       GroupMember member = members.get(envelope.getGroup());
       if (member != null && member.self().getIncarnation() == envelope.getTo()) {
         member.driver().execute(() -> member.receive(node, envelope));
@@ -27,7 +25,7 @@ record Inbox(
     }
 
     if (!absences.isEmpty() && !alarm.silenced()) {
-      pulse.send(node, Packet.newBuilder().addAllEnvelopes(absences).build().toByteArray());
+      pulse.send(node, Packet.encode(absences));
     }
   }
 

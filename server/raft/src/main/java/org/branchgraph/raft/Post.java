@@ -1,10 +1,11 @@
 package org.branchgraph.raft;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.raft.format.Envelope;
-import org.branchgraph.raft.format.Packet;
 
 /** Gathers what one lane's members send, into one packet for each node and wire. */
 final class Post {
@@ -13,7 +14,7 @@ final class Post {
   private record Route(Network wire, String node) {}
 
   private static final class Parcel {
-    final Packet.Builder packet = Packet.newBuilder();
+    final List<Envelope> envelopes = new ArrayList<>(2);
     int bytes;
     boolean urgent;
   }
@@ -29,8 +30,8 @@ final class Post {
   void add(String node, Envelope envelope, boolean urgent) {
     Route route = new Route(wires.carrying(envelope), node);
     Parcel parcel = parcels.computeIfAbsent(route, unused -> new Parcel());
-    parcel.packet.addEnvelopes(envelope);
-    parcel.bytes += envelope.getSerializedSize();
+    parcel.envelopes.add(envelope);
+    parcel.bytes += Packet.bytesOf(envelope);
     parcel.urgent |= urgent;
     if (parcel.bytes >= PACKET_BYTES) {
       parcels.remove(route);
@@ -49,6 +50,6 @@ final class Post {
   }
 
   private static void send(Route route, Parcel parcel) {
-    route.wire().send(route.node(), parcel.packet.build().toByteArray());
+    route.wire().send(route.node(), Packet.encode(parcel.envelopes));
   }
 }

@@ -40,14 +40,17 @@ public final class Protos {
 
   /** The message's byte fields are views of the array, which must not change. */
   public static <M> M parseShared(Parser<M> parser, byte[] bytes, int offset) {
-    CodedInputStream input =
-        UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset).newCodedInput();
+    return parseShared(parser, UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset));
+  }
+
+  public static <M> M parseShared(Parser<M> parser, ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
     input.enableAliasing(true);
     return parse(parser, input);
   }
 
   public static <M> M parse(Parser<M> parser, byte[] bytes, int offset) {
-    return parse(parser, UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset));
+    return parse(parser, CodedInputStream.newInstance(bytes, offset, bytes.length - offset));
   }
 
   public static <M> M parse(Parser<M> parser, ByteString bytes) {

@@ -25,7 +25,7 @@ import org.branchgraph.raft.RaftLog;
 import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.raft.Wires;
 import org.branchgraph.raft.format.Envelope;
-import org.branchgraph.raft.format.Packet;
+import org.branchgraph.raft.Packet;
 import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.SimFolder;
 import org.branchgraph.sim.world.SimProcess;
@@ -273,13 +273,10 @@ public final class SimReplication {
     if (held.isEmpty()) {
       return frame;
     }
-    Packet.Builder passed = Packet.newBuilder();
-    for (Envelope envelope : Protos.parseShared(Packet.parser(), frame, 0).getEnvelopesList()) {
-      if (!held.contains(new Seat(envelope.getGroup(), node))) {
-        passed.addEnvelopes(envelope);
-      }
-    }
-    return passed.build().toByteArray();
+    return Packet.encode(
+        Packet.decode(frame).stream()
+            .filter(envelope -> !held.contains(new Seat(envelope.getGroup(), node)))
+            .toList());
   }
 
   private record Alarms(SimProcess process, Runnable setAside) implements RaftReplication.Alarms {
