@@ -1,5 +1,6 @@
 package org.branchgraph.transport;
 
+import java.lang.foreign.MemorySegment;
 import com.google.common.util.concurrent.RateLimiter;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
@@ -71,14 +72,17 @@ public final class TlsSocket implements EpollIoHandle {
     void closed();
   }
 
-  private record Buffers(ByteBuffer sealed, ByteBuffer plain) {}
+  /** Given a buffer, Netty would ask the JVM for its address at every system call. */
+  private record Buffers(ByteBuffer sealed, long sealedAddress, ByteBuffer plain) {}
 
   private static final FastThreadLocal<Buffers> BUFFERS =
       new FastThreadLocal<>() {
         @Override
         protected Buffers initialValue() {
+          ByteBuffer sealed = ByteBuffer.allocateDirect(BUFFER_BYTES);
           return new Buffers(
-              ByteBuffer.allocateDirect(BUFFER_BYTES),
+              sealed,
+              MemorySegment.ofBuffer(sealed).address(),
               ByteBuffer.allocateDirect(SEALED_RECORD_BYTES_MAX));
         }
       };
@@ -232,7 +236,7 @@ public final class TlsSocket implements EpollIoHandle {
         return;
       }
       sealed.clear().put(unread);
-      int count = sealed.hasRemaining() ? socket.recv(sealed, unread.length, BUFFER_BYTES) : 0;
+      int count = sealed.hasRemaining() ? socket.recvAddress(buffers.sealedAddress(), unread.length, BUFFER_BYTES) : 0;
       more = unread.length + count == BUFFER_BYTES;
       unseal(sealed.position(0).limit(unread.length + Math.max(0, count)), buffers.plain());
       unread = rest(sealed);
@@ -269,7 +273,7 @@ public final class TlsSocket implements EpollIoHandle {
       if (unsent.length == 0) {
         seal(buffers.plain(), sealed);
       }
-      int count = socket.send(sealed, 0, sealed.position());
+      int count = socket.sendAddress(buffers.sealedAddress(), 0, sealed.position());
       unsent = rest(sealed.flip().position(count));
       if (count > 0 && !connected) {
         connected = true;
