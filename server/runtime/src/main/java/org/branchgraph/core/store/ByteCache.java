@@ -99,14 +99,9 @@ public final class ByteCache {
     stripe(key).remove(key);
   }
 
-  /** One 64-bit word of the value, or all ones if there is no value. Counts as a use. */
-  public long word(long key, int index) {
-    return stripe(key).word(key, index);
-  }
-
-  /** Sets bits in one word of the value, and returns the word as it was, or else all ones. */
-  public long setBits(long key, int index, long bits) {
-    return stripe(key).setBits(key, index, bits);
+  /** The key's value as words, whichever value it has at the time of each access. */
+  public CachedWords words(long key) {
+    return new CachedWords(stripe(key), key);
   }
 
   private CacheStripe stripe(long key) {

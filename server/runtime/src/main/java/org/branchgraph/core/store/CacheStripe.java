@@ -62,6 +62,9 @@ final class CacheStripe {
   private int count;
   private boolean wrapped;
 
+  /** Those of blocks that had entries. */
+  private long sweeps;
+
   /**
    * @param loadToGrow the share of its slots that is taken when the index grows; below 3/4
    */
@@ -105,24 +108,36 @@ final class CacheStripe {
     return wrapped;
   }
 
-  synchronized long word(long key, int word) {
-    int entry = find(key);
-    if (entry < 0) {
+  synchronized long word(CachedWords value, int word) {
+    if (!locate(value)) {
       return -1;
     }
-    block(entry).set(JAVA_BYTE, offset(entry) + STATE, USED);
-    return block(entry).get(JAVA_LONG, wordOffset(entry, word));
+    value.block.set(JAVA_BYTE, value.offset + STATE, USED);
+    return value.block.get(JAVA_LONG, wordOffset(value, word));
   }
 
-  synchronized long setBits(long key, int word, long bits) {
-    int entry = find(key);
-    if (entry < 0) {
+  synchronized long setBits(CachedWords value, int word, long bits) {
+    if (!locate(value)) {
       return -1;
     }
-    int at = wordOffset(entry, word);
-    long former = block(entry).get(JAVA_LONG, at);
-    block(entry).set(JAVA_LONG, at, former | bits);
+    int at = wordOffset(value, word);
+    long former = value.block.get(JAVA_LONG, at);
+    value.block.set(JAVA_LONG, at, former | bits);
     return former;
+  }
+
+  /** Returns whether it is here. Only a sweep moves an entry, or gives a dead one's place away. */
+  private boolean locate(CachedWords value) {
+    if (value.sweeps == sweeps && value.block.get(JAVA_BYTE, value.offset + STATE) != DEAD) {
+      return true;
+    }
+    int entry = find(value.key);
+    if (entry >= 0) {
+      value.block = block(entry);
+      value.offset = offset(entry);
+      value.sweeps = sweeps;
+    }
+    return entry >= 0;
   }
 
   synchronized void put(long key, byte[] value, int from, int length) {
@@ -165,10 +180,10 @@ final class CacheStripe {
       growIndex();
     }
     int size = VALUE + Math.ceilDiv(valueBytes, Long.BYTES) * Long.BYTES;
-    for (int sweeps = 0; ends[open] + size > blockBytes || count >= slots / 4 * 3; sweeps++) {
+    for (int passed = 0; ends[open] + size > blockBytes || count >= slots / 4 * 3; passed++) {
       open = (open + 1) % blocks.length;
       wrapped |= open == 0;
-      sweep(sweeps < SPARING_SWEEPS_MAX);
+      sweep(passed < SPARING_SWEEPS_MAX);
     }
     if (blocks[open] == null) {
       blocks[open] = arena.allocate(blockBytes, Long.BYTES);
@@ -201,6 +216,7 @@ final class CacheStripe {
 
   private void sweep(boolean sparesUsed) {
     MemorySegment block = blocks[open];
+    sweeps += ends[open] > 0 ? 1 : 0;
     int kept = 0;
     for (int at = 0, size; at < ends[open]; at += size) {
       size = block.get(JAVA_SHORT, at + SIZE);
@@ -280,10 +296,10 @@ final class CacheStripe {
     return (int) (HashCommon.murmurHash3(key) >> 32);
   }
 
-  private int wordOffset(int entry, int word) {
-    int length = block(entry).get(JAVA_SHORT, offset(entry) + LENGTH);
+  private static int wordOffset(CachedWords value, int word) {
+    int length = value.block.get(JAVA_SHORT, value.offset + LENGTH);
     Invariants.check(word < length / Long.BYTES, "a word lies within its value");
-    return offset(entry) + VALUE + word * Long.BYTES;
+    return value.offset + VALUE + word * Long.BYTES;
   }
 
   private MemorySegment block(int entry) {

@@ -1,5 +1,8 @@
 package org.branchgraph.core.store;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
@@ -102,11 +105,40 @@ class ByteCacheTest {
     ByteCache cache = new ByteCache(Arena.ofAuto(), 200_000);
     cache.put(1, new byte[16]);
 
-    assertThat(cache.setBits(1, 1, 5)).isZero();
-    assertThat(cache.setBits(1, 1, 2)).isEqualTo(5);
-    assertThat(cache.word(1, 1)).isEqualTo(7);
-    assertThat(cache.word(1, 0)).isZero();
-    assertThat(cache.setBits(2, 0, 1)).isEqualTo(-1);
-    assertThat(cache.word(2, 0)).isEqualTo(-1);
+    assertThat(cache.words(1).setBits(1, 5)).isZero();
+    assertThat(cache.words(1).setBits(1, 2)).isEqualTo(5);
+    assertThat(cache.words(1).get(1)).isEqualTo(7);
+    assertThat(cache.words(1).get(0)).isZero();
+    assertThat(cache.words(2).setBits(0, 1)).isEqualTo(-1);
+    assertThat(cache.words(2).get(0)).isEqualTo(-1);
+  }
+
+  @Test
+  void wordsFollowTheirValueAsItMovesGoesAndComesBack() {
+    ByteCache cache = new ByteCache(Arena.ofAuto(), 200_000);
+    List<CachedWords> words = LongStream.range(0, 300).mapToObj(cache::words).toList();
+    for (int step = 0; step < 200_000; step++) {
+      int key = random.nextInt(words.size());
+      long former = firstWord(cache, key);
+      switch (random.nextInt(8)) {
+        case 0 -> cache.remove(key);
+        case 1, 2 -> {
+          byte[] value = new byte[random.nextInt(Long.BYTES, 2000)];
+          random.nextBytes(value);
+          cache.put(key, value);
+        }
+        case 3, 4 -> {
+          long bit = 1L << random.nextInt(Long.SIZE);
+          assertThat(words.get(key).setBits(0, bit)).isEqualTo(former);
+          assertThat(firstWord(cache, key)).isEqualTo(former | bit);
+        }
+        default -> assertThat(words.get(key).get(0)).isEqualTo(former);
+      }
+    }
+  }
+
+  private static long firstWord(ByteCache cache, long key) {
+    byte[] value = cache.peek(key);
+    return value == null ? -1 : ByteBuffer.wrap(value).order(ByteOrder.nativeOrder()).getLong();
   }
 }

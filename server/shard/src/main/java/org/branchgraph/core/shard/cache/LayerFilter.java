@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.cache;
 
+import org.branchgraph.core.store.CachedWords;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -40,10 +41,12 @@ final class LayerFilter {
     /** 0 if it was never built. */
     final int words;
 
+    final CachedWords bits;
     int rows;
     int misses;
 
-    Page(int words, int rows) {
+    Page(CachedWords bits, int words, int rows) {
+      this.bits = bits;
       this.words = words;
       this.rows = rows;
     }
@@ -77,7 +80,7 @@ final class LayerFilter {
     cache = store.cache();
     end = to;
     starts.add(from);
-    pages.add(new Page(0, eager ? 0 : ROWS_PER_PAGE));
+    pages.add(new Page(cache.words(key(0)), 0, eager ? 0 : ROWS_PER_PAGE));
   }
 
   /** What building it has cost. */
@@ -91,7 +94,7 @@ final class LayerFilter {
     if (page < 0 || pages.get(page).words == 0) {
       return -1;
     }
-    long unset = ~cache.word(key(page), word(page, row(position, Side.STATE)));
+    long unset = ~pages.get(page).bits.get(word(page, row(position, Side.STATE)));
     int parts = 0;
     for (Side side : Side.ALL) {
       parts |= (unset & bits(row(position, side))) == 0 ? side.parts() : 0;
@@ -172,13 +175,13 @@ final class LayerFilter {
       long start = i == 0 ? from : position(rows.getLong(rows.size() / count * i));
       if (i == 0 || start > starts.getLong(next - 1)) {
         starts.add(next, start);
-        pages.add(next, new Page(words, 0));
+        pages.add(next, new Page(cache.words(key(next)), words, 0));
         cache.put(key(next++), new byte[words * Long.BYTES]);
       }
     }
     if (scanned.end() < to) {
       starts.add(next, scanned.end());
-      pages.add(next, new Page(0, rows.size()));
+      pages.add(next, new Page(cache.words(key(next)), 0, rows.size()));
     }
     for (LongList some : List.of(rows, meanwhile)) {
       some.forEach(
@@ -193,7 +196,7 @@ final class LayerFilter {
   /** Returns whether that changed the page. */
   private boolean set(int page, long row) {
     long bits = bits(row);
-    boolean changed = (~cache.setBits(key(page), word(page, row), bits) & bits) != 0;
+    boolean changed = (~pages.get(page).bits.setBits(word(page, row), bits) & bits) != 0;
     pages.get(page).rows += changed ? 1 : 0;
     return changed;
   }
