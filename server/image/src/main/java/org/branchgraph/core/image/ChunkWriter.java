@@ -29,16 +29,16 @@ final class ChunkWriter {
     edgeBytes.clear();
     for (Edge edge : edges) {
       boolean sameStem = edge.far().stem().equals(id.stem());
-      putVarint(edgeBytes, 2L * offsetOf(edge.type()) + (sameStem ? 0 : 1));
+      edgeBytes.appendVarint(2L * offsetOf(edge.type()) + (sameStem ? 0 : 1));
       if (!sameStem) {
-        putVarint(edgeBytes, offsetOf(edge.far().stem()));
+        edgeBytes.appendVarint(offsetOf(edge.far().stem()));
       }
-      putVarint(edgeBytes, CodedOutputStream.encodeZigZag64(edge.far().number() - id.number()));
+      edgeBytes.appendVarint(CodedOutputStream.encodeZigZag64(edge.far().number() - id.number()));
     }
 
-    putVarint(lists, offsetOf(id.stem()));
-    putVarint(lists, id.number());
-    putVarint(lists, edgeBytes.size());
+    lists.appendVarint(offsetOf(id.stem()));
+    lists.appendVarint(id.number());
+    lists.appendVarint(edgeBytes.size());
     lists.append(edgeBytes.array(), 0, edgeBytes.size());
   }
 
@@ -61,22 +61,9 @@ final class ChunkWriter {
       offset = words.size();
       wordOffsets.put(word, offset);
       byte[] text = word.getBytes(UTF_8);
-      putVarint(words, text.length);
+      words.appendVarint(text.length);
       words.append(text, 0, text.length);
     }
     return offset;
-  }
-
-  private static void putVarint(Scratch into, long value) {
-    long rest = value;
-    for (; rest >>> 7 != 0; rest >>>= 7) {
-      putByte(into, rest | 0x80);
-    }
-    putByte(into, rest);
-  }
-
-  private static void putByte(Scratch into, long value) {
-    int at = into.extend(1);
-    into.array()[at] = (byte) value;
   }
 }

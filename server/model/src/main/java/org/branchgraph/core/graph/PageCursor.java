@@ -1,5 +1,6 @@
 package org.branchgraph.core.graph;
 
+import org.branchgraph.core.store.Scratch;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -121,6 +122,30 @@ public final class PageCursor {
   /** As {@link Keys#stored}. */
   public byte[] storedKey(int layer, long stamp) {
     return Keys.stored(layer, array, keyStart(), keyEnd, stamp);
+  }
+
+  /** Appends the key, after its length(2). */
+  public void appendKey(Scratch into) {
+    appendKeyUpTo(keyEnd, into);
+  }
+
+  /** As {@link #appendKey}, for the header of the record's entity. */
+  public void appendHeaderKey(Scratch into) {
+    appendKeyUpTo(partOffset() + 1, into);
+    into.array()[into.size() - 1] = Part.HEADER.code();
+  }
+
+  private void appendKeyUpTo(int to, Scratch into) {
+    int length = into.extend(Short.BYTES);
+    Slice.SHORT.set(into.array(), length, (short) (to - keyStart()));
+    into.append(array, keyStart(), to);
+  }
+
+  /** Whether the earlier record at that {@link #offset} is of this one's entity. */
+  public boolean hasEntityOf(int offset) {
+    int from = offset + HEADER_BYTES;
+    return Arrays.equals(
+        array, keyStart(), partOffset(), array, from, textEnd(from + Keys.HASH_BYTES));
   }
 
   /** A copy of the value, or of a tombstone's remains, after so many spare bytes. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.state;
 
+import org.branchgraph.core.store.Scratch;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -26,11 +27,10 @@ final class CommitIndexer {
   /** Enough for a commit of an import. */
   private static final int KEY_BYTES_MAX = 128 << 10;
 
-  private static final int USUAL_KEY_BYTES = 1 << 10;
+  private static final int USUAL_KEY_BYTES = 64;
   private static final byte[] EMPTY = {};
 
   private final MetaKeys keys;
-  private final ByteBuffer usualKeys = ByteBuffer.allocate(USUAL_KEY_BYTES);
 
   /** The layers that have their row for the present period. Writing one again does no harm. */
   private final IntSet marked = new IntOpenHashSet();
@@ -42,16 +42,13 @@ final class CommitIndexer {
   }
 
   /** Call it once for each commit of the record, in their order. */
-  void add(Commit commit, JournalRecord.Builder record, long closed, Batch batch) {
-    ByteString written = commit.getStage() == 0 ? keysOf(commit) : TOO_MANY_KEYS;
+  void add(Commit commit, JournalWriter record, long closed, Batch batch) {
+    Scratch written = commit.getStage() == 0 ? keysOf(commit) : tooManyKeys();
     if (written == null) {
-      record.addLayers(0).addKeys(ByteString.EMPTY);
+      record.addUnlisted(commit);
       return;
     }
-    if (!commit.getMessage().isEmpty()) {
-      record.putMessages(record.getLayersCount(), commit.getMessage());
-    }
-    record.addLayers(commit.getLayer()).addKeys(written);
+    record.addListed(commit, written);
     if (period != CommitIndex.periodOf(closed)) {
       period = CommitIndex.periodOf(closed);
       marked.clear();
@@ -72,31 +69,31 @@ final class CommitIndexer {
   }
 
   /** Each after its length. Null for a commit that only keeps a job's books. */
-  private @Nullable ByteString keysOf(Commit commit) {
+  private static @Nullable Scratch keysOf(Commit commit) {
     boolean counts = commit.getRecords().isEmpty() && commit.getAuthor() != 0;
-    ByteBuffer packed = usualKeys.clear();
-    ByteString lastBody = ByteString.EMPTY;
+    Scratch packed = new Scratch(USUAL_KEY_BYTES);
+    int lastBody = -1;
     for (PageCursor write = PageCursor.of(commit.getRecords()); write.valid(); write.next()) {
       Part part = write.part();
       counts |= part.isMerged();
-      ByteString key = write.key();
-      if (!part.isOwned() || (part.isBody() && Keys.sameEntity(key, lastBody))) {
+      if (!part.isOwned() || (part.isBody() && lastBody >= 0 && write.hasEntityOf(lastBody))) {
         continue;
       }
-      if (packed.remaining() < Short.BYTES + key.size()) {
-        if (packed.position() > KEY_BYTES_MAX) {
-          return TOO_MANY_KEYS;
-        }
-        packed = ByteBuffer.allocate(2 * packed.capacity() + key.size()).put(packed.flip());
-      }
-      int start = packed.position() + Short.BYTES;
-      int length = part.isBody() ? Keys.partOffset(key) + 1 : key.size();
-      key.copyTo(packed.putShort((short) length));
-      if (part.isBody()) {
-        packed.position(start + length - 1).put(Part.HEADER.code());
-        lastBody = key;
+      if (packed.size() > KEY_BYTES_MAX) {
+        return tooManyKeys();
+      } else if (part.isBody()) {
+        write.appendHeaderKey(packed);
+        lastBody = write.offset();
+      } else {
+        write.appendKey(packed);
       }
     }
-    return counts ? ByteString.copyFrom(packed.flip()) : null;
+    return counts ? packed : null;
+  }
+
+  private static Scratch tooManyKeys() {
+    Scratch mark = new Scratch();
+    mark.append(TOO_MANY_KEYS.toByteArray(), 0, TOO_MANY_KEYS.size());
+    return mark;
   }
 }

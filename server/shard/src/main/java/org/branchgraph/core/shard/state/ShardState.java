@@ -150,7 +150,9 @@ public final class ShardState {
    */
   public List<Shard> apply(long index, Entry entry, Batch batch) {
     Application application = new Application(index, entry, batch);
-    entry.getCommandsList().forEach(application::run);
+    for (int i = 0; i < entry.getCommandsCount(); i++) {
+      application.run(entry.getCommands(i));
+    }
     application.finish();
     return application.children;
   }
@@ -167,7 +169,7 @@ public final class ShardState {
   /** The applying of one entry. */
   private final class Application {
     private final Batch batch;
-    private final JournalRecord.Builder journal = JournalRecord.newBuilder();
+    private final JournalWriter journal;
     private final List<Shard> children = new ArrayList<>(0);
     private final Progress.Builder next;
 
@@ -178,6 +180,7 @@ public final class ShardState {
       Invariants.check(
           entry.getCeiling() >= entry.getClosed(), "what is closed is under the ceiling");
       this.batch = batch;
+      journal = new JournalWriter(entry.getCommandsCount());
       next =
           progress.toBuilder()
               .setAppliedIndex(index)
@@ -217,8 +220,8 @@ public final class ShardState {
     void finish() {
       expireRefusals();
       stages.expire(next.getClosed(), batch);
-      if (journal.getStampsCount() > 0 || journal.getHighestCount() > 0) {
-        batch.put(Column.META, keys.journal(next.getClosed()), journal.build().toByteArray());
+      if (!journal.isEmpty()) {
+        batch.put(Column.META, keys.journal(next.getClosed()), journal.finish());
       }
       progress = next.build();
       batch.put(Column.META, keys.progress(), progress.toByteArray());
@@ -233,12 +236,6 @@ public final class ShardState {
     private void store(Commit commit) {
       int layer = commit.getLayer();
       long stamp = commit.getStamp();
-      journal
-          .addClients(commit.getClient())
-          .addSequences(commit.getSequence())
-          .addAttempts(commit.getAttempt())
-          .addAuthors(commit.getAuthor())
-          .addStamps(stamp);
       indexer.add(commit, journal, next.getClosed(), batch);
       activity.committed(layer, stamp, batch);
       commitsApplied++;
@@ -250,7 +247,7 @@ public final class ShardState {
           Invariants.check(
               Replica.holds(next.getShard(), Keys.firstPosition(layer) | noted),
               "a commit writes only to its own shard");
-          journal.addPositions(Keys.firstPosition(layer) | noted);
+          journal.addPosition(Keys.firstPosition(layer) | noted);
         }
       }
       for (int i = 0; i < commit.getContentsCount(); i++) {
@@ -268,9 +265,7 @@ public final class ShardState {
     /** A prepare counts, and not its decision, which is logged after the client has its answer. */
     private void noteStamp(int layer, long stamp) {
       next.setLastCommit(Math.max(next.getLastCommit(), stamp));
-      if (journal.getAhead() != 0) {
-        journal.putHighest(layer, Math.max(stamp, journal.getHighestOrDefault(layer, 0)));
-      }
+      journal.noteStamp(layer, stamp);
     }
 
     private void requireNew(long stamp) {
