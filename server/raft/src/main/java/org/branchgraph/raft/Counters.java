@@ -16,13 +16,18 @@ final class Counters {
   private static final int ABSENCE_TICKS = 3 * Driver.TICKS_PER_SECOND;
   private static final Signal SIGNAL = Signal.getDefaultInstance();
 
+  /** When a member was last heard, and what it had then heard from this one. */
+  private static final class Contact {
+    long tick;
+    long checked;
+  }
+
   private final Member self;
   private final EntryLog entries;
   private final Ledger ledger;
   private final Alarm alarm;
   private final Driver driver;
-  private final Map<Member, Long> lastHeardTick = new HashMap<>();
-  private final Map<Member, Long> checked = new HashMap<>();
+  private final Map<Member, Contact> contacts = new HashMap<>();
   private long ticks;
   private long toldCounter;
   private long toldTick;
@@ -43,7 +48,7 @@ final class Counters {
         .setTo(to.getIncarnation())
         .setCounter(ledger.durableCounter())
         .setHeard(ledger.heardFrom(to))
-        .setChecked(checked.getOrDefault(to, 0L));
+        .setChecked(contactWith(to).checked);
     driver.send(to.getNode(), envelope.build(), urgent);
   }
 
@@ -64,9 +69,10 @@ final class Counters {
       send(sender, Envelope.newBuilder().setForsaken(SIGNAL), true);
       return false;
     }
-    checked.put(sender, envelope.getHeard());
+    Contact contact = contactWith(sender);
+    contact.checked = envelope.getHeard();
+    contact.tick = ticks;
     ledger.hear(sender, envelope.getCounter(), envelope.getChecked());
-    lastHeardTick.put(sender, ticks);
     return true;
   }
 
@@ -77,7 +83,7 @@ final class Counters {
   /** Whether this member has gone on writing while another was silent. */
   boolean isAnyMemberAbsent() {
     return others().stream()
-        .anyMatch(other -> toldTick - lastHeardTick.getOrDefault(other, 0L) > ABSENCE_TICKS);
+        .anyMatch(other -> toldTick - contactWith(other).tick > ABSENCE_TICKS);
   }
 
   /** Followers exchange nothing but news. A member that writes nothing has none. */
@@ -90,10 +96,13 @@ final class Counters {
       for (Member other : others) {
         send(other, Envelope.newBuilder().setNews(SIGNAL), false);
       }
-      lastHeardTick.keySet().retainAll(others);
-      checked.keySet().retainAll(others);
+      contacts.keySet().retainAll(others);
       ledger.keepHearsay(others);
     }
+  }
+
+  private Contact contactWith(Member member) {
+    return contacts.computeIfAbsent(member, unused -> new Contact());
   }
 
   private List<Member> others() {

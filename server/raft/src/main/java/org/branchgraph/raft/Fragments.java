@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
@@ -24,7 +25,10 @@ final class Fragments {
 
   /** Each is made when it is asked for. */
   static Iterator<ByteString> cut(byte[] proposal) {
-    return IntStream.range(0, Math.max(1, Math.ceilDiv(proposal.length, BYTES_MAX)))
+    if (proposal.length <= BYTES_MAX) {
+      return List.of(fragment(proposal, 0)).iterator();
+    }
+    return IntStream.range(0, Math.ceilDiv(proposal.length, BYTES_MAX))
         .mapToObj(number -> fragment(proposal, number * BYTES_MAX))
         .iterator();
   }

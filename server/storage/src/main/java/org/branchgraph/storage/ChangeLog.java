@@ -15,19 +15,20 @@ import org.jspecify.annotations.Nullable;
  * hash of their column and prefix. One thread at a time appends, and any may read what it has.
  *
  * <pre>
- * change = column(1) key length(4) value length(4, or -1 for a deletion) key value
+ * change = key length(4) value length(4, or -1 for a deletion) key value
  * </pre>
  */
 @SuppressWarnings("EnumOrdinal") // Never stored.
 final class ChangeLog implements AutoCloseable {
-  static final int HEADER_BYTES = 9;
-  private static final int KEY_LENGTH = 1;
-  private static final int VALUE_LENGTH = 5;
+  static final int HEADER_BYTES = 8;
+  private static final int KEY_LENGTH = 0;
+  private static final int VALUE_LENGTH = 4;
+  private static final int COLUMN_BITS = 2;
 
   private final Arena memory = Arena.ofShared();
   private final ByteBuffer bytes;
 
-  /** For each change, its prefix; then its offset, and the change before it in its chain. */
+  /** For each change, its prefix; then its offset, the one before it in its chain, and its column. */
   private final long[] index;
 
   /** The newest change of each chain, plus one. */
@@ -68,8 +69,7 @@ final class ChangeLog implements AutoCloseable {
     long prefix = Prefixes.of(key);
     int chain = chainOf(column, prefix);
     index[2 * count] = prefix;
-    index[2 * count + 1] = (long) end << Integer.SIZE | heads.getPlain(chain);
-    bytes.put(end, (byte) column.ordinal());
+    index[2 * count + 1] = (long) end << Integer.SIZE | (long) heads.getPlain(chain) << COLUMN_BITS | column.ordinal();
     bytes.putInt(end + KEY_LENGTH, key.length);
     bytes.putInt(end + VALUE_LENGTH, value == null ? -1 : value.length);
     bytes.put(end + HEADER_BYTES, key);
@@ -87,7 +87,7 @@ final class ChangeLog implements AutoCloseable {
   }
 
   int earlier(int change) {
-    return (int) index[2 * change + 1] - 1;
+    return ((int) index[2 * change + 1] >>> COLUMN_BITS) - 1;
   }
 
   long prefix(int change) {
@@ -95,7 +95,7 @@ final class ChangeLog implements AutoCloseable {
   }
 
   boolean isIn(int change, Column column) {
-    return bytes.get(offset(change)) == column.ordinal();
+    return (index[2 * change + 1] & ((1 << COLUMN_BITS) - 1)) == column.ordinal();
   }
 
   boolean isDeletion(int change) {

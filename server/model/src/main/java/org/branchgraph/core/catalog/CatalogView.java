@@ -87,6 +87,11 @@ public interface CatalogView {
   /** The address on which the node with this peer address serves clients. */
   @Nullable String clientAddress(String node);
 
+  /** As {@link Figure#in}. */
+  default long figure(Figure figure) {
+    return figure.storedIn(this);
+  }
+
   /** Retention, as a difference of stamps. */
   long retention();
 

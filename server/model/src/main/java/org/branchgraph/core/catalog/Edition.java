@@ -1,5 +1,7 @@
 package org.branchgraph.core.catalog;
 
+import java.util.EnumMap;
+import java.util.Map;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.MessageLite;
 import java.util.Collection;
@@ -12,6 +14,10 @@ import org.pcollections.TreePMap;
 
 /** The catalog at one version, in persistent maps that share all they can with earlier editions. */
 final class Edition implements CatalogView {
+  /** Read so often that each edition looks them up once. */
+  private static final List<Figure> FIGURES_OF_REQUESTS =
+      List.of(Figure.RETENTION, Figure.HORIZON, Figure.CLUSTER_ID, Figure.REVIVALS);
+
   static final Edition EMPTY =
       new Edition(
           0,
@@ -30,8 +36,7 @@ final class Edition implements CatalogView {
   private final TreePMap<Integer, Shard> shards;
   private final TreePMap<Long, Shard> shardsByStart;
   private final Shortcuts shortcuts;
-  private final long retention;
-  private final long horizon;
+  private final Map<Figure, Long> figures = new EnumMap<>(Figure.class);
 
   private Edition(
       long version,
@@ -46,8 +51,9 @@ final class Edition implements CatalogView {
     this.branches = branches;
     this.shards = shards;
     this.shardsByStart = shardsByStart;
-    retention = Figure.RETENTION.in(this);
-    horizon = Figure.HORIZON.in(this);
+    for (Figure figure : FIGURES_OF_REQUESTS) {
+      figures.put(figure, figure.storedIn(this));
+    }
   }
 
   Edition with(long nextVersion, List<RowChange> changes) {
@@ -193,12 +199,17 @@ final class Edition implements CatalogView {
   }
 
   @Override
+  public long figure(Figure figure) {
+    return figures.get(figure) instanceof Long known ? known : figure.storedIn(this);
+  }
+
+  @Override
   public long retention() {
-    return retention;
+    return figure(Figure.RETENTION);
   }
 
   @Override
   public long horizon() {
-    return horizon;
+    return figure(Figure.HORIZON);
   }
 }

@@ -28,6 +28,10 @@ public enum Figure {
 
   /** 0 if it was never set. */
   public long in(CatalogView view) {
+    return view.figure(this);
+  }
+
+  long storedIn(CatalogView view) {
     Int64Value row = view.get(Table.FIGURES, name());
     return row == null ? 0 : row.getValue();
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.raft.wal;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.Closeable;
 import java.io.IOError;
 import java.io.IOException;
@@ -50,7 +51,7 @@ public final class Wal implements Closeable {
   private final SegmentWriter writer;
 
   /** Where the synced batches of each segment end. */
-  private final NavigableMap<Integer, Integer> ends = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Integer> ends = new ConcurrentHashMap<>();
 
   private WriteBatch open = new WriteBatch();
 
@@ -171,7 +172,7 @@ public final class Wal implements Closeable {
 
   /** Gives up the segments before this one. Slow; one caller at a time. */
   public void releaseBefore(int segment) throws IOException {
-    ends.headMap(segment).clear();
+    ends.keySet().removeIf(number -> number < segment);
     segments.releaseBefore(segment);
   }
 

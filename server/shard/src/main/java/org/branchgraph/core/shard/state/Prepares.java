@@ -79,6 +79,7 @@ public final class Prepares {
   /** Whether another transaction than the owner's has prepared a commit with this id. */
   public boolean hasOtherOwner(CommitId id, long owner) {
     return !byAttempt.isEmpty()
+        && byCommit.containsKey(id)
         && of(id).stream().anyMatch(other -> other.getRequest().getClaim().getOwner() != owner);
   }
 
