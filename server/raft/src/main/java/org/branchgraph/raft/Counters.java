@@ -82,8 +82,7 @@ final class Counters {
 
   /** Whether this member has gone on writing while another was silent. */
   boolean isAnyMemberAbsent() {
-    return others().stream()
-        .anyMatch(other -> toldTick - contactWith(other).tick > ABSENCE_TICKS);
+    return others().stream().anyMatch(other -> toldTick - contactWith(other).tick > ABSENCE_TICKS);
   }
 
   /** Followers exchange nothing but news. A member that writes nothing has none. */

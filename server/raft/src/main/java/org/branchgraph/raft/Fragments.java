@@ -1,10 +1,10 @@
 package org.branchgraph.raft;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.raft.consensus.LogEntry;

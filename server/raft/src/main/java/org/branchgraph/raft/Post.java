@@ -1,8 +1,8 @@
 package org.branchgraph.raft;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.raft.format.Envelope;

@@ -28,7 +28,9 @@ final class ChangeLog implements AutoCloseable {
   private final Arena memory = Arena.ofShared();
   private final ByteBuffer bytes;
 
-  /** For each change, its prefix; then its offset, the one before it in its chain, and its column. */
+  /**
+   * For each change, its prefix; then its offset, the one before it in its chain, and its column.
+   */
   private final long[] index;
 
   /** The newest change of each chain, plus one. */
@@ -69,7 +71,8 @@ final class ChangeLog implements AutoCloseable {
     long prefix = Prefixes.of(key);
     int chain = chainOf(column, prefix);
     index[2 * count] = prefix;
-    index[2 * count + 1] = (long) end << Integer.SIZE | (long) heads.getPlain(chain) << COLUMN_BITS | column.ordinal();
+    index[2 * count + 1] =
+        (long) end << Integer.SIZE | (long) heads.getPlain(chain) << COLUMN_BITS | column.ordinal();
     bytes.putInt(end + KEY_LENGTH, key.length);
     bytes.putInt(end + VALUE_LENGTH, value == null ? -1 : value.length);
     bytes.put(end + HEADER_BYTES, key);

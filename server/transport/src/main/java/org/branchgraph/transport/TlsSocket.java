@@ -1,6 +1,5 @@
 package org.branchgraph.transport;
 
-import java.lang.foreign.MemorySegment;
 import com.google.common.util.concurrent.RateLimiter;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
@@ -13,6 +12,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.RejectedExecutionException;
@@ -236,7 +236,10 @@ public final class TlsSocket implements EpollIoHandle {
         return;
       }
       sealed.clear().put(unread);
-      int count = sealed.hasRemaining() ? socket.recvAddress(buffers.sealedAddress(), unread.length, BUFFER_BYTES) : 0;
+      int count =
+          sealed.hasRemaining()
+              ? socket.recvAddress(buffers.sealedAddress(), unread.length, BUFFER_BYTES)
+              : 0;
       more = unread.length + count == BUFFER_BYTES;
       unseal(sealed.position(0).limit(unread.length + Math.max(0, count)), buffers.plain());
       unread = rest(sealed);

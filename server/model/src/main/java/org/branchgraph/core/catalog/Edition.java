@@ -1,11 +1,11 @@
 package org.branchgraph.core.catalog;
 
-import java.util.EnumMap;
-import java.util.Map;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.MessageLite;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.branchgraph.core.runtime.Invariants;

@@ -1,10 +1,10 @@
 package org.branchgraph.core.graph;
 
-import org.branchgraph.core.store.Scratch;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import org.branchgraph.core.store.Scratch;
 
 /**
  * Walks the records of a page. They are packed into one array, so that a read passes from cache to

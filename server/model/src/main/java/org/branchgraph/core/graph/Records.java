@@ -113,7 +113,9 @@ public final class Records {
   }
 
   public static ByteString linkValue(List<Prop> props) {
-    return props.isEmpty() ? ByteString.EMPTY : LinkProps.newBuilder().addAllProps(tidy(props)).build().toByteString();
+    return props.isEmpty()
+        ? ByteString.EMPTY
+        : LinkProps.newBuilder().addAllProps(tidy(props)).build().toByteString();
   }
 
   /** The props in a link's value, with their lists {@linkplain PackedLists packed}. */

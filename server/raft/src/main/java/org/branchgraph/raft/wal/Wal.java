@@ -1,6 +1,5 @@
 package org.branchgraph.raft.wal;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.Closeable;
 import java.io.IOError;
 import java.io.IOException;
@@ -10,8 +9,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;

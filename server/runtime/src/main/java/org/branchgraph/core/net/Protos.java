@@ -40,7 +40,8 @@ public final class Protos {
 
   /** The message's byte fields are views of the array, which must not change. */
   public static <M> M parseShared(Parser<M> parser, byte[] bytes, int offset) {
-    return parseShared(parser, UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset));
+    return parseShared(
+        parser, UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset));
   }
 
   public static <M> M parseShared(Parser<M> parser, ByteString bytes) {

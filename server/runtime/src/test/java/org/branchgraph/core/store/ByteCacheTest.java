@@ -1,13 +1,13 @@
 package org.branchgraph.core.store;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;

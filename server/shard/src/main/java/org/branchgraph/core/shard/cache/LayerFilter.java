@@ -1,6 +1,5 @@
 package org.branchgraph.core.shard.cache;
 
-import org.branchgraph.core.store.CachedWords;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.store.ByteCache;
+import org.branchgraph.core.store.CachedWords;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;

@@ -1,19 +1,16 @@
 package org.branchgraph.core.shard.state;
 
-import org.branchgraph.core.store.Scratch;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.shard.Commit;
-import org.branchgraph.core.shard.JournalRecord;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.core.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -24,7 +24,6 @@ import org.branchgraph.core.shard.Commit;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.Horizon;
-import org.branchgraph.core.shard.JournalRecord;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
