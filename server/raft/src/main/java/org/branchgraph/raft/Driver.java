@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -139,7 +140,7 @@ final class Driver {
   }
 
   private void turn() {
-    List<GroupMember> due = List.copyOf(awake);
+    List<GroupMember> due = awake.isEmpty() ? List.of() : new ArrayList<>(awake);
     awake.clear();
     boolean storeKeepsUp = !host.store().isBehind();
     for (GroupMember member : due) {

@@ -40,8 +40,8 @@ final class Fragments {
     return UnsafeByteOperations.unsafeWrap(fragment.array());
   }
 
-  /** Returns the proposal that this entry completes, if it does. */
-  byte @Nullable [] add(LogEntry entry) {
+  /** Returns the proposal that this entry completes, if it does. Most need no copy. */
+  @Nullable ByteString add(LogEntry entry) {
     if (entry.getTerm() != term) {
       term = entry.getTerm();
       unfinished = null;
@@ -51,11 +51,15 @@ final class Fragments {
     }
     ByteBuffer in = entry.getData().asReadOnlyByteBuffer();
     int total = in.getInt();
+    int filled = unfinished == null ? 0 : unfinished.position();
+    Invariants.check(filled == in.getInt(), "fragments without gaps");
+    if (in.remaining() == total) {
+      return entry.getData().substring(HEADER_BYTES);
+    }
     ByteBuffer whole = unfinished == null ? ByteBuffer.allocate(total) : unfinished;
-    Invariants.check(whole.position() == in.getInt(), "fragments without gaps");
     whole.put(in);
     unfinished = whole.hasRemaining() ? whole : null;
-    return whole.hasRemaining() ? null : whole.array();
+    return whole.hasRemaining() ? null : UnsafeByteOperations.unsafeWrap(whole.array());
   }
 
   boolean isMidway() {

@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import com.google.protobuf.ByteString;
 import com.google.common.annotations.VisibleForTesting;
 import java.io.Closeable;
 import java.io.IOError;
@@ -223,8 +224,8 @@ public final class RaftReplication implements Replication, Closeable {
     }
     Fragments fragments = new Fragments();
     for (long index = machine.appliedIndex() + 1; index <= entries.lastIndex(); index++) {
-      if (fragments.add(entries.entry(index)) instanceof byte[] proposal) {
-        reader.accept(proposal);
+      if (fragments.add(entries.entry(index)) instanceof ByteString proposal) {
+        reader.accept(proposal.toByteArray());
       }
     }
   }

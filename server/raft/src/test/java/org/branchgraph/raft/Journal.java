@@ -1,5 +1,6 @@
 package org.branchgraph.raft;
 
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -81,7 +82,8 @@ final class Journal implements StateMachine {
   }
 
   @Override
-  public void apply(long index, byte[] entry) {
+  public void apply(long index, ByteString bytes) {
+    byte[] entry = bytes.toByteArray();
     assertThat(restoring).isFalse();
     assertThat(index).isGreaterThan(applied);
     if (term != 0) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.catalog;
 
+import com.google.protobuf.ByteString;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
@@ -153,7 +154,7 @@ public final class CatalogMachine implements StateMachine {
   }
 
   @Override
-  public void apply(long index, byte[] entry) {
+  public void apply(long index, ByteString entry) {
     // An entry takes several writes. If a crash replays it, the verdicts keep it from acting twice.
     Protos.parse(CatalogEntry.parser(), entry).getAmendmentsList().forEach(this::judge);
     progress = progress.toBuilder().setAppliedIndex(index).build();

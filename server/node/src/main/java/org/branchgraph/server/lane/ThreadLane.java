@@ -1,5 +1,6 @@
 package org.branchgraph.server.lane;
 
+import java.lang.management.ThreadMXBean;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ThreadLane implements Lane {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLane.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** However many tasks wait, the sockets and timers get their turn after this long. */
   private static final long TURN_NANOS = 1_000_000;
@@ -147,7 +149,7 @@ final class ThreadLane implements Lane {
 
   @Override
   public long computedNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.branchgraph.core.log;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.store.KeyRange;
@@ -21,7 +22,7 @@ public interface StateMachine {
   }
 
   /** Applies a committed entry. Indexes rise, with gaps. */
-  void apply(long index, byte[] entry);
+  void apply(long index, ByteString entry);
 
   /** This member leads, and has applied every entry of earlier terms. */
   void lead(long term);

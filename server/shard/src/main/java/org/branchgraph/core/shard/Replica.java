@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard;
 
+import com.google.protobuf.ByteString;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
@@ -361,13 +362,13 @@ public final class Replica implements StateMachine {
   }
 
   @Override
-  public void apply(long index, byte[] bytes) {
+  public void apply(long index, ByteString bytes) {
     Leader leading = leader;
     if (leading == null) {
       lane.pace().noteFollowed();
     }
     Entry entry =
-        leading == null ? Protos.parseShared(Entry.parser(), bytes, 0) : leading.proposer.oldest();
+        leading == null ? Protos.parseShared(Entry.parser(), bytes) : leading.proposer.oldest();
     if (Journal.isAhead(entry)) {
       leads.note(entry.getClosed(), entry.getAhead());
     }

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.log;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.StateMachine;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 record WatchedMachine(StateMachine machine, GroupHistory history) implements StateMachine {
 
   @Override
-  public void apply(long index, byte[] entry) {
-    history.applies(machine.appliedIndex(), index, entry);
+  public void apply(long index, ByteString entry) {
+    history.applies(machine.appliedIndex(), index, entry.toByteArray());
     machine.apply(index, entry);
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.log;
 
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -116,7 +117,8 @@ final class Chain implements StateMachine {
   }
 
   @Override
-  public void apply(long index, byte[] entry) {
+  public void apply(long index, ByteString bytes) {
+    byte[] entry = bytes.toByteArray();
     assertThat(restoring).isFalse();
     assertThat(index).isGreaterThan(appliedIndex());
     if (term != 0) {
