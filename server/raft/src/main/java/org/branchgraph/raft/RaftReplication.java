@@ -1,7 +1,7 @@
 package org.branchgraph.raft;
 
-import com.google.protobuf.ByteString;
 import com.google.common.annotations.VisibleForTesting;
+import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOError;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package org.branchgraph.core.catalog;
 
-import com.google.protobuf.ByteString;
 import static org.branchgraph.core.runtime.Done.DONE;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLY;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

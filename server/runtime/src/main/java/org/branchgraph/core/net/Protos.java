@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
 import org.branchgraph.core.runtime.Failure;
 
@@ -38,12 +37,7 @@ public final class Protos {
     return parse(parser, bytes, 0);
   }
 
-  /** The message's byte fields are views of the array, which must not change. */
-  public static <M> M parseShared(Parser<M> parser, byte[] bytes, int offset) {
-    return parseShared(
-        parser, UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset));
-  }
-
+  /** The message's byte fields are views of the bytes. */
   public static <M> M parseShared(Parser<M> parser, ByteString bytes) {
     CodedInputStream input = bytes.newCodedInput();
     input.enableAliasing(true);

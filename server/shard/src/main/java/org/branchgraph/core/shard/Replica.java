@@ -1,12 +1,12 @@
 package org.branchgraph.core.shard;
 
-import com.google.protobuf.ByteString;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,6 +2,7 @@ package org.branchgraph.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import org.branchgraph.core.net.Protos;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ class DeepEntryTest {
     request.addOperationsBuilder().addConditionsBuilder().setUnknownFields(nested);
     byte[] logged = entry.build().toByteArray();
 
-    assertThat(Protos.parseShared(Entry.parser(), logged, 0)).isEqualTo(entry.build());
+    assertThat(Protos.parseShared(Entry.parser(), ByteString.copyFrom(logged)))
+        .isEqualTo(entry.build());
     assertThat(Protos.parse(Entry.parser(), logged)).isEqualTo(entry.build());
   }
 }

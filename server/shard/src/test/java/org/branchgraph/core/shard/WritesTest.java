@@ -29,7 +29,7 @@ class WritesTest {
     for (int seed = 0; seed < 200; seed++) {
       List<Version> versions = versions(new Random(seed));
       Commit commit = Writes.commitOf(request(versions), STAMP, List.of());
-      commit = Protos.parseShared(Commit.parser(), commit.toByteArray(), 0);
+      commit = Protos.parseShared(Commit.parser(), commit.toByteString());
 
       PageCursor record = PageCursor.of(commit.getRecords());
       for (Version version : versions) {
