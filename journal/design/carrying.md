@@ -93,7 +93,7 @@ The shares below are from the profiles on four cores.
 | Partner: log and network | 12% |
 | Partner: reading back, and look-ups in the parent | 8% |
 | Partner: checking and hashing | 9% |
-| Source: an object for each record in `Delta` and `Cutter`, with the collector | 29% |
+| Source: an object for each record in `ViewDiff` and `Cutter`, with the collector | 29% |
 | Source: look-ups in the parent for content, removals and the sample | 14% |
 | Source: the compiler | 16% |
 | Source: reading content; encoding and compression | 6%; 7% |

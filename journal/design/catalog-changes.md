@@ -21,7 +21,7 @@ copy would have broken the one that the user had been given. Nothing could be re
 
 The first three were rejected on paper, for what they guarantee.
 
-The rule has three parts, all in `ClientChange` and `Receipts`:
+The rule has three parts, all in `ClientChange` and `ChangeReceipts`:
 
 1. The first verdict under an id is stored in the same update as the change. A refusal is a verdict, and resolving stores one, as it does for a commit.
 2. A change conflicts if the row that it names is newer than its ticket. A client that is still in the call takes a new ticket; an abandoned copy cannot.

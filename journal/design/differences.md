@@ -6,7 +6,7 @@ Diff, digest, check, merge and sync all ask what differs between two views, and 
 
 ## What was built
 
-`Delta` reads only the layers, and the stretch of the common ancestor, that one view has and the other
+`ViewDiff` reads only the layers, and the stretch of the common ancestor, that one view has and the other
 lacks. A whole scan is the difference from the empty view, so digest and check have no second code path.
 
 The shards' journal was meant to be the whole change index. It was not enough: it names entities and not

@@ -5,7 +5,7 @@ It was built, measured and taken out again. It is in commit `ccf43141`, and its 
 ## The problem
 
 Nearly all of the night's requests are a few blind edits with their commit, or one entity with its links, sent to the lane that leads the fork.
-Each gets a fiber, and a commit also a `Transaction`, a `Plan` and the router. An earlier prototype that went from a request's bytes straight to the
+Each gets a fiber, and a commit also a `Transaction`, a `WritePlan` and the router. An earlier prototype that went from a request's bytes straight to the
 leader and the row cache had saved 18% of the lanes' and sync threads' time. It left out limits, memory accounts, eras, admission and the generated parser.
 
 ## What was built
@@ -60,7 +60,7 @@ Why the prototype gained so much more was not traced.
 - It took 900 lines, and made a second place for each rule about beginning a transaction. A check of mirrors that was written at the same time already had to be added there too.
 - The simulation charges a lane for each fiber that it starts. A direct request was free there, and `SaturationTest` failed once the last fiber was gone. Whoever tries again must first charge requests themselves.
 
-What stays is the room that was made for it: `Preview`, `CommitLoop` and `Basis` out of `Transaction`, `BlindEdits` and `Subjects` out of `Plan`, and `SnapshotEra` out of `WeakSnapshot`.
+What stays is the room that was made for it: `Preview`, `CommitLoop` and `Basis` out of `Transaction`, `BlindEdits` and `NamedEntities` out of `WritePlan`, and `SnapshotEra` out of `WeakSnapshot`.
 So do `NearAndFarTest`, and a campaign whose users make short transactions at their leaders.
 
 ## What was priced and not built
@@ -71,7 +71,7 @@ Each is an upper bound: the share of all samples that the code takes now.
 | --- | --- | --- |
 | A parser written by hand | 2.5% | 2.0% |
 | Changing rows in place: all of `LayerRows.put`, of which the copying is a small part | 1.7 to 3.1% | 1.4% |
-| A flat request for the leader: all of `Leader.commit` | 2.3 to 3.2% | 2.1% |
+| A flat request for the leader: all of `ShardLeader.commit` | 2.3 to 3.2% | 2.1% |
 | One buffer for an entry's commits: parsing entries on followers | 0.6% | 0.7% |
 | The store's writer and merger, in runs of two minutes | 2 to 7% | 1.1% |
 

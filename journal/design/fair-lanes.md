@@ -25,4 +25,4 @@ In the simulation, `FairnessTest`'s other user makes 22 commits without the shar
 
 **Cost.** The flood's walks fell from 70 a second to 25. That applies whenever another token has been served in the last 200 ms, also if cores are idle. A user who is alone, or has one long request on a lane, never rests.
 
-**Still open.** Large commits hold up others, probably where they are checked, logged and applied, which the gateway does not pace. `Admission` still counts a lane's requests without regard to users.
+**Still open.** Large commits hold up others, probably where they are checked, logged and applied, which the gateway does not pace. `AdmissionControl` still counts a lane's requests without regard to users.

@@ -11,10 +11,10 @@ with a message, a second fiber and a timeout, and a blind edit built all that an
 | Change | What it removes |
 | --- | --- |
 | `Replica.get` answers a client's read from the rows, or says that it cannot | A `ReadRequest` built twice, the choice of a replica, a fiber and a timeout. After a disk read, also a second copy of each row, which had been fetched once only to see that it was there |
-| `Leader.commit` is a step that returns a promise (`Rpc.serveSteps`) | A fiber, the copy of its stack, and a wake-up. A commit gets a fiber only to wait for a lock or the disk, or if it has conditions or over 64 entities |
-| A read at or below the safe stamp skips the lock table | A `Footprint` for nearly every read on a busy leader |
+| `ShardLeader.commit` is a step that returns a promise (`Rpc.serveSteps`) | A fiber, the copy of its stack, and a wake-up. A commit gets a fiber only to wait for a lock or the disk, or if it has conditions or over 64 entities |
+| A read at or below the safe stamp skips the lock table | A `ReadWriteSet` for nearly every read on a busy leader |
 | A commit makes its basis when an edit first reads, and a plan has one table of entities in place of three | A `StrongSnapshot`, its `Leases`, a second `Claim` and several maps |
-| `Footprint` is a sorted array. `Bag` holds the locks and open transactions, and `SteadyMap` what is in flight | Two hash maps and two identity hashes for a commit, and tables that shrank and grew with every batch |
+| `ReadWriteSet` is a sorted array. `Bag` holds the locks and open transactions, and `SteadyMap` what is in flight | Two hash maps and two identity hashes for a commit, and tables that shrank and grew with every batch |
 | `Writes` packs a commit's records once | A `Version` for each record in the request, in the entry and on each follower |
 | `ReplyDraft` and `ReplyBatch` write themselves to gRPC's buffer | Three messages and a set of unknown fields for a reply |
 | `EmptyFlushes` | A pass through TLS after every read of a client's socket: 4 of 436 parts of a leader's profile in the night |

@@ -33,7 +33,7 @@ Since the C++ was not of our version, the store itself was tried:
 | A table deleted, cut short or with a flipped bit; `CURRENT` deleted or cut short; a flipped bit in the manifest | Corruption when it opens, so the node refills |
 | A blob file cut short or with a flipped bit | Corruption when it is read; the same |
 | A blob file or the manifest deleted; `CURRENT` naming no manifest | An I/O error, so the node exits and needs its folder moved away |
-| The manifest cut short | **It opens, in an earlier state.** `Opening` compares that with the index that the log knows to be flushed |
+| The manifest cut short | **It opens, in an earlier state.** `MemberStartup` compares that with the index that the log knows to be flushed |
 | The disk fills in a flush, or in a compaction | That flush, or the next, throws |
 
 ## Mismatches

@@ -45,7 +45,7 @@ The guess from what the sides have merged is gone, with `Ancestry.holdsAllMerged
 | Stays | Why |
 | --- | --- |
 | `Relatives` and `KeptRemains` | They keep the remains of entities that another branch has *live*. A name helps only where some remains are left. |
-| `Absences` | It explains what has no remains at all: sweeps of formats 1 and 2, and bases of a forgotten partner. |
+| `MissingRecords` | It explains what has no remains at all: sweeps of formats 1 and 2, and bases of a forgotten partner. |
 | The comparison with the stamp at which the sides parted | It works record by record, which the name cannot: a merge may carry a prop inside the header that the sweep left as a record of its own. |
 
 Where remains without a name would decide, the merge stops with `deleted or collected`. Preferring the side that has the entity takes it for a new one.

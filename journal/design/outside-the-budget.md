@@ -64,7 +64,7 @@ would have left each frame the smallest page. Asking first with little room, and
 | `TypeIndex.prepare` | Its scan runs on a worker, and the lane only takes in and sorts up to 16,384 positions. But each replica could keep 2 MB, and each new type name queued a scan of the whole layer | A lane's replicas share one bound and two scans (`TypeLists`) |
 | `ChangeIndex.build` | Runs on a worker. For its memory, see the bug | |
 | Reads on the unmetered account | Had no room, so 2 MiB from each shard and records of any size | The same room as any read |
-| `Lookups`, `Delta` | Read up to 16 MiB ahead while paying for one page, and took pages of changes unpaid | Pay for both |
+| `Lookups`, `ViewDiff` | Read up to 16 MiB ahead while paying for one page, and took pages of changes unpaid | Pay for both |
 | `Timers` | A wait that had ended stayed until its timeout, unless it was the next one due | Swept whenever their number has doubled |
 | `Promise.endsBy` | A wait that timed out left its listener on the promise | Removes it |
 

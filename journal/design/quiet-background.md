@@ -13,7 +13,7 @@ made about thirteen versions of the catalog, and each woke every node. Each fork
 | Change | The rule behind it |
 | --- | --- |
 | A mark that reached everything stands for one retention (`AllClear`) | Whatever cuts an entity off also makes it young. Only branches' rows can make garbage sooner, and the trace's stages show whether a fork's deletion can |
-| A busy shard's pruning waits (`Backlog`) | A round walks all records of each changed entity, so hot entities were walked every ten seconds |
+| A busy shard's pruning waits (`PruneDeferral`) | A round walks all records of each changed entity, so hot entities were walked every ten seconds |
 | Routine changes reach the copies in batches (`Bulletin`) | A node that misses a branch asks, and a deleted branch's replicas tell its readers |
 | A refresh proves the lead and logs nothing | All that was acknowledged is applied on the leader |
 | Periodic jobs start on multiples of their periods; duties wait for the lead | A wake-up costs more than the jobs |

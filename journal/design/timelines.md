@@ -28,7 +28,7 @@ The catalog draws a timeline with each era of the clock and each revival (`Timel
 - `sent_until`, the parent's last plan. It decides whether a snapshot is lost. It comes from the catalog alone, so it is there at once and is exact.
 - `parted_at`, the last commit that any shard had inherited. It decides whether a base is safe: one from another history serves only if it has no commit above that (`merge/RivalHistories`).
 
-Each stop of a run, and each ancestor that a run only lists, names the first timeline that vouches for it. Receivers keep the tree of all timelines that they have heard of (`History`), and a cluster's present history is the one that sent last.
+Each stop of a run, and each ancestor that a run only lists, names the first timeline that vouches for it. Receivers keep the tree of all timelines that they have heard of (`TimelineTree`), and a cluster's present history is the one that sent last.
 The check of a base does not rest on that choice. It compares the base with the snapshot by which each side holds it, so it also works where two partners' tokens have told different things.
 
 ## Wrong guesses

@@ -59,7 +59,7 @@ catches the joiner up first, and removes the leaving member only just before the
 The first version of that stopped a shard in 1 of 80 seeds of the campaign with the new faults. One voter was lost, the leaving one was down for two seconds, and the leader,
 which had not stepped down yet, removed it. That left itself and the lost one. Now any change needs a fresh answer from a majority of its voters.
 
-A counter of answers in `Progress` made `SearchTest` run out of memory, since it made the states endless. The read rounds serve instead.
+A counter of answers in `FollowerProgress` made `SearchTest` run out of memory, since it made the states endless. The read rounds serve instead.
 
 ## What it costs
 
@@ -75,7 +75,7 @@ The effect on speed was not measured. `synced` stays, since it turns a rotted la
 stepped down, although the other two could have gone on. It now does after seven ticks.
 
 `RaftLog.await` was suspected of reporting a change as done from a later leader's entry. By reading it could not: a deposed leader's commit index stands still, and
-the wait before a change returns at once. But it did read the shared log after its term had ended, perhaps below a new base. It now rests on the term's own `Leader` alone.
+the wait before a change returns at once. But it did read the shared log after its term had ended, perhaps below a new base. It now rests on the term's own `RaftLeader` alone.
 
 A seed of the campaign halted a learner of the catalog. It had heard a count that a voter's disk then forgot, and the voter, which waits only for witnesses, had
 leapt over that count and told it so. Nothing was lost, since every voter had testified. Such a start now leaves no gap.

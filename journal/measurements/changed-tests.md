@@ -131,7 +131,7 @@ the test of right answers keeps the poor caches.
 | Test | Change | Why |
 | --- | --- | --- |
 | `RocksStoreTest`: a lane reads no file while the disk is in use | The table is dropped from the page cache first, and the test is skipped where the file system does not let it go | A lane now reads what the page cache has, where it used to read only RocksDB's block cache |
-| `RocksStoreTest`: a small range waits for room, and the guard aborts a compaction | Use the meta column in place of the graph's | Both are about RocksDB's compactions. `RecordsTest` demands the same of merges: none without room, and success later |
+| `RocksStoreTest`: a small range waits for room, and the guard aborts a compaction | Use the meta column in place of the graph's | Both are about RocksDB's compactions. `TieredRecordsTest` demands the same of merges: none without room, and success later |
 | `RocksStoreTest`: a damaged file | Picks the table of records | There is now a second file |
 | `OverlayTest` | Deleted with its class | No read drains the buffer any more, so there is no limit of steps to test |
 
@@ -176,7 +176,7 @@ It ran nothing. The first forms of those three are not in the history, so they a
 | `RevivalOfShardsTest`: nodes that were only cut off get 5 s before a client writes | **Weakened, and steps around a known loss** | Without the wait, 7 of 10 seeds [lost acknowledged commits](../design/revival.md), made after the network had healed. It takes `--accept-loss` against the command's warning, and `operations.md` states it. But P1's table in `guarantees.md` does not name commits after a revival, and nothing bounds the window at 5 s. The test shows only that the cluster converges. |
 | `RocksStoreTest`: a damaged file | Narrower | It now damages a table of records, as `ScrubberTest` does. RocksDB's tables still hold the meta column and the keys of content, and no test demands that a scan of a damaged one fails. Both kinds should be tried. |
 | `RocksStoreTest`: a lane waits for no file | Narrower | The assertions stay, but only for records, and it is skipped where the page cache keeps the table or `dd` fails. It is the only test that demands a `CacheMiss` of the real store. |
-| `RocksStoreTest`: the two cases of room | As strict for RocksDB | `RecordsTest` refuses a merge without room and demands it later. It does not take the room away in the middle of one, as the guard's case does. |
+| `RocksStoreTest`: the two cases of room | As strict for RocksDB | `TieredRecordsTest` refuses a merge without room and demands it later. It does not take the room away in the middle of one, as the guard's case does. |
 | `CostTest`: links counted by dry runs | Slightly narrower | The counts are as exact, and so are the entities left. A round has one real pass in place of three. `passWithoutAMarkMissesNothing` covers the new shortcut, which can only remove less. |
 | The `pass` probe | Sound, but another load | Every timed pass marks. A dry run marks up to three times and does not prune, so the commits' p99 beside passes is not comparable with earlier figures. |
 | `LongEntityTest` | As strict | The same bounds on three seeds. With caches smaller than the entity, only the answers are checked, and no promise asks for more. |
@@ -184,7 +184,7 @@ It ran nothing. The first forms of those three are not in the history, so they a
 | `RestTest`: lag under 1,500 ms, for 600 | As strict as P4 | A shard that is awake closes a stamp once a second, so 600 ms cannot always hold. Reads must still be under 200 ms old, and a follower that is cut off under 1 s behind. |
 | `OperatorTest`: the lost node | Enough | It demands that node's name with an absence that still lasts. It would not notice a live node that is listed beside it. |
 | `ScrubTest` | As strict | The same patience and assertions. The problem that came first was never identified. |
-| `OverlayTest` | Rightly gone | Its class is gone. `RecordsTest` compares reads beside drains with a model. |
+| `OverlayTest` | Rightly gone | Its class is gone. `TieredRecordsTest` compares reads beside drains with a model. |
 | `PackingTest`, `OverduePreparesTest`, the Python tutorial | Stricter | The old scenes stay. The size that had failed is back, adds are recovered too, and a node dies under the tutorial's pool. |
 
 The other changed files only gain tests.

@@ -27,7 +27,7 @@ These failed too. No answer is wrong in any of them.
 Both were traced later, on other seeds.
 
 - **`RestTest`**, 8 of seeds 1 to 500. In the five that were traced the first pre-vote is refused, and in the two traced further the other follower had missed a tick as it woke. The default `Lane.onMultipleOf`
-  rounds a negative clock towards zero, so its timer fires up to 1 ms early. Only the simulation has such clocks, and real lanes do not use that method. With `Math.floorDiv` there and in `Driver.tickBetween`,
+  rounds a negative clock towards zero, so its timer fires up to 1 ms early. Only the simulation has such clocks, and real lanes do not use that method. With `Math.floorDiv` there and in `LaneDriver.tickBetween`,
   seeds 1 to 150 pass, of which five failed before. That is applied now, and `SimLaneTest` checks it. Seeds 1 to 1,000 pass, and so do 24 from 1067000. A split vote stays possible, as in any Raft, and costs a second try.
 - **`StewardTest`**, 1 of 112 seeds from 1068000 (1068083). The other nodes' lanes were all over half busy, so none had room for half of the shard, and the steward rightly split nothing. The test assumed such room.
   It now keeps its clients off one node, and reads the leaders from one `status`. 200 seeds from 1068000 pass.

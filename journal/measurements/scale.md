@@ -153,7 +153,7 @@ rows only if at most 16 records are newer, so a busy entity's reads became scans
 ### Overdue prepares
 
 I took the scans for the whole cause, having read only the first run's profiles. Then a build without any fault
-collapsed just after two splits and two moves, and its profile was different: 80 to 90% in `Leader.refuse`. Each
+collapsed just after two splits and two moves, and its profile was different: 80 to 90% in `ShardLeader.refuse`. Each
 shard of the branch held 10,000 to 15,000 undecided prepares, the oldest for 150 s. The later profiles of 95233ca
 showed the same, also after the load had ended, as on 300 nodes. So that run's cause was probably this one.
 

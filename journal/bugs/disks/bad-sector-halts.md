@@ -20,4 +20,4 @@ The import's scratch arrays were sparse mapped files, so a full temporary folder
 
 **Cost.** A volume that fails reads for a moment now causes a repair. Nothing is erased by that until peers have replaced it.
 
-**Tests.** `RecordsTest.aFaultUnderTheMappingIsDamage`, `DamageTest`. The runs with the preloaded library are not in the suite.
+**Tests.** `TieredRecordsTest.aFaultUnderTheMappingIsDamage`, `DamageTest`. The runs with the preloaded library are not in the suite.

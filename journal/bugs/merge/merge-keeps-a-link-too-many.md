@@ -8,7 +8,7 @@
 
 **Cause.** Links store their [origins](../../design/link-origins.md), but the merge still reasoned about whole links at one source. A route had moved only if its link was gone, and a link stayed if both sides had it.
 
-**Fix.** The unit is a `Claim`: one origin on one link. `Reroutes` finds the claims in dispute, the preferred side decides those, the others merge three ways, and a link lasts while it has a claim.
+**Fix.** The unit is a `LinkClaim`: one origin on one link. `Reroutes` finds the claims in dispute, the preferred side decides those, the others merge three ways, and a link lasts while it has a claim.
 So the loser's new link also stays if another table lists it. A removal gives up the base's claims alone. It used to be a `link` conflict if the other side had added a table, and the random test showed in 38 of 150 seeds that neither side's value is right then.
 If the last claims go and the sides differ on the props, that is a `link` conflict, as a removal against a change always is.
 

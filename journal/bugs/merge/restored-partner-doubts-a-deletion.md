@@ -5,7 +5,7 @@
 **How it showed.** A scenario made an entity and later deleted it. One study on the partner had merged the entity, and another only the state after its deletion. Both clusters had been restored on the way.
 Merging the second study into the first reported `deleted or collected`, where the same history without restores reports nothing.
 
-**Cause.** The base rests on a second copy of `main`, at a stamp that the study's own copy does not keep. `Absences` trusts a mirror to have kept all remains, but a mirror that had been deleted or replaced was restored as an ordinary branch.
+**Cause.** The base rests on a second copy of `main`, at a stamp that the study's own copy does not keep. `MissingRecords` trusts a mirror to have kept all remains, but a mirror that had been deleted or replaced was restored as an ordinary branch.
 The study has no record of the entity, so it may as well have been collected there and pruned.
 
 Seeds 5240253 and 5240373 of `withAPartner` had the same cause. In both, the study stood on such a restored mirror, and a user's deletion came out as `deleted or collected`.

@@ -4,7 +4,7 @@
 A whole export of 2,000 entities and 20 unchanged forks grew from 4,001 records to 84,021, and so did the next. No data was wrong.
 
 **Cause.** It came with the fix that [keeps lost commits out of a fork's mirror](sync-after-cold-copy.md). A survivor that restarted without a majority names too old a kept stamp, there 0.
-So `LostCommits` covers all that was sent since, for good, and `Planner.doubtIfLost` gives every fork of that time no base.
+So `LostCommits` covers all that was sent since, for good, and `RunPlanner.doubtIfLost` gives every fork of that time no base.
 
 There were two reasons. For 4 s after its start a replica hides its closed stamp from weak readers, and `revive` asked in the same way. And the oldest kept stamp of any shard counted for all branches,
 though a resting shard that restarts knows only a stamp of up to a minute ago.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a failed condition waited for proof that the replica still leads.
 
-**Fix.** Every refusal that speaks of the graph waits for the next log entry (`Leader.proven`).
+**Fix.** Every refusal that speaks of the graph waits for the next log entry (`ShardLeader.proven`).
 
 **Cost.** Such a refusal takes as long as a commit.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A commit on several shards takes the highest of its prepares' stamps, and is acknowledged before the shards hear that. A blind write passed an undecided prepare of the same record, and got a lower stamp.
 
-**Fix.** A write that meets an applied, undecided prepare of the same record (`Footprint.overwrites`) is sent back. Its gateway has the branch's shards close a stamp, as for a fork, and sends it again above that. That rests on no clock. Records are compared by a hash of their keys, so links to one hub still pass each other.
+**Fix.** A write that meets an applied, undecided prepare of the same record (`ReadWriteSet.overwrites`) is sent back. Its gateway has the branch's shards close a stamp, as for a fork, and sends it again above that. That rests on no clock. Records are compared by a hash of their keys, so links to one hub still pass each other.
 
 The first fix had the write wait for the decision. A tester showed that prepares then wait for each other and abort: of 3,000 commits to the same eight props, 867 failed.
 

@@ -8,7 +8,7 @@ A question about an hour-old commit on a busy shard would meet this with no faul
 
 Reading `resolve` showed a second cause. An empty shard was dropped two hours after its last split, by the clock, although `resolve` is promised for the retention. Questions then went to a shard that was gone, for ever.
 
-**Fix.** A leader answers a repeated question with the work of the first, and keeps a slow answer for ten minutes (`Fates`). That is safe because it cannot be told from a delayed reply.
+**Fix.** A leader answers a repeated question with the work of the first, and keeps a slow answer for ten minutes (`OutcomeLookups`). That is safe because it cannot be told from a delayed reply.
 Long searches are batched apart from short ones. An empty parent stays for as long as its journal would, and after that the answer is that the commit is too old.
 
 **Cost.** Up to 16,384 kept answers for each leader. Empty shards stay for the retention.

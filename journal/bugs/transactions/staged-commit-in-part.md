@@ -6,7 +6,7 @@
 
 **Cause.** Whether a commit closes a stage was decided before a wait, by whether it was the layer's first to try. A second attempt was not, and so passed as an ordinary commit, without the check that its stage was open.
 
-**Fix.** Every commit that names a stage is checked for it, in the step that stamps it. The other checks of `Leader` were read for the same mistake: all are in `obstacle`, which runs again after each wait. From that step on only the erasing of its layer can end the stage.
+**Fix.** Every commit that names a stage is checked for it, in the step that stamps it. The other checks of `ShardLeader` were read for the same mistake: all are in `obstacle`, which runs again after each wait. From that step on only the erasing of its layer can end the stage.
 
 **Cost.** None.
 

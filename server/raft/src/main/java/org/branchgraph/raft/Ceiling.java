@@ -19,13 +19,13 @@ final class Ceiling {
   /** Enough for a sync, and for the heartbeat that reports it. */
   private static final long LEAD_MIN = 600 * Stamps.MILLISECOND;
 
-  private final Ledger ledger;
+  private final GroupLedger ledger;
   private final Wal wal;
   private final Background syncs;
   private long durable;
   private long position;
 
-  Ceiling(Ledger ledger, Wal wal, Background syncs) {
+  Ceiling(GroupLedger ledger, Wal wal, Background syncs) {
     this.ledger = ledger;
     this.wal = wal;
     this.syncs = syncs;

@@ -65,12 +65,12 @@ public final class Checkpoints {
   /** One segment is scrubbed in this time. */
   private static final long SCRUB_NANOS = 10_000_000_000L;
 
-  private final Host host;
+  private final MemberHost host;
   private final Wal wal;
   private final Policy policy;
-  private final Ledger own;
+  private final GroupLedger own;
   private final Collection<EntryLog> logs;
-  private final Collection<Driver> drivers;
+  private final Collection<LaneDriver> drivers;
   private final Lane lane;
 
   /** The head segment at the start of the latest rounds, newest first. */
@@ -88,11 +88,11 @@ public final class Checkpoints {
   private boolean sparse;
 
   Checkpoints(
-      Host host,
+      MemberHost host,
       Policy policy,
-      Ledger own,
+      GroupLedger own,
       Collection<EntryLog> logs,
-      Collection<Driver> drivers,
+      Collection<LaneDriver> drivers,
       Lane lane) {
     this.host = host;
     this.policy = policy;
@@ -156,8 +156,8 @@ public final class Checkpoints {
     recordsAtRound = wal.appendedRecords();
     nanosAtRound = lane.nanos();
     uploading.clear();
-    Map<Driver, List<Runnable>> chosen = new LinkedHashMap<>();
-    for (Driver driver : drivers) {
+    Map<LaneDriver, List<Runnable>> chosen = new LinkedHashMap<>();
+    for (LaneDriver driver : drivers) {
       chosen.put(driver, lane.on(driver.lane(), () -> choose(driver)).await());
     }
     host.workers().start(lane, host.store()::flush).await();
@@ -165,7 +165,7 @@ public final class Checkpoints {
     host.workers().start(lane, this::release).await();
   }
 
-  private List<Runnable> choose(Driver driver) {
+  private List<Runnable> choose(LaneDriver driver) {
     return driver.members().stream().map(member -> member.checkpoint(isSpared(member))).toList();
   }
 

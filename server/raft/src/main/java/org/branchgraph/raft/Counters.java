@@ -8,12 +8,12 @@ import org.branchgraph.raft.consensus.Signal;
 import org.branchgraph.raft.format.Envelope;
 
 /**
- * Puts the {@link Ledger}'s counters on a member's messages, and checks those that arrive. So a
- * disk that has forgotten writes is found out and replaced. Elections do not rely on that: see
- * {@link Vouching}.
+ * Puts the {@link GroupLedger}'s counters on a member's messages, and checks those that arrive. So
+ * a disk that has forgotten writes is found out and replaced. Elections do not rely on that: see
+ * {@link MemberRejoin}.
  */
 final class Counters {
-  private static final int ABSENCE_TICKS = 3 * Driver.TICKS_PER_SECOND;
+  private static final int ABSENCE_TICKS = 3 * LaneDriver.TICKS_PER_SECOND;
   private static final Signal SIGNAL = Signal.getDefaultInstance();
 
   /** When a member was last heard, and what it had then heard from this one. */
@@ -24,15 +24,15 @@ final class Counters {
 
   private final Member self;
   private final EntryLog entries;
-  private final Ledger ledger;
+  private final GroupLedger ledger;
   private final Alarm alarm;
-  private final Driver driver;
+  private final LaneDriver driver;
   private final Map<Member, Contact> contacts = new HashMap<>();
   private long ticks;
   private long toldCounter;
   private long toldTick;
 
-  Counters(Member self, EntryLog entries, Alarm alarm, Driver driver) {
+  Counters(Member self, EntryLog entries, Alarm alarm, LaneDriver driver) {
     this.self = self;
     this.entries = entries;
     this.alarm = alarm;

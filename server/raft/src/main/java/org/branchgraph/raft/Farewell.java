@@ -19,14 +19,14 @@ final class Farewell {
   private static final long REPEAT_MILLIS = 200;
 
   private final GroupMember member;
-  private final Ledger ledger;
+  private final GroupLedger ledger;
   private final Set<Member> silent = new LinkedHashSet<>();
   private final Promise<List<Member>> over = new Promise<>();
 
   /** It has lately led or followed, so its log has not parted from the group's. */
   private final boolean inStep;
 
-  Farewell(GroupMember member, Ledger ledger, boolean inStep) {
+  Farewell(GroupMember member, GroupLedger ledger, boolean inStep) {
     this.inStep = inStep;
     this.member = member;
     this.ledger = ledger;

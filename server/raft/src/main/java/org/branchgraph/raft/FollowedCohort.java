@@ -62,7 +62,7 @@ final class FollowedCohort implements Cohort {
   public void release(GroupMember member) {
     members.remove(member);
     refused.add(member.group());
-    for (int ticks = Driver.ticksSince(lane, heardNanos); ticks > 0; ticks--) {
+    for (int ticks = LaneDriver.ticksSince(lane, heardNanos); ticks > 0; ticks--) {
       member.raft().tick(false);
     }
   }

@@ -7,7 +7,7 @@ import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.raft.consensus.Leader;
+import org.branchgraph.raft.consensus.RaftLeader;
 import org.branchgraph.raft.format.Beat;
 import org.branchgraph.raft.format.Envelope;
 import org.branchgraph.raft.format.Support;
@@ -87,7 +87,7 @@ final class LedCohort implements Cohort {
   public void release(GroupMember member) {
     members.remove(member);
     version++;
-    Leader leader = member.raft().leading();
+    RaftLeader leader = member.raft().leading();
     if (leader != null) {
       leader.noteSilence(peer -> silentTicks(peer.getNode()));
     }
@@ -163,6 +163,6 @@ final class LedCohort implements Cohort {
 
   private int silentTicks(String node) {
     Follower follower = followers.get(node);
-    return follower == null ? 0 : Driver.ticksSince(lane, follower.heardNanos);
+    return follower == null ? 0 : LaneDriver.ticksSince(lane, follower.heardNanos);
   }
 }

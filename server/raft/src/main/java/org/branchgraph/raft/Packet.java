@@ -10,8 +10,8 @@ import java.util.List;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.raft.consensus.Append;
 import org.branchgraph.raft.consensus.AppendReply;
-import org.branchgraph.raft.consensus.Heartbeat;
 import org.branchgraph.raft.consensus.HeartbeatReply;
+import org.branchgraph.raft.consensus.LeaderHeartbeat;
 import org.branchgraph.raft.consensus.LogEntry;
 import org.branchgraph.raft.consensus.Message;
 import org.branchgraph.raft.format.Envelope;
@@ -163,7 +163,8 @@ public final class Packet {
       case APPEND -> message.setAppend(getAppend());
       case ACKNOWLEDGEMENT -> message.setAppendReply(AppendReply.newBuilder().setIndex(getLong()));
       case HEARTBEAT ->
-          message.setHeartbeat(Heartbeat.newBuilder().setCommit(getLong()).setRound(getLong()));
+          message.setHeartbeat(
+              LeaderHeartbeat.newBuilder().setCommit(getLong()).setRound(getLong()));
       case HEARTBEAT_REPLY ->
           message.setHeartbeatReply(HeartbeatReply.newBuilder().setRound(getLong()));
       default -> throw unknown(kind);

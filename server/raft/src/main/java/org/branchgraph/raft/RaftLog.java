@@ -16,8 +16,8 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.raft.consensus.Leader;
 import org.branchgraph.raft.consensus.Raft;
+import org.branchgraph.raft.consensus.RaftLeader;
 import org.jspecify.annotations.Nullable;
 
 /** A member as its state machine sees it. */
@@ -25,7 +25,7 @@ public final class RaftLog implements ReplicatedLog {
   private static final long HANDOVER_MILLIS = 2000;
 
   /** A new member first waits for witnesses, and says nothing meanwhile. */
-  private static final int JOINER_SILENCE_TICKS = 4 * Driver.TICKS_PER_SECOND;
+  private static final int JOINER_SILENCE_TICKS = 4 * LaneDriver.TICKS_PER_SECOND;
 
   private final GroupMember member;
   private final Lane lane;
@@ -133,7 +133,7 @@ public final class RaftLog implements ReplicatedLog {
   public Promise<Done> addInPlaceOf(Member added, Member leaving) {
     return change(
         proposals -> {
-          Leader leader = proposals.leader();
+          RaftLeader leader = proposals.leader();
           if (leader.voters().contains(added)) {
             return;
           }
@@ -233,7 +233,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void catchUp(Proposals proposals, Member learner) {
-    Leader leader = proposals.leader();
+    RaftLeader leader = proposals.leader();
     await(
         proposals,
         () ->
@@ -247,7 +247,7 @@ public final class RaftLog implements ReplicatedLog {
 
   /** Waits until most of the members have answered anew, or so many have long been silent. */
   private boolean answers(Proposals proposals, List<Member> members) {
-    Leader leader = proposals.leader();
+    RaftLeader leader = proposals.leader();
     long round = leader.requestRound();
     Predicate<Member> answered = each -> leader.hasAnswered(each, round);
     Predicate<Member> mayAnswer =
@@ -307,12 +307,12 @@ public final class RaftLog implements ReplicatedLog {
   /**
    * Waits for as long as the term lasts. Changes are rare, so it polls. The condition can come true
    * as the term ends, as when a leader removes itself. So it, and whatever is decided afterwards,
-   * must rest on the term's {@link Leader} and not on the log, which a later leader writes to.
+   * must rest on the term's {@link RaftLeader} and not on the log, which a later leader writes to.
    */
   private void await(Proposals proposals, BooleanSupplier condition) {
     for (long pause = 1;
         !condition.getAsBoolean();
-        pause = Math.min(2 * pause, Driver.TICK_MILLIS)) {
+        pause = Math.min(2 * pause, LaneDriver.TICK_MILLIS)) {
       if (!proposals.equals(member.proposals())) {
         throw notLeading();
       }

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftReplication implements Replication, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftReplication.class);
-  private static final long CHORES_MILLIS = 2 * Driver.TICK_MILLIS;
+  private static final long CHORES_MILLIS = 2 * LaneDriver.TICK_MILLIS;
   private static final long SEAL_MILLIS = 1000;
 
   /** What the node must act on. At most one call comes, on any thread, and must not wait there. */
@@ -47,11 +47,11 @@ public final class RaftReplication implements Replication, Closeable {
 
   private final Map<Integer, EntryLog> logs = new ConcurrentSkipListMap<>();
   private final Map<Integer, GroupMember> members = new ConcurrentHashMap<>();
-  private final List<Driver> drivers = new CopyOnWriteArrayList<>();
+  private final List<LaneDriver> drivers = new CopyOnWriteArrayList<>();
   private final Wires wires;
   private final Checkpoints.Policy policy;
   private final LongSupplier wallMillis;
-  private final Host host;
+  private final MemberHost host;
 
   /**
    * Recovers the log in the folder, and finishes any snapshot that was being loaded.
@@ -95,13 +95,13 @@ public final class RaftReplication implements Replication, Closeable {
     Wal wal =
         new Wal(
             platform.folder(), platform.segmentBytes(), 2 * policy.segments(), platform.salts());
-    EntryLog own = new EntryLog(new Ledger(Ceiling.GROUP, wal, wallMillis), wal);
+    EntryLog own = new EntryLog(new GroupLedger(Ceiling.GROUP, wal, wallMillis), wal);
     logs.put(Ceiling.GROUP, own);
     host =
-        new Host(
+        new MemberHost(
             platform.folder(),
             wal,
-            new Doubts(),
+            new SuspectMembers(),
             new Ceiling(own.ledger(), wal, platform.syncs()),
             store,
             platform.syncs(),
@@ -115,7 +115,7 @@ public final class RaftReplication implements Replication, Closeable {
       wal.close();
       throw e;
     }
-    Inbox inbox = new Inbox(members, drivers, wires.pulse(), alarm);
+    PeerInbox inbox = new PeerInbox(members, drivers, wires.pulse(), alarm);
     List.of(wires.log(), wires.pulse(), wires.bulk()).forEach(wire -> wire.listen(inbox));
   }
 
@@ -124,7 +124,7 @@ public final class RaftReplication implements Replication, Closeable {
     requireFirstSegment();
     for (EntryLog log : logs.values()) {
       log.finishReplay();
-      new Spool(host, log.ledger()).recover();
+      new SnapshotSpool(host, log.ledger()).recover();
     }
     if (host.wal().seal().isBroken()) {
       LOG.info(
@@ -136,7 +136,7 @@ public final class RaftReplication implements Replication, Closeable {
 
   /** The batches' numbers show a gap anywhere but at the start. */
   private void requireFirstSegment() throws DamagedLogException {
-    Ledger own = log(Ceiling.GROUP).ledger();
+    GroupLedger own = log(Ceiling.GROUP).ledger();
     int needed = own.state().getFirstSegment();
     int oldest = host.wal().tailSegment();
     if (needed == 0) {
@@ -184,12 +184,12 @@ public final class RaftReplication implements Replication, Closeable {
   public RaftLog open(int group, Member self, Lane lane, StateMachine machine) {
     Invariants.check(!members.containsKey(group), "one member of a group on a node");
     EntryLog entries = log(group);
-    Opening opening =
+    MemberStartup opening =
         host.alarm().silenced()
-            ? Opening.BARRED
-            : Opening.of(entries, self, machine, host.store(), host.alarm());
+            ? MemberStartup.BARRED
+            : MemberStartup.of(entries, self, machine, host.store(), host.alarm());
     GroupMember member = new GroupMember(self, entries, machine, host, driverOf(lane));
-    if (opening == Opening.BARRED) {
+    if (opening == MemberStartup.BARRED) {
       member.stop();
       return new RaftLog(member, () -> {});
     }
@@ -250,7 +250,7 @@ public final class RaftReplication implements Replication, Closeable {
 
   EntryLog log(int group) {
     return logs.computeIfAbsent(
-        group, unused -> new EntryLog(new Ledger(group, host.wal(), wallMillis), host.wal()));
+        group, unused -> new EntryLog(new GroupLedger(group, host.wal(), wallMillis), host.wal()));
   }
 
   private void erase(int group, Lane lane) {
@@ -263,13 +263,13 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   /** The first lane to have a member also looks after the log. */
-  private synchronized Driver driverOf(Lane lane) {
-    for (Driver driver : drivers) {
+  private synchronized LaneDriver driverOf(Lane lane) {
+    for (LaneDriver driver : drivers) {
       if (driver.lane().equals(lane)) {
         return driver;
       }
     }
-    Driver driver = new Driver(lane, host, wires);
+    LaneDriver driver = new LaneDriver(lane, host, wires);
     drivers.add(driver);
     if (drivers.size() == 1) {
       startChores(lane);

@@ -3,8 +3,8 @@ package org.branchgraph.raft;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.log.Member;
-import org.branchgraph.raft.consensus.Leader;
 import org.branchgraph.raft.consensus.Raft;
+import org.branchgraph.raft.consensus.RaftLeader;
 
 /**
  * Gets its state back for a member that gave it up as damaged. Its log is whole, so it votes and
@@ -12,7 +12,7 @@ import org.branchgraph.raft.consensus.Raft;
  * from any member, so it asks them in turn.
  */
 final class Refill {
-  private static final int TICKS_PER_TRY = Driver.TICKS_PER_SECOND / 2;
+  private static final int TICKS_PER_TRY = LaneDriver.TICKS_PER_SECOND / 2;
 
   private final Member self;
   private final Raft raft;
@@ -27,7 +27,7 @@ final class Refill {
 
   void tick() {
     Member source = download.source();
-    Leader leader = raft.leading();
+    RaftLeader leader = raft.leading();
     if (source != null && leader != null) {
       leader.handOver(source);
     }

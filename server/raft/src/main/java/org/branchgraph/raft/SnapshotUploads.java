@@ -16,11 +16,11 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.Cursor;
 import org.branchgraph.core.store.KeyRange;
-import org.branchgraph.raft.consensus.Leader;
 import org.branchgraph.raft.consensus.Raft;
-import org.branchgraph.raft.format.Chunk;
+import org.branchgraph.raft.consensus.RaftLeader;
 import org.branchgraph.raft.format.Envelope;
 import org.branchgraph.raft.format.Fetch;
+import org.branchgraph.raft.format.SnapshotChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class SnapshotUploads {
   /**
    * One that nobody asks for is given up after so long, and a receiver that needs no entries too.
    */
-  private static final int IDLE_TICKS_MAX = 60 * Driver.TICKS_PER_SECOND;
+  private static final int IDLE_TICKS_MAX = 60 * LaneDriver.TICKS_PER_SECOND;
 
   private record Scan(Column column, Cursor cursor) {}
 
@@ -46,7 +46,7 @@ final class SnapshotUploads {
     Promise<Done> reading = Promise.of(Done.DONE);
 
     /** The next chunk is read while the receiver stores the last. */
-    @Nullable Promise<Chunk.Builder> ahead;
+    @Nullable Promise<SnapshotChunk.Builder> ahead;
 
     Upload(long transfer) {
       this.transfer = transfer;
@@ -62,7 +62,7 @@ final class SnapshotUploads {
   }
 
   private final Lane lane;
-  private final Host host;
+  private final MemberHost host;
   private final StateMachine machine;
   private final BiConsumer<Member, Envelope.Builder> post;
   private final Map<Member, Upload> uploads = new LinkedHashMap<>();
@@ -71,7 +71,7 @@ final class SnapshotUploads {
   private final Map<Member, Integer> receivers = new LinkedHashMap<>();
 
   SnapshotUploads(
-      Lane lane, Host host, StateMachine machine, BiConsumer<Member, Envelope.Builder> post) {
+      Lane lane, MemberHost host, StateMachine machine, BiConsumer<Member, Envelope.Builder> post) {
     this.lane = lane;
     this.host = host;
     this.machine = machine;
@@ -86,8 +86,8 @@ final class SnapshotUploads {
   /**
    * @param start a first chunk that says where in the log the machine is; null if it has no state
    */
-  void serve(Member receiver, Fetch fetch, @Nullable Chunk start) {
-    Consumer<Chunk.Builder> answer =
+  void serve(Member receiver, Fetch fetch, @Nullable SnapshotChunk start) {
+    Consumer<SnapshotChunk.Builder> answer =
         chunk -> post.accept(receiver, Envelope.newBuilder().setChunk(chunk.setAnswers(fetch)));
     receivers.put(receiver, 0);
     Upload upload = uploads.get(receiver);
@@ -101,7 +101,7 @@ final class SnapshotUploads {
     } else if (upload == null
         || upload.transfer != fetch.getTransfer()
         || upload.nextNumber != fetch.getNumber()) {
-      answer.accept(Chunk.newBuilder().setRefused(true));
+      answer.accept(SnapshotChunk.newBuilder().setRefused(true));
     } else {
       upload.nextNumber++;
       upload.idleTicks = 0;
@@ -109,19 +109,19 @@ final class SnapshotUploads {
     }
   }
 
-  private Chunk.Builder takeChunk(Upload upload) {
-    Chunk.Builder chunk = (upload.ahead == null ? readNext(upload) : upload.ahead).await();
+  private SnapshotChunk.Builder takeChunk(Upload upload) {
+    SnapshotChunk.Builder chunk = (upload.ahead == null ? readNext(upload) : upload.ahead).await();
     upload.ahead = chunk.getLast() ? null : readNext(upload);
     host.transfers().pace(lane, chunk.build().getSerializedSize());
     return chunk;
   }
 
-  private Promise<Chunk.Builder> readNext(Upload upload) {
+  private Promise<SnapshotChunk.Builder> readNext(Upload upload) {
     return host.workers().submit(lane, () -> read(upload.scans));
   }
 
   /** A receiver asks for nothing while it loads, but it answers the leader's heartbeats. */
-  void tick(@Nullable Leader leader) {
+  void tick(@Nullable RaftLeader leader) {
     receivers.replaceAll((member, ticks) -> isCatchingUp(member, leader) ? 0 : ticks + 1);
     receivers.values().removeIf(ticks -> ticks > IDLE_TICKS_MAX);
     uploads
@@ -136,7 +136,7 @@ final class SnapshotUploads {
             });
   }
 
-  private static boolean isCatchingUp(Member member, @Nullable Leader leader) {
+  private static boolean isCatchingUp(Member member, @Nullable RaftLeader leader) {
     return leader != null
         && leader.lags(member)
         && leader.silentTicks(member) < Raft.ELECTION_TICKS;
@@ -148,7 +148,7 @@ final class SnapshotUploads {
   }
 
   /** Only the lane writes to these ranges, so cursors opened in one of its turns agree. */
-  private Chunk.Builder begin(Member receiver, long transfer) {
+  private SnapshotChunk.Builder begin(Member receiver, long transfer) {
     Upload upload = new Upload(transfer);
     Upload former = uploads.put(receiver, upload);
     if (former != null) {
@@ -157,13 +157,13 @@ final class SnapshotUploads {
     List<KeyRange> ranges = machine.ranges();
     ranges.forEach(
         range -> upload.scans.add(new Scan(range.column(), host.store().scanOnce(range))));
-    return Chunk.newBuilder()
-        .addAllRanges(Ranges.encode(ranges))
+    return SnapshotChunk.newBuilder()
+        .addAllRanges(SnapshotRanges.encode(ranges))
         .setAppliedIndex(machine.appliedIndex());
   }
 
-  private static Chunk.Builder read(Queue<Scan> scans) {
-    Chunk.Builder chunk = Chunk.newBuilder();
+  private static SnapshotChunk.Builder read(Queue<Scan> scans) {
+    SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder();
     Scan scan = scans.peek();
     if (scan != null) {
       Cursor cursor = scan.cursor();

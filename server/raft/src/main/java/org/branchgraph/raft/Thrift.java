@@ -2,13 +2,13 @@ package org.branchgraph.raft;
 
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.runtime.Lane;
-import org.branchgraph.raft.consensus.Leader;
+import org.branchgraph.raft.consensus.RaftLeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a leader be {@linkplain Leader#setThrifty thrifty} while its entries commit and its rounds
- * are confirmed promptly. One that is late may have a slow member to thank, so for a while all
- * followers get everything at once, and any majority will do.
+ * Lets a leader be {@linkplain RaftLeader#setThrifty thrifty} while its entries commit and its
+ * rounds are confirmed promptly. One that is late may have a slow member to thank, so for a while
+ * all followers get everything at once, and any majority will do.
  */
 final class Thrift {
   private static final long PROMPT_MILLIS_MIN = 10;
@@ -22,7 +22,7 @@ final class Thrift {
   /** Time alone would let a quiet group try again, and wait in vain, with every entry. */
   private static final int PROMPT_STREAK = 4;
 
-  private final Leader leader;
+  private final RaftLeader leader;
   private final Lane lane;
   private final Lateness lateness;
   private final BooleanSupplier leads;
@@ -37,7 +37,7 @@ final class Thrift {
   private int streak = PROMPT_STREAK;
   private long pausedUntilNanos;
 
-  Thrift(Leader leader, Lane lane, Lateness lateness, BooleanSupplier leads, Runnable wake) {
+  Thrift(RaftLeader leader, Lane lane, Lateness lateness, BooleanSupplier leads, Runnable wake) {
     this.lateness = lateness;
     this.leads = leads;
     this.leader = leader;

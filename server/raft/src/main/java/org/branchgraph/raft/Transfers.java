@@ -84,8 +84,8 @@ final class Transfers {
       return false;
     }
     for (Holder other : List.copyOf(Maps.filterKeys(holders, each -> each != group).values())) {
-      if (Ranges.overlap(
-          lane.on(other.lane(), () -> Ranges.heldBy(other.machine())).await(), ranges)) {
+      if (SnapshotRanges.overlap(
+          lane.on(other.lane(), () -> SnapshotRanges.heldBy(other.machine())).await(), ranges)) {
         return false;
       }
     }
@@ -93,7 +93,8 @@ final class Transfers {
   }
 
   private synchronized boolean tryClaim(int group, List<KeyRange> ranges) {
-    boolean free = claims.values().stream().noneMatch(claimed -> Ranges.overlap(claimed, ranges));
+    boolean free =
+        claims.values().stream().noneMatch(claimed -> SnapshotRanges.overlap(claimed, ranges));
     if (free) {
       claims.put(group, ranges);
     }

@@ -75,12 +75,12 @@ abstract class ClusterFixture {
   }
 
   /** Starts the node as the founder that it was. */
-  Journal start(TestNode node) throws IOException {
+  RecordingMachine start(TestNode node) throws IOException {
     node.start();
     return node.open(GROUP, node.member(1), founders);
   }
 
-  static Journal journal(TestNode node) {
+  static RecordingMachine journal(TestNode node) {
     return node.journals.get(GROUP);
   }
 
@@ -124,7 +124,7 @@ abstract class ClusterFixture {
   }
 
   private boolean commit(TestNode leader, List<byte[]> batch) {
-    Journal journal = journal(leader);
+    RecordingMachine journal = journal(leader);
     long term = journal.term;
     long target = journal.count + batch.size();
     batch.forEach(journal::propose);

@@ -33,7 +33,7 @@ class ComebackTest extends ClusterFixture {
     assertConverges(nodes);
     assertConverges(nodes);
     nodes.forEach(TestNode::stop);
-    Journal alone = start(nodes.getLast());
+    RecordingMachine alone = start(nodes.getLast());
     await("the replay", () -> alone.count >= known.size());
     assertThat(alone.contents()).containsSubsequence(known);
     assertThat(alone.term).isZero();
@@ -55,7 +55,7 @@ class ComebackTest extends ClusterFixture {
     restored.stop();
     restored.restore(backup);
 
-    Journal old = start(restored);
+    RecordingMachine old = start(restored);
     start(unaware);
     await("the alarm", () -> restored.outdated != null);
     assertThat(restored.outdated).contains("has seen write");
@@ -96,7 +96,7 @@ class ComebackTest extends ClusterFixture {
     wiped.stop();
     wiped.wipe();
     wiped.start();
-    Journal empty = wiped.open(GROUP, wiped.member(1), List.of());
+    RecordingMachine empty = wiped.open(GROUP, wiped.member(1), List.of());
     await("the alarm", () -> wiped.outdated != null);
     assertThat(empty.applied).isZero();
   }
@@ -137,7 +137,7 @@ class ComebackTest extends ClusterFixture {
     List<Path> older = node.logFiles(".wal");
     try (Wal wal = new Wal(node.logFolder)) {
       // As after a checkpoint, a later segment has all but the entries.
-      EntryLog own = new EntryLog(new Ledger(Ceiling.GROUP, wal, () -> 0), wal);
+      EntryLog own = new EntryLog(new GroupLedger(Ceiling.GROUP, wal, () -> 0), wal);
       wal.recover(
           (position, record) -> {
             if (record.getInt() == Ceiling.GROUP) {

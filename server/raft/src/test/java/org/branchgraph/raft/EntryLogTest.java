@@ -85,7 +85,8 @@ class EntryLogTest {
         log -> {
           List.of(1, 1, 1).forEach(term -> log.append(entry(term)));
           ByteBuffer header = ByteBuffer.allocate(17).putLong(4).putLong(1).put((byte) 3).flip();
-          log.ledger().append(Ledger.ENTRY, header, ByteBuffer.wrap(joint.build().toByteArray()));
+          log.ledger()
+              .append(GroupLedger.ENTRY, header, ByteBuffer.wrap(joint.build().toByteArray()));
           log.ledger()
               .update(
                   state -> state.getSnapshotBuilder().setIndex(2).setTerm(1).addVoters("x:1:1"));
@@ -119,10 +120,10 @@ class EntryLogTest {
     live(
         log -> {
           log.saveVote(5, VOTERS.getFirst());
-          Journal child = new Journal(1, new MemoryStore(), VOTERS);
+          RecordingMachine child = new RecordingMachine(1, new MemoryStore(), VOTERS);
           child.found();
-          assertThat(Opening.of(log, VOTERS.getFirst(), child, null, null))
-              .isEqualTo(Opening.FOUNDED);
+          assertThat(MemberStartup.of(log, VOTERS.getFirst(), child, null, null))
+              .isEqualTo(MemberStartup.FOUNDED);
         });
     live(
         log -> {
@@ -191,7 +192,7 @@ class EntryLogTest {
 
   private void live(Consumer<EntryLog> life) throws IOException {
     try (Wal wal = new Wal(folder)) {
-      EntryLog log = new EntryLog(new Ledger(1, wal, () -> 0), wal);
+      EntryLog log = new EntryLog(new GroupLedger(1, wal, () -> 0), wal);
       wal.recover((position, record) -> log.replay(position, record.position(Integer.BYTES)));
       log.finishReplay();
       life.accept(log);

@@ -154,7 +154,7 @@ class ReplicationTest extends ClusterFixture {
     change(log -> log.add(added.member(1)));
     TestNode removed = leader();
     change(log -> log.remove(removed.member(1)));
-    Journal gone = removed.journals.remove(GROUP);
+    RecordingMachine gone = removed.journals.remove(GROUP);
     removed.lane.call(() -> gone.log.destroy().await());
     List<TestNode> kept = nodes.stream().filter(node -> node != removed).toList();
     assertConverges(kept);
@@ -178,7 +178,7 @@ class ReplicationTest extends ClusterFixture {
     TestNode node = nodes.getFirst();
     node.lane.call(() -> journal(node).log.destroy().await());
     node.stop();
-    Journal again = start(node);
+    RecordingMachine again = start(node);
     assertThat(node.lane.call(again.log::members)).isEmpty();
     assertThat(node.outdated).isNull();
   }

@@ -22,7 +22,7 @@ class SnapshotTest extends ClusterFixture {
   void aMemberLeftBehindGetsASnapshotUnderLoad() throws IOException {
     found(3, TestNode.EAGER);
     TestNode behind = leaveBehind();
-    Journal journal = start(behind);
+    RecordingMachine journal = start(behind);
     await("a snapshot", () -> keepWriting() && journal.restores > 0);
     assertConverges(nodes);
     behind.stop();
@@ -48,7 +48,7 @@ class SnapshotTest extends ClusterFixture {
     start(nodes.get(2));
     for (int beat = 0; beat < 8; beat++) {
       write(1, 100);
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2 * Driver.TICK_MILLIS));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2 * LaneDriver.TICK_MILLIS));
     }
     assertThat(leader.failure).isNull();
 
@@ -65,7 +65,7 @@ class SnapshotTest extends ClusterFixture {
     batch.put(Column.GRAPH, splitOff, new byte[1]);
     behind.store.write(batch);
     behind.start();
-    Journal journal = new Journal(GROUP, behind.store, founders);
+    RecordingMachine journal = new RecordingMachine(GROUP, behind.store, founders);
     journal.rows = KeyRange.ofPositions(Column.GRAPH, (long) GROUP << 32, (GROUP + 2L) << 32);
     behind.open(GROUP, behind.member(1), journal);
     assertConverges(nodes);
@@ -92,7 +92,7 @@ class SnapshotTest extends ClusterFixture {
     behind.stop();
     behind.restore(crash.join());
 
-    Journal journal = start(behind);
+    RecordingMachine journal = start(behind);
     assertThat(journal.contents()).containsSubsequence(acknowledged);
     assertConverges(nodes);
   }
@@ -110,7 +110,7 @@ class SnapshotTest extends ClusterFixture {
     // With fewer, the library would count the joiner as caught up from the start.
     write(3000, 8);
     TestNode joiner = newNode(Checkpoints.Policy.DEFAULT);
-    Journal first = start(joiner);
+    RecordingMachine first = start(joiner);
     joiner.store.afterWrite = joiner::silence;
     TestNode leader = leader();
     leader.lane.call(() -> journal(leader).log.add(joiner.member(1)));
@@ -128,12 +128,13 @@ class SnapshotTest extends ClusterFixture {
     write(10, 100);
     TestNode added = newNode(Checkpoints.Policy.DEFAULT);
     added.start();
-    Journal parent = new Journal(GROUP - 1, added.store, List.of(added.member(1)));
+    RecordingMachine parent =
+        new RecordingMachine(GROUP - 1, added.store, List.of(added.member(1)));
     KeyRange narrow = parent.rows;
     parent.rows = KeyRange.ofPositions(Column.GRAPH, 0, Long.MAX_VALUE);
     parent.found();
     added.open(GROUP - 1, added.member(1), parent);
-    Journal child = added.open(GROUP, added.member(1), List.of());
+    RecordingMachine child = added.open(GROUP, added.member(1), List.of());
     TestNode leader = leader();
     var adding = leader.lane.call(() -> journal(leader).log.add(added.member(1)));
     assertThatThrownBy(() -> leader.lane.call(() -> adding.await(leader.lane.deadline(1500), "it")))
@@ -149,7 +150,7 @@ class SnapshotTest extends ClusterFixture {
   void aGroupThatCannotDropItsEntriesHoldsNoOldSegment() throws IOException {
     found(1, TestNode.EAGER);
     TestNode node = nodes.getFirst();
-    Journal idle = node.open(GROUP + 1, node.member(1), founders);
+    RecordingMachine idle = node.open(GROUP + 1, node.member(1), founders);
     await("a proposal", () -> node.lane.call(() -> idle.propose(new byte[] {42})));
     await("a commit", () -> idle.count == 1);
     node.stop();
@@ -160,7 +161,7 @@ class SnapshotTest extends ClusterFixture {
 
     node.stop();
     start(node);
-    Journal reopened = node.open(GROUP + 1, node.member(1), founders);
+    RecordingMachine reopened = node.open(GROUP + 1, node.member(1), founders);
     await("the idle group's entry", () -> reopened.count == 1);
     assertConverges(nodes);
   }

@@ -42,7 +42,7 @@ final class TestNode implements RaftReplication.Alarms {
   final String address;
   final Path logFolder;
   final Path tally;
-  final Map<Integer, Journal> journals = new ConcurrentHashMap<>();
+  final Map<Integer, RecordingMachine> journals = new ConcurrentHashMap<>();
   private final Certificates certificates;
   private final Queue<Throwable> errors;
   MemoryStore store = new MemoryStore();
@@ -110,15 +110,15 @@ final class TestNode implements RaftReplication.Alarms {
   }
 
   /** Founds the group if it is among the founders and the store has nothing of it. */
-  Journal open(int group, Member self, List<Member> founders) {
-    Journal journal = new Journal(group, store, founders);
+  RecordingMachine open(int group, Member self, List<Member> founders) {
+    RecordingMachine journal = new RecordingMachine(group, store, founders);
     if (journal.applied == 0 && founders.contains(self)) {
       journal.found();
     }
     return open(group, self, journal);
   }
 
-  Journal open(int group, Member self, Journal journal) {
+  RecordingMachine open(int group, Member self, RecordingMachine journal) {
     lane.call(() -> journal.log = replication.open(group, self, lane, journal));
     replication.noteAllOpen();
     journals.put(group, journal);

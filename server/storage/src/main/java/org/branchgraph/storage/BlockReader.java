@@ -6,7 +6,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one block of a {@link Table} at a time. While they come in order it reads ahead.
+ * Decodes one block of a {@link SortedTable} at a time. While they come in order it reads ahead.
  *
  * <p>A large value ends its block, and only those who ask for it have drawn memory for it. So of a
  * large block it holds just the head, which has all the keys.
@@ -21,7 +21,7 @@ final class BlockReader {
 
   private static final byte[] NONE = {};
 
-  private final Table table;
+  private final SortedTable table;
   private final boolean mayWait;
   private byte[] window = NONE;
   private long windowAt;
@@ -37,7 +37,7 @@ final class BlockReader {
   /** Below zero for a deletion. The value ends where the next entry starts. */
   private int valueBytes;
 
-  BlockReader(Table table, boolean mayWait) {
+  BlockReader(SortedTable table, boolean mayWait) {
     this.table = table;
     this.mayWait = mayWait;
   }
@@ -57,7 +57,7 @@ final class BlockReader {
   private void load(int wanted, boolean whole) {
     long place = table.place(wanted, mayWait);
     long offset = place >>> Integer.SIZE;
-    int length = (int) (place & ~Table.PACKED);
+    int length = (int) (place & ~SortedTable.PACKED);
     boolean headOnly = !whole && length > LARGE_BYTES;
     if (headOnly) {
       verifyInPieces(offset, length);
@@ -69,26 +69,29 @@ final class BlockReader {
       windowAt = offset;
     }
     at = (int) (offset - windowAt);
-    end = at + length - Table.CRC_BYTES;
-    if (!headOnly && intAt(window, end) != Table.crc(window, at, end, offset)) {
+    end = at + length - SortedTable.CRC_BYTES;
+    if (!headOnly && intAt(window, end) != SortedTable.crc(window, at, end, offset)) {
       throw table.damage(offset);
     }
     entries = window;
-    if ((place & Table.PACKED) != 0) {
+    if ((place & SortedTable.PACKED) != 0) {
       int packed = Math.min(end, window.length) - at;
-      end = Packer.unpackedLength(window, at);
-      entries = Packer.unpack(window, at, packed, whole || end <= LARGE_BYTES ? end : HEAD_BYTES);
+      end = BlockCompressor.unpackedLength(window, at);
+      entries =
+          BlockCompressor.unpack(
+              window, at, packed, whole || end <= LARGE_BYTES ? end : HEAD_BYTES);
       at = 0;
     }
   }
 
   private void verifyInPieces(long offset, int length) {
     CRC32C crc = new CRC32C();
-    long crcAt = offset + length - Table.CRC_BYTES;
+    long crcAt = offset + length - SortedTable.CRC_BYTES;
     for (long from = offset; from < crcAt; from += PIECE_BYTES) {
       crc.update(table.read(from, (int) Math.min(PIECE_BYTES, crcAt - from), 0, mayWait));
     }
-    if (intAt(table.read(crcAt, Table.CRC_BYTES, 0, mayWait), 0) != Table.crc(crc, offset)) {
+    if (intAt(table.read(crcAt, SortedTable.CRC_BYTES, 0, mayWait), 0)
+        != SortedTable.crc(crc, offset)) {
       throw table.damage(offset);
     }
   }

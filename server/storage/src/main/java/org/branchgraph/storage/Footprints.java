@@ -30,7 +30,7 @@ final class Footprints {
   }
 
   private static long inTable(List<Batch.Put> rows) throws IOException {
-    try (TableWriter writer = TableWriter.toNowhere()) {
+    try (SortedTableWriter writer = SortedTableWriter.toNowhere()) {
       for (Batch.Put row : rows) {
         writer.add(row.key(), row.value());
       }

@@ -111,7 +111,7 @@ final class Memtable extends Shared {
   }
 
   /** Adds what it has of the range now, as older than what the reading has already. */
-  void read(KeyRange range, Reading reading) {
+  void read(KeyRange range, SourceCursor reading) {
     Extent seen = extent;
     int clearsLeft = seen.clears();
     if (clearsLeft > 0) {
@@ -140,9 +140,9 @@ final class Memtable extends Shared {
     }
   }
 
-  private void add(int[] sorted, KeyRange range, Extent seen, Reading reading) {
+  private void add(int[] sorted, KeyRange range, Extent seen, SourceCursor reading) {
     if (sorted.length > 0) {
-      Source source = new SortedChanges(sorted, range.to(), seen.changes());
+      SortedSource source = new SortedChanges(sorted, range.to(), seen.changes());
       source.seek(range.from());
       if (source.key != null) {
         reading.sources.add(source);
@@ -241,7 +241,7 @@ final class Memtable extends Shared {
   }
 
   /** Of sorted changes, each key's newest below a number. */
-  private final class SortedChanges extends Source {
+  private final class SortedChanges extends SortedSource {
     private final int[] sorted;
     private final byte[] end;
     private final int seen;

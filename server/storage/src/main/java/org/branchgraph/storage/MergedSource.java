@@ -6,11 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Lays sources over each other. It leaves closing them to its maker. */
-final class MergedSource extends Source {
+final class MergedSource extends SortedSource {
   /** Hides the changes in its interval that came before it. */
   record Clear(Interval keys, long sequence) {}
 
-  private final Source[] sources;
+  private final SortedSource[] sources;
   private final List<Clear> clears;
   private int top;
 
@@ -23,8 +23,8 @@ final class MergedSource extends Source {
   /**
    * @param sources newest first, each at its start
    */
-  MergedSource(List<Source> sources, List<Clear> clears) {
-    this.sources = sources.toArray(new Source[0]);
+  MergedSource(List<SortedSource> sources, List<Clear> clears) {
+    this.sources = sources.toArray(new SortedSource[0]);
     this.clears = clears;
     settle();
   }
@@ -46,7 +46,7 @@ final class MergedSource extends Source {
 
   @Override
   void next() {
-    Source source = sources[top];
+    SortedSource source = sources[top];
     source.next();
     if (source.prefix < rival && source.prefix < nextClear) {
       key = source.key;
@@ -60,7 +60,7 @@ final class MergedSource extends Source {
   void seek(byte[] target) {
     boolean forward = key != null && compareUnsigned(key, target) <= 0;
     nextClear = forward ? nextClear : Long.MIN_VALUE;
-    for (Source source : sources) {
+    for (SortedSource source : sources) {
       if (!forward || (source.key != null && compareUnsigned(source.key, target) < 0)) {
         source.seek(target);
       }
@@ -86,7 +86,7 @@ final class MergedSource extends Source {
     prefix = Long.MAX_VALUE;
     rival = Long.MAX_VALUE;
     for (int i = 0; i < sources.length; i++) {
-      Source source = sources[i];
+      SortedSource source = sources[i];
       if (source.key == null) {
         continue;
       }

@@ -15,8 +15,9 @@ import org.rocksdb.WriteBatch;
  * Moves the records of formats 1 and 2 out of RocksDB, a table at a time. Each step adds its table
  * and erases the originals in one batch, so the next start goes on where a crash left off.
  */
-record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, long tableBytes) {
-  private static final byte[] START = Interval.after(Records.LAYOUT_KEY);
+record RecordMigration(
+    RocksDB db, ColumnFamilyHandle family, TieredRecords records, long tableBytes) {
+  private static final byte[] START = Interval.after(TieredRecords.LAYOUT_KEY);
 
   /** Lower than that of any tier to come. */
   private static final long TIER = 0;
@@ -40,8 +41,8 @@ record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, l
   static long bytesNeeded(RocksDB db, ColumnFamilyHandle family, long tableBytes) {
     long moved = 0;
 
-    try (Packer packer = new Packer();
-        Source source = oldRecords(db, family)) {
+    try (BlockCompressor packer = new BlockCompressor();
+        SortedSource source = oldRecords(db, family)) {
       byte[] last = START;
       for (byte[] key; (key = source.key) != null; source.next()) {
         byte[] value = source.value();
@@ -49,7 +50,7 @@ record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, l
             ENTRY_BYTES
                 + key.length
                 - Arrays.mismatch(last, key)
-                + (value.length < TableWriter.PACKED_VALUE_BYTES_MIN
+                + (value.length < SortedTableWriter.PACKED_VALUE_BYTES_MIN
                     ? value.length
                     : packer.pack(value, 0, value.length));
         last = key;
@@ -61,8 +62,8 @@ record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, l
     return Math.max(0, moved - freed) + Math.min(moved, TABLES_AT_ONCE * tableBytes);
   }
 
-  private static Source oldRecords(RocksDB db, ColumnFamilyHandle family) {
-    Source source = new RocksSource(db, family, Interval.ALL.to(), false);
+  private static SortedSource oldRecords(RocksDB db, ColumnFamilyHandle family) {
+    SortedSource source = new RocksSource(db, family, Interval.ALL.to(), false);
     try {
       source.seek(START);
       return source;
@@ -75,7 +76,7 @@ record RecordMigration(RocksDB db, ColumnFamilyHandle family, Records records, l
   /** Returns whether there was anything to move. */
   boolean step() throws IOException, RocksDBException {
     Piece piece;
-    try (Source source = oldRecords(db, family)) {
+    try (SortedSource source = oldRecords(db, family)) {
       piece = records.write(source, List.of(), tableBytes);
     }
     if (piece == null) {

@@ -9,7 +9,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
 /** Part of a column family, as it was when this was made. It is nowhere until its first seek. */
-final class RocksSource extends Source {
+final class RocksSource extends SortedSource {
   private final Slice bound;
   private final ReadOptions options;
   private final RocksIterator iterator;

@@ -31,7 +31,7 @@ import org.rocksdb.WriteBatch;
 
 /**
  * The {@link Store} of a real node. Writes gather in a {@link WriteBuffer}. From there the graph's
- * records go to the tables of {@link Records}, and the other columns to RocksDB.
+ * records go to the tables of {@link TieredRecords}, and the other columns to RocksDB.
  */
 public final class RocksStore implements Store, AutoCloseable {
   private static final int COPY_BATCH_BYTES = 1 << 20;
@@ -42,7 +42,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
   private final WriteBuffer buffer;
   private final WriteRate writeRate = new WriteRate(System::nanoTime);
-  private final Records records;
+  private final TieredRecords records;
   private final TierMerger merger;
   private final DiskActivity disk;
   private final HugePages offHeap;
@@ -62,7 +62,7 @@ public final class RocksStore implements Store, AutoCloseable {
       Tuning tuning,
       RocksDB db,
       List<ColumnFamilyHandle> handles,
-      Records records,
+      TieredRecords records,
       LongSupplier freeBytes,
       DiskActivity disk,
       boolean partlyOpen) {
@@ -150,7 +150,7 @@ public final class RocksStore implements Store, AutoCloseable {
       // from the start, RocksDB would check only a few of its tables when it opens.
       db.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(filesMax).build());
       ColumnFamilyHandle graph = handles.get(Tuning.COLUMNS.indexOf(Column.GRAPH));
-      Records records = new Records(db, handles, graph);
+      TieredRecords records = new TieredRecords(db, handles, graph);
       undo.add(records::close);
       boolean partlyOpen = false;
       try {
@@ -297,7 +297,7 @@ public final class RocksStore implements Store, AutoCloseable {
     try {
       addChanges(memtable, Column.META, batch);
       addChanges(memtable, Column.CONTENT, batch);
-      Reading graph = new Reading();
+      SourceCursor graph = new SourceCursor();
       memtable.read(Interval.ALL.in(Column.GRAPH), graph);
       records.add(
           graph.clears.stream().map(MergedSource.Clear::keys).toList(), graph.merge(), batch);
@@ -315,12 +315,12 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private void addChanges(Memtable memtable, Column column, WriteBatch batch)
       throws RocksDBException {
-    Reading reading = new Reading();
+    SourceCursor reading = new SourceCursor();
     memtable.read(Interval.ALL.in(column), reading);
     for (MergedSource.Clear clear : reading.clears) {
       batch.deleteRange(family(column), clear.keys().from(), clear.keys().to());
     }
-    for (Source change = reading.merge(); change.key != null; change.next()) {
+    for (SortedSource change = reading.merge(); change.key != null; change.next()) {
       if (change.isDeletion()) {
         batch.delete(family(column), change.key);
       } else {

@@ -18,7 +18,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /** Checks the files of an open store, past all of its caches. Damage is an {@link IOError}. */
-record StoreFiles(RocksDB db, Records records) {
+record StoreFiles(RocksDB db, TieredRecords records) {
   // From the format of RocksDB's logs, which its manifest has.
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int RECORD_HEADER_BYTES = 7;
@@ -54,7 +54,7 @@ record StoreFiles(RocksDB db, Records records) {
   }
 
   void verifyTable(String path) {
-    if (Records.isTable(Path.of(path))) {
+    if (TieredRecords.isTable(Path.of(path))) {
       records.verify(Path.of(path));
       return;
     }

@@ -4,15 +4,15 @@ import static java.util.Arrays.compareUnsigned;
 
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Table}'s keys below a bound. It is nowhere until its first seek. */
-final class TableSource extends Source {
-  private final Table table;
+/** A {@link SortedTable}'s keys below a bound. It is nowhere until its first seek. */
+final class TableSource extends SortedSource {
+  private final SortedTable table;
   private final BlockReader reader;
   private final byte[] end;
   private final long lastPrefix;
   private final boolean mayWait;
 
-  TableSource(Table table, byte[] end, boolean mayWait) {
+  TableSource(SortedTable table, byte[] end, boolean mayWait) {
     this.table = table;
     this.end = end;
     this.mayWait = mayWait;

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Tier(long number, List<Piece> pieces) {
   /** The keys of a table that count, and about how many bytes they take. */
-  record Piece(Table table, Interval keys, long bytes) {
-    Piece(Table table, Interval keys) {
+  record Piece(SortedTable table, Interval keys, long bytes) {
+    Piece(SortedTable table, Interval keys) {
       this(table, keys, table.approximateBytes(keys));
     }
   }
@@ -46,7 +46,7 @@ record Tier(long number, List<Piece> pieces) {
     return new Tier(number, left);
   }
 
-  private static void keep(Table table, Interval keys, List<Piece> into) {
+  private static void keep(SortedTable table, Interval keys, List<Piece> into) {
     if (!keys.isEmpty()) {
       into.add(new Piece(table, keys));
     }
@@ -72,8 +72,8 @@ record Tier(long number, List<Piece> pieces) {
   }
 
   /** At the start of the keys. */
-  Source read(Interval keys, boolean mayWait) {
-    Source source = new Walk(this, keys.to(), mayWait);
+  SortedSource read(Interval keys, boolean mayWait) {
+    SortedSource source = new Walk(this, keys.to(), mayWait);
     source.seek(keys.from());
     return source;
   }
@@ -105,12 +105,12 @@ record Tier(long number, List<Piece> pieces) {
     return low;
   }
 
-  private static final class Walk extends Source {
+  private static final class Walk extends SortedSource {
     private final Tier tier;
     private final byte[] end;
     private final boolean mayWait;
     private int piece;
-    private @Nullable Source within;
+    private @Nullable SortedSource within;
 
     Walk(Tier tier, byte[] end, boolean mayWait) {
       this.tier = tier;
@@ -135,7 +135,7 @@ record Tier(long number, List<Piece> pieces) {
 
     @Override
     void next() {
-      Source source = within();
+      SortedSource source = within();
       source.next();
       key = source.key;
       prefix = source.prefix;
@@ -161,7 +161,7 @@ record Tier(long number, List<Piece> pieces) {
       }
     }
 
-    private Source within() {
+    private SortedSource within() {
       return Invariants.present(within, "a source that has found a key");
     }
   }

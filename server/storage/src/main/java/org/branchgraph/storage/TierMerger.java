@@ -41,7 +41,7 @@ final class TierMerger implements AutoCloseable {
   private static final Duration NEW_TIER_DELAY = Duration.ofSeconds(1);
 
   private final Throttle throttle;
-  private final Records records;
+  private final TieredRecords records;
   private final long tableBytes;
   private final LongSupplier freeBytes;
   private final Semaphore due = new Semaphore(0);
@@ -50,7 +50,7 @@ final class TierMerger implements AutoCloseable {
   private volatile boolean isMerging;
 
   TierMerger(
-      Records records,
+      TieredRecords records,
       long tableBytes,
       LongSupplier freeBytes,
       BooleanSupplier givesWay,
@@ -140,7 +140,7 @@ final class TierMerger implements AutoCloseable {
 
   private boolean rewriteDeadTables() throws IOException, RocksDBException {
     for (Tier tier : records.tiers()) {
-      Map<Table, List<Piece>> byTable = new LinkedHashMap<>();
+      Map<SortedTable, List<Piece>> byTable = new LinkedHashMap<>();
       tier.pieces().forEach(p -> byTable.computeIfAbsent(p.table(), _ -> new ArrayList<>()).add(p));
       for (List<Piece> pieces : byTable.values()) {
         long alive = pieces.stream().mapToLong(Piece::bytes).sum();
@@ -188,10 +188,10 @@ final class TierMerger implements AutoCloseable {
   /** Returns the keys that are left. */
   private Interval step(long newest, long oldest, Interval keys)
       throws IOException, RocksDBException {
-    Layout layout = records.holdForMerge();
+    TierLayout layout = records.holdForMerge();
     isMerging = true;
     try (WriteBatch batch = new WriteBatch()) {
-      List<Source> sources = new ArrayList<>();
+      List<SortedSource> sources = new ArrayList<>();
       List<Tier> older = new ArrayList<>();
       for (Tier tier : layout.tiers) {
         if (tier.number() < oldest) {
@@ -200,7 +200,7 @@ final class TierMerger implements AutoCloseable {
           sources.add(tier.read(keys, true));
         }
       }
-      Source merged = new MergedSource(sources, List.of());
+      SortedSource merged = new MergedSource(sources, List.of());
       Piece piece = records.write(merged, older, tableBytes, throttle::restIfDue);
       byte[] reached = merged.key == null ? keys.to() : merged.key;
       records.replace(newest, oldest, keys.endingAt(reached), piece, batch);

@@ -33,7 +33,7 @@ final class Tuning implements AutoCloseable {
 
   /**
    * In the order of their families. RocksDB demands a default family, which serves as META. That of
-   * GRAPH has only the {@link Layout}.
+   * GRAPH has only the {@link TierLayout}.
    */
   static final List<Column> COLUMNS = List.of(Column.META, Column.GRAPH, Column.CONTENT);
 
@@ -100,7 +100,7 @@ final class Tuning implements AutoCloseable {
     return (int) bufferBytes / 2;
   }
 
-  /** The size at which a merge ends a {@link Table}. */
+  /** The size at which a merge ends a {@link SortedTable}. */
   long tableBytes() {
     return tableBytes;
   }

@@ -229,8 +229,8 @@ final class WriteBuffer implements AutoCloseable {
   /**
    * @param stored adds the sources that have the rest of the range
    */
-  Cursor scan(KeyRange range, Consumer<Reading> stored) {
-    Reading reading = new Reading();
+  Cursor scan(KeyRange range, Consumer<SourceCursor> stored) {
+    SourceCursor reading = new SourceCursor();
     try {
       while (!fill(reading, range, stored)) {
         reading.close();
@@ -245,11 +245,11 @@ final class WriteBuffer implements AutoCloseable {
 
   /** The value of the one key in the range. */
   byte @Nullable [] get(KeyRange range, Supplier<byte @Nullable []> stored) {
-    try (Reading reading = new Reading()) {
+    try (SourceCursor reading = new SourceCursor()) {
       while (!fill(reading, range, _ -> {})) {
         reading.close();
       }
-      Source change = reading.merge();
+      SortedSource change = reading.merge();
       if (change.key != null) {
         return change.isDeletion() ? null : change.value();
       }
@@ -259,7 +259,7 @@ final class WriteBuffer implements AutoCloseable {
 
   /** Fails if the storage may have got ahead of the memtables that were to be laid over it. */
   @SuppressWarnings("ReferenceEquality") // Each change makes a new list.
-  private boolean fill(Reading reading, KeyRange range, Consumer<Reading> stored) {
+  private boolean fill(SourceCursor reading, KeyRange range, Consumer<SourceCursor> stored) {
     List<Memtable> seen = memtables;
     for (Memtable memtable : seen) {
       if (!memtable.tryHold()) {

@@ -32,7 +32,7 @@ class OverlappingFlushesTest {
         FlushOptions inBackground = new FlushOptions().setWaitForFlush(false)) {
       ColumnFamilyHandle graph = families.get(Tuning.COLUMNS.indexOf(Column.GRAPH));
       ColumnFamilyHandle meta = families.get(Tuning.COLUMNS.indexOf(Column.META));
-      try (Records records = new Records(db, families, graph)) {
+      try (TieredRecords records = new TieredRecords(db, families, graph)) {
         for (int round = 0; round < 20; round++) {
           // Merges write only the layout, so its family goes through more buffers than the others.
           db.put(graph, unlogged, KEY, KEY);

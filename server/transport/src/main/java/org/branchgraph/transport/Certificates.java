@@ -189,7 +189,7 @@ public final class Certificates {
     trustedSinceNanos = System.nanoTime();
   }
 
-  boolean trusts(Connection connection) {
+  boolean trusts(PeerConnection connection) {
     return connection.bornNanos - trustedSinceNanos >= 0;
   }
 

@@ -28,7 +28,7 @@ final class Dial implements TlsSocket.User {
 
   private final IoEventLoop loop;
   private final Links links;
-  private final Connection connection;
+  private final PeerConnection connection;
   private final Opener opener;
   private @Nullable TlsSocket socket;
   private @Nullable Future<?> timeout;
@@ -42,7 +42,7 @@ final class Dial implements TlsSocket.User {
   private boolean introduced;
   private boolean givenUp;
 
-  Dial(IoEventLoop loop, Links links, Connection connection, Opener opener) {
+  Dial(IoEventLoop loop, Links links, PeerConnection connection, Opener opener) {
     this.loop = loop;
     this.links = links;
     this.connection = connection;

@@ -18,7 +18,7 @@ record Hello(Traffic traffic, int lane, long cluster, long revival, String node)
   /** Reads a TLS record that holds nothing else. */
   static Hello read(ByteBuffer record) throws ProtocolException {
     int length = record.remaining() < Integer.BYTES ? 0 : record.getInt(record.position());
-    byte[] frame = length < record.remaining() ? new FrameReader().next(record) : null;
+    byte[] frame = length < record.remaining() ? new FrameDecoder().next(record) : null;
     if (frame == null || frame.length < Integer.BYTES) {
       throw new ProtocolException("the peer did not introduce itself");
     }

@@ -24,12 +24,12 @@ final class Links {
   private final PeerNetwork network;
   private final Supplier<Hello> hello;
   private final IoEventLoop loop;
-  private final Map<String, Connection> connections = new HashMap<>();
+  private final Map<String, PeerConnection> connections = new HashMap<>();
   private final Set<String> failed = new HashSet<>();
   private final Set<String> overflowing = new HashSet<>();
 
   /** Those that were given frames in this turn, which then share a write. */
-  private final List<Connection> unflushed = new ArrayList<>();
+  private final List<PeerConnection> unflushed = new ArrayList<>();
 
   private final Runnable flush = this::flush;
 
@@ -49,10 +49,10 @@ final class Links {
   }
 
   void send(String node, byte[] frame) {
-    Connection connection = connections.get(node);
+    PeerConnection connection = connections.get(node);
     if (connection == null) {
       connection =
-          new Connection(this, node, transport.newOutbox(), transport.identity().revival());
+          new PeerConnection(this, node, transport.newOutbox(), transport.identity().revival());
       connections.put(node, connection);
       transport.dial(this, connection, failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0);
     }
@@ -89,10 +89,10 @@ final class Links {
    * A peer dials only when it has no connection, so an older one of ours may be dead at its end. It
    * is left open all the same: after slow handshakes, the peer may be sending on it.
    */
-  Connection accept(String node, long revival) {
+  PeerConnection accept(String node, long revival) {
     network.noteReach(node, true);
-    Connection connection = new Connection(this, node, transport.newOutbox(), revival);
-    Connection earlier = connections.get(node);
+    PeerConnection connection = new PeerConnection(this, node, transport.newOutbox(), revival);
+    PeerConnection earlier = connections.get(node);
     if (earlier == null || earlier.ageMillis() > CROSSED_DIALS_MILLIS) {
       connections.put(node, connection);
     }
@@ -100,16 +100,16 @@ final class Links {
   }
 
   /** Returns false if nobody listens yet, or the connection is outdated. */
-  boolean deliver(Connection connection, byte[] frame) {
+  boolean deliver(PeerConnection connection, byte[] frame) {
     return !isOutdated(connection) && network.deliver(connection.node(), frame);
   }
 
-  private boolean isOutdated(Connection connection) {
+  private boolean isOutdated(PeerConnection connection) {
     return network.hasLeft(connection.revival()) || !transport.trusts(connection);
   }
 
   /** The end of one that has been replaced says nothing about the peer. */
-  void closed(Connection connection) {
+  void closed(PeerConnection connection) {
     String node = connection.node();
     if (connections.remove(node, connection)) {
       failed.add(node);

@@ -143,15 +143,15 @@ public final class Transport implements AutoCloseable {
     return Invariants.present(networks.get(traffic), "a network for all traffic");
   }
 
-  boolean trusts(Connection connection) {
+  boolean trusts(PeerConnection connection) {
     return certificates.trusts(connection);
   }
 
-  Outbox newOutbox() {
-    return new Outbox(budget, queuedBytesMax);
+  SendQueue newOutbox() {
+    return new SendQueue(budget, queuedBytesMax);
   }
 
-  void dial(Links links, Connection connection, long pauseMillis) {
+  void dial(Links links, PeerConnection connection, long pauseMillis) {
     // A slow name server must not hold up the other dials.
     Executor later = CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS, lookups);
     CompletableFuture.supplyAsync(

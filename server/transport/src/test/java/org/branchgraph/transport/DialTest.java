@@ -109,7 +109,8 @@ class DialTest {
 
   private void dial(Dial.Opener opener) throws Exception {
     Links links = ((PeerNetwork) transport.network()).links(0);
-    var dial = new Dial(loop, links, new Connection(links, PEER, transport.newOutbox(), 0), opener);
+    var dial =
+        new Dial(loop, links, new PeerConnection(links, PEER, transport.newOutbox(), 0), opener);
     loop.submit(dial::connect).get();
   }
 }

@@ -481,7 +481,7 @@ class TransportTest {
 
   @Test
   void oneFrameLargerThanTheQueueDoesNotCrowdOutTheNext() {
-    Outbox outbox = new Outbox(new HeapBudget(1 << 30), 100);
+    SendQueue outbox = new SendQueue(new HeapBudget(1 << 30), 100);
 
     assertThat(outbox.offer(new byte[1000])).isTrue();
     assertThat(outbox.offer(new byte[200])).isTrue();
@@ -491,18 +491,19 @@ class TransportTest {
   @Test
   void whatWaitsForManySlowPeersStaysWithinTheBudgetAndIsGivenBack() {
     HeapBudget budget = new HeapBudget(64 << 20);
-    List<Outbox> outboxes = Stream.generate(() -> new Outbox(budget, 8 << 20)).limit(20).toList();
+    List<SendQueue> outboxes =
+        Stream.generate(() -> new SendQueue(budget, 8 << 20)).limit(20).toList();
     byte[] frame = new byte[100_000];
     long queued = 0;
     for (int round = 0; round < 200; round++) {
-      for (Outbox outbox : outboxes) {
+      for (SendQueue outbox : outboxes) {
         queued += outbox.offer(frame) ? frame.length : 0;
       }
     }
     assertThat(queued).isBetween(44L << 20, 48L << 20);
 
     outboxes.getFirst().fill(ByteBuffer.allocate(8 << 20));
-    outboxes.stream().skip(1).forEach(Outbox::close);
+    outboxes.stream().skip(1).forEach(SendQueue::close);
     assertThat(budget.heldBytes()).isZero();
   }
 

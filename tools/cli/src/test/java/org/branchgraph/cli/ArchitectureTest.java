@@ -1,10 +1,13 @@
 package org.branchgraph.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -16,6 +19,8 @@ import org.junit.jupiter.api.Test;
 /** The rules that keep the layers apart, and the simulation exact. */
 class ArchitectureTest {
   private static final String CORE = "org.branchgraph.core..";
+  private static final String[] SERVER =
+      modules("core", "raft", "storage", "transport", "console", "server");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -135,6 +140,17 @@ class ArchitectureTest {
                     .dependOnClassesThat()
                     .resideInAPackage(library)
                     .check(CLASSES));
+  }
+
+  /** So that a search, a stack trace or a log line leads to one file. */
+  @Test
+  void noTwoClassesOfTheServerShareAName() {
+    assertThat(
+            CLASSES.that(resideInAnyPackage(SERVER)).stream()
+                .filter(JavaClass::isTopLevelClass)
+                .map(JavaClass::getSimpleName)
+                .filter(name -> !name.equals("package-info")))
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -36,26 +36,26 @@ final class NextRelease {
           """
           tellShards(deadline);
           var field = com.google.protobuf.UnknownFieldSet.newBuilder().mergeVarintField(999, 1);
-          Upkeep novelty = Upkeep.newBuilder().setUnknownFields(field.build()).build();
+          AdminCommand novelty = AdminCommand.newBuilder().setUnknownFields(field.build()).build();
           for (Shard shard : catalog.view().shards()) {
-            router.leaderCall(shard.getId(), ShardCalls.UPKEEP, novelty, deadline);
+            router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, novelty, deadline);
           }
           """),
       patched(
           "shard",
-          "shard/leader/Leader",
+          "shard/leader/ShardLeader",
           "throw UNAVAILABLE.because(\"this node does not know that command\")",
-          "log(upkeep.toBuilder())"),
+          "log(adminCommand.toBuilder())"),
       patched(
           "shard",
           "shard/state/ShardState",
-          "switch (upkeep.getKindCase()) {",
+          "switch (adminCommand.getKindCase()) {",
           """
-          if (upkeep.getUnknownFields().hasField(999) && next.getVersion() >= 2) {
+          if (adminCommand.getUnknownFields().hasField(999) && next.getVersion() >= 2) {
             System.err.println("%s");
             return;
           }
-          switch (upkeep.getKindCase()) {
+          switch (adminCommand.getKindCase()) {
           """
               .formatted(APPLIED))
     };

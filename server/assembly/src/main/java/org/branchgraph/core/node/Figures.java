@@ -9,8 +9,8 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.ReplicaReport;
-import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.collector.PassLog;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
@@ -51,7 +51,8 @@ public record Figures(
 
   private static boolean isShort(ReplicaReport replica, CatalogView catalog) {
     Shard shard = catalog.shard(replica.getGroup());
-    boolean few = shard != null && shard.getMembersCount() < Roster.rules(catalog).getReplicas();
+    boolean few =
+        shard != null && shard.getMembersCount() < NodeRoster.rules(catalog).getReplicas();
     return replica.getTerm() > 0 && (few || replica.getLaggingCount() > 0);
   }
 

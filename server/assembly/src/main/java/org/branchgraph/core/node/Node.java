@@ -15,12 +15,12 @@ import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.RevivalLog;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.NodeSettings;
-import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.cluster.status.MachineTotals;
@@ -127,7 +127,7 @@ public final class Node {
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
     FragmentService.serve(gateway, services.replicas(), images.readerOn(lane), tables);
     Revocations revocations = new Revocations(access);
-    catalog.watch(List.of(Table.TOKENS), revocations::forget);
+    catalog.watch(List.of(CatalogTable.TOKENS), revocations::forget);
     services
         .replicas()
         .checkTokensWith(
@@ -141,7 +141,7 @@ public final class Node {
     }
     if (!lane.equals(control) || host.lanes().size() == 1) {
       Entrance entrance = newEntrance(gateway, api);
-      catalog.watch(List.of(Table.TOKENS), () -> lane.execute(entrance::recheck));
+      catalog.watch(List.of(CatalogTable.TOKENS), () -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }
   }
@@ -235,7 +235,7 @@ public final class Node {
 
   /** Whether no peer could give it all its replicas back. Ask once it has joined. */
   public boolean holdsOnlyCopy() {
-    return Roster.holdsOnlyCopy(catalog.view(), host.network().self());
+    return NodeRoster.holdsOnlyCopy(catalog.view(), host.network().self());
   }
 
   /** The lanes on which clients are served: all but the control lane, unless that is all. */

@@ -16,12 +16,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.cluster.time.ClusterClock;
@@ -176,7 +176,8 @@ final class Admission {
   private boolean isFounder(NodeRow node) {
     if (founders == null) {
       Delta charter = state.charter();
-      Collection<NodeRow> rows = charter == null ? List.of() : Roster.all(Draft.viewOf(charter));
+      Collection<NodeRow> rows =
+          charter == null ? List.of() : NodeRoster.all(Draft.viewOf(charter));
       founders = rows.stream().collect(Collectors.toMap(NodeRow::getAddress, NodeRow::getDisk));
     }
     return founders.getOrDefault(node.getAddress(), 0L) == node.getDisk();
@@ -251,7 +252,7 @@ final class Admission {
    * A disk that has come back need not be known yet, since the catalog may need its vote.
    */
   boolean isKnown() {
-    NodeRow known = catalog.view().get(Table.NODES, self.getAddress());
+    NodeRow known = catalog.view().get(CatalogTable.NODES, self.getAddress());
     return known != null
         && (known.getDisk() == self.getDisk() || !incarnationsHeld().isEmpty())
         && !known.getStopped()
@@ -266,7 +267,7 @@ final class Admission {
   }
 
   boolean isRetired() {
-    NodeRow known = catalog.view().get(Table.NODES, self.getAddress());
+    NodeRow known = catalog.view().get(CatalogTable.NODES, self.getAddress());
     return known != null && new Census(catalog.view(), List.of()).isRetired(known);
   }
 
@@ -287,8 +288,8 @@ final class Admission {
         .change(
             lane.deadline(SIGN_OFF_MILLIS),
             update -> {
-              NodeRow row = Roster.row(update, self.getAddress());
-              Roster.put(update, row.toBuilder().setStopped(row.getRetiring()));
+              NodeRow row = NodeRoster.row(update, self.getAddress());
+              NodeRoster.put(update, row.toBuilder().setStopped(row.getRetiring()));
             });
   }
 
@@ -298,13 +299,14 @@ final class Admission {
     CatalogView view = access.refresh(deadline);
     ClusterVersion.SPOKEN.requireReached(ClusterVersion.of(view));
     // Writing an unchanged row still stops a sign-off that is under way from the last life.
-    if (!isKnown() || !Objects.equals(rowFor(view), view.get(Table.NODES, self.getAddress()))) {
-      access.change(deadline, update -> Roster.put(update, rowFor(update).toBuilder()));
+    if (!isKnown()
+        || !Objects.equals(rowFor(view), view.get(CatalogTable.NODES, self.getAddress()))) {
+      access.change(deadline, update -> NodeRoster.put(update, rowFor(update).toBuilder()));
     }
   }
 
   private NodeRow rowFor(CatalogView view) {
-    NodeRow known = view.get(Table.NODES, self.getAddress());
+    NodeRow known = view.get(CatalogTable.NODES, self.getAddress());
     NodeRow.Builder row = (known == null ? NodeRow.newBuilder() : known.toBuilder());
     if (row.getDisk() != self.getDisk()) {
       // A retired node's address may be given to a new machine.

@@ -68,9 +68,9 @@ public final class Charter {
     OldImports.setSurvey(update, OldImports.Survey.DONE);
 
     Figure.REMAINS_SINCE.set(update, 1);
-    update.put(Roster.RULES, "", rules);
+    update.put(NodeRoster.RULES, "", rules);
     for (NodeRow node : nodes) {
-      Roster.put(
+      NodeRoster.put(
           update,
           node.toBuilder()
               .setFirstIncarnation(FIRST_INCARNATION)
@@ -92,11 +92,11 @@ public final class Charter {
         Keys.firstPosition(1),
         nodes.reversed());
     Figure.LAST_SHARD_ID.set(update, shards);
-    int size = Groups.wantedMembers(CatalogMachine.GROUP, rules, nodes.size());
+    int size = PlacedGroups.wantedMembers(CatalogMachine.GROUP, rules, nodes.size());
     // Far apart, since hosts with neighbouring names are often cut off together.
     List<Member> catalog =
         place(founders.getFirst(), founders, size, Spread.of(nodes, size), nodes.size() / size);
-    Groups.put(update, Shard.newBuilder().addAllMembers(catalog));
+    PlacedGroups.put(update, Shard.newBuilder().addAllMembers(catalog));
   }
 
   private static int orElse(int rule, int fallback) {
@@ -122,7 +122,7 @@ public final class Charter {
     for (int i = 0; i < count; i++) {
       List<NodeRow> set = Invariants.present(setOf.get(leaders.get(i)), "a founder's set");
       List<Member> members = place(leaders.get(i), set, rules.getReplicas(), spread, 0);
-      Groups.put(
+      PlacedGroups.put(
           update,
           Shard.newBuilder()
               .setId(++shards)

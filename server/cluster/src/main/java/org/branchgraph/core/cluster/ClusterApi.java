@@ -24,6 +24,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NoBranch;
@@ -31,7 +32,6 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.placement.SplitPoints;
 import org.branchgraph.core.cluster.placement.Spread;
 import org.branchgraph.core.graph.Limits;
@@ -140,22 +140,23 @@ public final class ClusterApi {
   }
 
   private static void retire(ClientChange change, Catalog.Update update, RetireRequest request) {
-    NodeRow node = Roster.find(update, request.getNode());
-    change.requireUnchanged(update, Table.NODES, node.getAddress());
-    int replicas = Roster.rules(update).getReplicas();
-    long staying = Roster.staying(update).stream().filter(other -> !other.equals(node)).count();
+    NodeRow node = NodeRoster.find(update, request.getNode());
+    change.requireUnchanged(update, CatalogTable.NODES, node.getAddress());
+    int replicas = NodeRoster.rules(update).getReplicas();
+    long staying = NodeRoster.staying(update).stream().filter(other -> !other.equals(node)).count();
     if (!request.getCancel() && staying < replicas) {
       throw INVALID_ARGUMENT.because(
           "without '%s' there would be %s nodes for %s replicas; add a node first"
               .formatted(node.getName(), staying, replicas));
     }
-    Roster.put(update, node.toBuilder().setRetiring(!request.getCancel()));
+    NodeRoster.put(update, node.toBuilder().setRetiring(!request.getCancel()));
   }
 
   private static Shard unchangedGroup(ClientChange change, Catalog.Update update, int id) {
-    Table<Shard> table = id == CatalogMachine.GROUP ? Table.CATALOG_GROUP : Table.SHARDS;
+    CatalogTable<Shard> table =
+        id == CatalogMachine.GROUP ? CatalogTable.CATALOG_GROUP : CatalogTable.SHARDS;
     change.requireUnchanged(update, table, Integer.toString(id));
-    return Groups.require(update, id);
+    return PlacedGroups.require(update, id);
   }
 
   private static void split(ClientChange change, Catalog.Update update, SplitRequest request) {
@@ -163,14 +164,14 @@ public final class ClusterApi {
     long at = request.getAt() == 0 ? SplitPoints.middle(shard) : request.getAt();
     if (at <= shard.getFrom() || at >= shard.getTo()) {
       throw INVALID_ARGUMENT.because(
-          "position %s does not lie inside %s".formatted(at, Groups.name(shard.getId())));
+          "position %s does not lie inside %s".formatted(at, PlacedGroups.name(shard.getId())));
     }
-    Changes.split(update, at);
+    GroupChanges.split(update, at);
   }
 
   private static void move(ClientChange change, Catalog.Update update, MoveRequest request) {
     Shard group = unchangedGroup(change, update, request.getShard());
-    NodeRow from = Roster.find(update, request.getFrom());
+    NodeRow from = NodeRoster.find(update, request.getFrom());
     Member leaving =
         group.getMembersList().stream()
             .filter(member -> member.getNode().equals(from.getAddress()))
@@ -179,13 +180,13 @@ public final class ClusterApi {
                 () ->
                     NOT_FOUND.because(
                         "'%s' has no replica of %s"
-                            .formatted(from.getName(), Groups.name(group.getId()))));
+                            .formatted(from.getName(), PlacedGroups.name(group.getId()))));
     List<NodeRow> targets =
         request.getTo().isEmpty()
-            ? Roster.staying(update)
-            : List.of(Roster.find(update, request.getTo()));
-    Spread spread = Spread.of(Roster.staying(update), group.getMembersCount());
-    List<NodeRow> others = Roster.nodesOf(update, group, leaving);
+            ? NodeRoster.staying(update)
+            : List.of(NodeRoster.find(update, request.getTo()));
+    Spread spread = Spread.of(NodeRoster.staying(update), group.getMembersCount());
+    List<NodeRow> others = NodeRoster.nodesOf(update, group, leaving);
     NodeRow to =
         targets.stream()
             .filter(node -> !node.equals(from) && !node.getAbsent() && !node.getRetiring())
@@ -196,6 +197,6 @@ public final class ClusterApi {
                     INVALID_ARGUMENT.because(
                         "the target must be a node in service that does not share a host or zone"
                             + " with another replica"));
-    Changes.beginMove(update, group.getId(), leaving, to.getAddress());
+    GroupChanges.beginMove(update, group.getId(), leaving, to.getAddress());
   }
 }

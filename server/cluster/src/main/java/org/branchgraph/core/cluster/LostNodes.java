@@ -10,7 +10,7 @@ import org.branchgraph.api.LostNode;
 import org.branchgraph.api.LostNodeReply;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.cluster.status.Survey;
+import org.branchgraph.core.cluster.status.NodeSurvey;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
@@ -29,9 +29,9 @@ final class LostNodes {
 
   private final Rpc rpc;
   private final CatalogService catalog;
-  private final Survey survey;
+  private final NodeSurvey survey;
 
-  LostNodes(Rpc rpc, CatalogService catalog, Survey survey, Replication replication) {
+  LostNodes(Rpc rpc, CatalogService catalog, NodeSurvey survey, Replication replication) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.survey = survey;
@@ -51,7 +51,7 @@ final class LostNodes {
     String address =
         awaited.stream().anyMatch(each -> each.getVoter().getNode().equals(name))
             ? name
-            : Roster.find(catalog.view(), name).getAddress();
+            : NodeRoster.find(catalog.view(), name).getAddress();
     List<AwaitedVoter> released =
         awaited.stream().filter(each -> each.getVoter().getNode().equals(address)).toList();
     if (answers.stream()
@@ -76,7 +76,7 @@ final class LostNodes {
     LostNode notice = LostNode.newBuilder().setNode(lost).build();
     Deadline deadline = rpc.lane().deadline(DECLARE_MILLIS);
     Map<NodeRow, Promise<Empty>> answers = new LinkedHashMap<>();
-    for (NodeRow node : Roster.all(catalog.view())) {
+    for (NodeRow node : NodeRoster.all(catalog.view())) {
       answers.put(
           node, rpc.call(node.getAddress(), Exchange.CONTROL_SLOT, DECLARE, notice, deadline));
     }

@@ -17,10 +17,10 @@ import org.branchgraph.api.RevivalList;
 import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.hosting.CatalogSite;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.cluster.hosting.Mover;
@@ -31,10 +31,10 @@ import org.branchgraph.core.cluster.hosting.SiteReports;
 import org.branchgraph.core.cluster.placement.Steward;
 import org.branchgraph.core.cluster.recovery.Inventories;
 import org.branchgraph.core.cluster.recovery.Rejoining;
-import org.branchgraph.core.cluster.recovery.Reviver;
+import org.branchgraph.core.cluster.recovery.UnsafeRecovery;
 import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.cluster.status.NodeSurvey;
 import org.branchgraph.core.cluster.status.StatusReport;
-import org.branchgraph.core.cluster.status.Survey;
 import org.branchgraph.core.cluster.status.Vitals;
 import org.branchgraph.core.cluster.status.Waits;
 import org.branchgraph.core.cluster.time.Heartbeat;
@@ -81,8 +81,8 @@ public final class Membership {
   private final Admission admission;
   private final TimeKeeper timeKeeper;
   private final Hosting hosting;
-  private final Survey survey;
-  private final Reviver reviver;
+  private final NodeSurvey survey;
+  private final UnsafeRecovery reviver;
   private final LostNodes lostNodes;
   private final Rejoining rejoining;
   private final Vitals vitals;
@@ -113,12 +113,12 @@ public final class Membership {
     timeKeeper = new TimeKeeper(parts);
     hosting = new Hosting(parts, self.getDisk(), this::siteOf);
     roomWatch = new RoomWatch(parts, headroom);
-    survey = new Survey(rpc, parts.catalog());
+    survey = new NodeSurvey(rpc, parts.catalog());
     vitals = new Vitals(parts.clock());
     lostNodes = new LostNodes(rpc, parts.catalog(), survey, parts.replication());
     rejoining = new Rejoining(parts, self.getDisk());
     reviver =
-        new Reviver(
+        new UnsafeRecovery(
             parts,
             new Inventories(parts, survey, hosting, this::siteOf),
             rejoining,
@@ -127,7 +127,7 @@ public final class Membership {
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
     new Heartbeat(lane, parts.catalog().on(lane), parts.clock()).register(duties);
-    rpc.serve(Survey.REPORT, (slot, request) -> report(request));
+    rpc.serve(NodeSurvey.REPORT, (slot, request) -> report(request));
     rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead());
   }
 
@@ -210,7 +210,7 @@ public final class Membership {
     parts.catalog().startFeed();
     boolean known = admission.isKnown();
     registered = lane.start(admission::register);
-    parts.catalog().watch(List.of(Table.CATALOG_GROUP), this::registerIfForgotten);
+    parts.catalog().watch(List.of(CatalogTable.CATALOG_GROUP), this::registerIfForgotten);
     registered.onDone(unused -> hosting.noteCatalogIsCurrent());
     if (!known) {
       registered.await();
@@ -220,7 +220,8 @@ public final class Membership {
     movers.forEach(Mover::start);
     waits.start();
     joined = true;
-    LOG.info("Node {} is in cluster {}", self.getName(), Roster.clusterId(parts.catalog().view()));
+    LOG.info(
+        "Node {} is in cluster {}", self.getName(), NodeRoster.clusterId(parts.catalog().view()));
   }
 
   private void requireKnownVersion() {
@@ -230,7 +231,7 @@ public final class Membership {
   /** A revived catalog may have missed that this node joined, or changed its disk. */
   private void registerIfForgotten() {
     if (registered.isDone()
-        && !Roster.hasDisk(parts.catalog().view(), self.getAddress(), self.getDisk())) {
+        && !NodeRoster.hasDisk(parts.catalog().view(), self.getAddress(), self.getDisk())) {
       registered = lane.start(admission::register);
     }
   }
@@ -338,7 +339,7 @@ public final class Membership {
 
   /** Runs in a fiber of the control lane, once the node has joined. */
   public NodeReport.Builder ownReport() {
-    Rules rules = Roster.rules(parts.catalog().view());
+    Rules rules = NodeRoster.rules(parts.catalog().view());
     NodeReport.Builder report =
         NodeReport.newBuilder()
             .setAddress(self.getAddress())

@@ -31,7 +31,7 @@ public final class ShardIds {
     // A stamp that is read from a clock has these bits clear.
     issuers.set(0);
     view.shards().forEach(shard -> issuers.set(Stamps.issuerOf(shard.getId())));
-    view.rows(Changes.TABLE, "")
+    view.rows(GroupChanges.TABLE, "")
         .values()
         .forEach(change -> issuers.set(Stamps.issuerOf(change.getChild())));
   }

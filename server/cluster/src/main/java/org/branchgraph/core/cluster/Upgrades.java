@@ -19,8 +19,8 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.route.Router;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +66,7 @@ public record Upgrades(Catalog catalog, Router router) {
     }
     Census census = new Census(update.unguarded(), List.of());
     List<String> behind =
-        Roster.all(update).stream()
+        NodeRoster.all(update).stream()
             .filter(node -> !census.isRetired(node) && newestOf(node) < version)
             .map(NodeRow::getName)
             .toList();
@@ -82,7 +82,7 @@ public record Upgrades(Catalog catalog, Router router) {
 
   private void tellShards(Deadline deadline) {
     int version = ClusterVersion.of(catalog.view());
-    Upkeep entry = Upkeep.newBuilder().setVersion(version).build();
+    AdminCommand entry = AdminCommand.newBuilder().setVersion(version).build();
     // A shard that is split off meanwhile takes another round.
     while (version > Math.max(1, Figure.VERSION_LOGGED.in(catalog.view()))) {
       List<Shard> shards = List.copyOf(catalog.refresh(deadline).shards());
@@ -93,7 +93,7 @@ public record Upgrades(Catalog catalog, Router router) {
               SHARDS_AT_ONCE,
               shard ->
                   router
-                          .leaderCall(shard.getId(), ShardCalls.UPKEEP, entry, deadline)
+                          .leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, entry, deadline)
                           .getShard()
                           .getTo()
                       == shard.getTo());

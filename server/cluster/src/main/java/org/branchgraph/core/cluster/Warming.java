@@ -21,11 +21,11 @@ final class Warming {
   }
 
   /** The first word of the cluster's pace decides. */
-  void hear(Pace pace) {
+  void hear(ClusterLoad pace) {
     WarmUp warmUp = pending;
-    if (warmUp != null && pace != Pace.PACE_UNKNOWN) {
+    if (warmUp != null && pace != ClusterLoad.PACE_UNKNOWN) {
       pending = null;
-      if (pace == Pace.BUSY) {
+      if (pace == ClusterLoad.BUSY) {
         underWay = true;
         var unused = warmUp.start(() -> underWay).whenComplete((done, error) -> stop());
       }

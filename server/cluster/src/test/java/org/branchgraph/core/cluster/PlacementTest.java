@@ -49,7 +49,7 @@ class PlacementTest {
     Map<String, Integer> leads = new HashMap<>();
     Map<String, Integer> holds = new HashMap<>();
     for (Shard shard : view.shards()) {
-      List<NodeRow> nodes = Roster.nodesOf(view, shard, null);
+      List<NodeRow> nodes = NodeRoster.nodesOf(view, shard, null);
       assertThat(nodes).hasSize(3).doesNotHaveDuplicates();
       assertThat(nodes.stream().map(NodeRow::getHost).distinct()).hasSize(Math.min(3, hosts));
       assertThat(nodes.stream().map(NodeRow::getZone).distinct()).hasSize(Math.min(3, zones));
@@ -72,7 +72,7 @@ class PlacementTest {
     Map<String, Set<String>> neighbours = new HashMap<>();
     for (Shard shard : view.shards()) {
       List<String> hosts =
-          Roster.nodesOf(view, shard, null).stream().map(NodeRow::getHost).toList();
+          NodeRoster.nodesOf(view, shard, null).stream().map(NodeRow::getHost).toList();
       hosts.forEach(host -> neighbours.computeIfAbsent(host, any -> new HashSet<>()).addAll(hosts));
     }
     assertThat(neighbours.values()).allSatisfy(hosts -> assertThat(hosts).hasSizeGreaterThan(8));
@@ -83,14 +83,14 @@ class PlacementTest {
     CatalogView view = found(3, 2, 1);
     Shard shard = view.shards().iterator().next();
     Member lost = shard.getMembers(1);
-    String host = Roster.row(view, lost.getNode()).getHost();
+    String host = NodeRoster.row(view, lost.getNode()).getHost();
     List<NodeReport> all =
-        Roster.all(view).stream()
+        NodeRoster.all(view).stream()
             .map(node -> NodeReport.newBuilder().setAddress(node.getAddress()).build())
             .toList();
     List<NodeReport> otherHosts =
         all.stream()
-            .filter(each -> !Roster.row(view, each.getAddress()).getHost().equals(host))
+            .filter(each -> !NodeRoster.row(view, each.getAddress()).getHost().equals(host))
             .toList();
     Function<List<NodeReport>, Seat> target =
         reports -> {

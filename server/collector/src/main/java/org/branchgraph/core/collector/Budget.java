@@ -3,7 +3,7 @@ package org.branchgraph.core.collector;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 
 /**
  * How much of a node's memory collection may use.
@@ -38,7 +38,7 @@ record Budget(long markBytes, long sweepBytes) {
     if (catalog.version() == 0) {
       throw UNAVAILABLE.because("this node has not joined its cluster yet");
     }
-    long ruled = Roster.rules(catalog).getCollectorBytes();
+    long ruled = NodeRoster.rules(catalog).getCollectorBytes();
     long heap = Runtime.getRuntime().maxMemory();
     return ruled > 0 ? new Budget(ruled, ruled) : new Budget(heap / 5 * 2, heap / 3);
   }

@@ -7,8 +7,8 @@ import org.branchgraph.core.collector.mark.MarkWorker;
 import org.branchgraph.core.collector.mark.ScanService;
 import org.branchgraph.core.collector.prune.Pruner;
 import org.branchgraph.core.collector.prune.Reclaimer;
+import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.CommitRate;
-import org.branchgraph.core.collector.scan.Pace;
 import org.branchgraph.core.collector.sweep.SweepService;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Store;
@@ -28,9 +28,9 @@ public final class Collector {
     Gateway control = gates.getFirst().gateway();
     CommitRate commits = new CommitRate();
     // Apart, so that a long mark cannot hold up pruning.
-    Pace marking = new Pace(control.lane(), commits, REST_PER_MARKING);
-    Pace pruning = new Pace(control.lane(), commits, REST_PER_PRUNING);
-    Pace tracing = new Pace(control.lane(), commits, REST_PER_MARKING);
+    BackgroundThrottle marking = new BackgroundThrottle(control.lane(), commits, REST_PER_MARKING);
+    BackgroundThrottle pruning = new BackgroundThrottle(control.lane(), commits, REST_PER_PRUNING);
+    BackgroundThrottle tracing = new BackgroundThrottle(control.lane(), commits, REST_PER_MARKING);
     Allowance scanMemory = new Allowance(Budget.scanBytes());
     for (Gatekeeper.Gate gate : gates) {
       commits.add(

@@ -8,7 +8,7 @@ import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
@@ -39,7 +39,7 @@ public final class CollectorApi {
 
   /** A request stays with the node that has its pass, for as long as that node answers. */
   private Pass run(RunPassRequest request, Deadline deadline) {
-    if (gateway.catalog().view().get(Table.NODES, request.getNode()) != null) {
+    if (gateway.catalog().view().get(CatalogTable.NODES, request.getNode()) != null) {
       Promise<Pass> reply = send(request.getNode(), Coordinator.RUN, request, deadline);
       if (reply.settle() == null) {
         return reply.await();

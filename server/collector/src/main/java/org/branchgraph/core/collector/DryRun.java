@@ -14,7 +14,7 @@ import org.branchgraph.api.GarbageEntity;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -76,7 +76,7 @@ final class DryRun {
     /** The mark also suspects an id of which the branch has only tombstones left. */
     private void meetExisting(List<String> ids) {
       View view = gateway.views().latest(branch, gateway.lane().deadline(CALL_MILLIS));
-      new Reading(gateway)
+      new SpanReading(gateway)
           .live(
               view,
               Lists.transform(ids, id -> Spans.of(Keys.header(id))),
@@ -112,7 +112,7 @@ final class DryRun {
     private void meetNeighbours(List<String> ids) {
       View view = gateway.views().latest(branch, gateway.lane().deadline(CALL_MILLIS));
       List<String> ends = new ArrayList<>();
-      new Reading(gateway)
+      new SpanReading(gateway)
           .live(
               view,
               Lists.transform(ids, id -> Spans.entity(id, Part.OUT, Part.IN)),

@@ -14,7 +14,7 @@ import org.branchgraph.api.Edit;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
-import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -44,13 +44,13 @@ final class ImportMigration {
   private static final long CALL_MILLIS = 15_000;
 
   private final Gateway gateway;
-  private final Reading reading;
+  private final SpanReading reading;
   private final Branch branch;
 
   private ImportMigration(Gateway gateway, Branch branch) {
     this.gateway = gateway;
     this.branch = branch;
-    reading = new Reading(gateway);
+    reading = new SpanReading(gateway);
   }
 
   /** Whether a pass should start at once. */

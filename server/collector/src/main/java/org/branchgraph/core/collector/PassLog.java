@@ -6,8 +6,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.transaction.Gateway;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class PassLog {
   private static final int RECENT_MAX = 48;
 
-  private static final Table<Pass> LAST = new Table<>("pass", Pass.parser());
+  private static final CatalogTable<Pass> LAST = new CatalogTable<>("pass", Pass.parser());
 
   /** Keyed by the time at which the pass began. */
-  private static final Table<Pass> RECENT = new Table<>("removals", Pass.parser());
+  private static final CatalogTable<Pass> RECENT = new CatalogTable<>("removals", Pass.parser());
 
   private static final long UPDATE_MILLIS = 2000;
 

@@ -13,11 +13,11 @@ import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.transaction.commit.Committer;
 import org.branchgraph.core.transaction.plan.Checks;
-import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.PropOperations;
 import org.branchgraph.core.transaction.plan.RecordSource;
 import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.plan.Work;
+import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.plan.WriteSet;
 import org.branchgraph.core.transaction.snapshot.Snapshot;
 import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
@@ -36,7 +36,7 @@ final class CommitLoop implements AutoCloseable {
   private final SnapshotFactory snapshots;
   private final BranchReader layers;
   private final Snapshot snapshot;
-  private final List<Plan.Step> steps;
+  private final List<WritePlan.Step> steps;
   private final Work work;
   private @Nullable LargeDelete largeDelete;
   private int largeDeletes;
@@ -47,7 +47,7 @@ final class CommitLoop implements AutoCloseable {
       SnapshotFactory snapshots,
       BranchReader layers,
       Snapshot snapshot,
-      List<Plan.Step> steps,
+      List<WritePlan.Step> steps,
       Work work) {
     this.transactions = transactions;
     this.snapshots = snapshots;
@@ -144,7 +144,7 @@ final class CommitLoop implements AutoCloseable {
   /** Null while a large delete is being staged. */
   private CommitRequest.@Nullable Builder plan(
       CommitRequest shell, Basis basis, boolean isRetry, boolean nearLimit) {
-    Plan plan = Plan.binding(basis, work);
+    WritePlan plan = WritePlan.binding(basis, work);
     if (PropOperations.areAmong(steps)) {
       plan.delegateTo(new PropOperations(steps, !nearLimit, work));
     }
@@ -161,7 +161,7 @@ final class CommitLoop implements AutoCloseable {
   }
 
   private CommitRequest.Builder request(
-      CommitRequest shell, Plan plan, Basis basis, boolean nearLimit) {
+      CommitRequest shell, WritePlan plan, Basis basis, boolean nearLimit) {
     RecordSource inherited = spans -> layers.inherited(spans, 0, false, work.deadline()).await();
     CommitRequest.Builder request = shell.toBuilder();
     // First, since it may read and write.

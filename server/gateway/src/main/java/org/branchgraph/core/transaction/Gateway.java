@@ -16,7 +16,7 @@ import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.commit.AddWindows;
 import org.branchgraph.core.transaction.commit.Committer;
-import org.branchgraph.core.transaction.commit.Coordinator;
+import org.branchgraph.core.transaction.commit.PrepareWithdrawals;
 import org.branchgraph.core.transaction.commit.ReplicaRoom;
 import org.branchgraph.core.transaction.commit.Resolver;
 import org.branchgraph.core.transaction.commit.ShardWindows;
@@ -89,7 +89,7 @@ public final class Gateway {
                 clock,
                 views,
                 outcomes,
-                new Coordinator(rpc, outcomes),
+                new PrepareWithdrawals(rpc, outcomes),
                 new ReplicaRoom(rpc, router, heap),
                 shardWindows,
                 addWindows));

@@ -2,9 +2,9 @@ package org.branchgraph.core.transaction;
 
 import java.util.List;
 import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.RecordSource;
 import org.branchgraph.core.transaction.plan.Work;
+import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.plan.WriteSet;
 import org.branchgraph.core.transaction.snapshot.Snapshot;
 
@@ -18,7 +18,7 @@ import org.branchgraph.core.transaction.snapshot.Snapshot;
 final class Preview implements AutoCloseable {
   private final Snapshot snapshot;
   private final Account memory;
-  private final Plan plan;
+  private final WritePlan plan;
   private int stepsDone;
 
   /** The snapshot's stamp when an edit last read from it; 0 if none has. */
@@ -32,7 +32,7 @@ final class Preview implements AutoCloseable {
           readAt = snapshot.stamp();
           return source.read(spans);
         };
-    plan = Plan.preview(RecordSource.paidBy(work, noting), work, memory);
+    plan = WritePlan.preview(RecordSource.paidBy(work, noting), work, memory);
   }
 
   boolean isOutdated() {
@@ -40,7 +40,7 @@ final class Preview implements AutoCloseable {
   }
 
   /** The list only ever grows. */
-  WriteSet writesOf(List<Plan.Step> steps) {
+  WriteSet writesOf(List<WritePlan.Step> steps) {
     if (stepsDone < steps.size()) {
       plan.add(steps.subList(stepsDone, steps.size()));
       stepsDone = steps.size();

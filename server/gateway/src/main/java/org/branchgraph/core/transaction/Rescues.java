@@ -27,8 +27,8 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.RecordSource;
+import org.branchgraph.core.transaction.plan.WritePlan;
 
 /**
  * Keeps the collector from taking what a transaction reads. Before a condemned entity is shown, a
@@ -96,23 +96,23 @@ public final class Rescues {
   }
 
   /** Throws unless a transaction with these edits may commit. */
-  void requireUsable(List<Plan.Step> steps) {
+  void requireUsable(List<WritePlan.Step> steps) {
     catchUp();
     if (tooLateAt != 0) {
-      for (List<Plan.Step> some : Lists.partition(steps, RecordSource.SPANS_PER_READ)) {
+      for (List<WritePlan.Step> some : Lists.partition(steps, RecordSource.SPANS_PER_READ)) {
         List<String> ids = some.stream().flatMap(Rescues::namedBy).distinct().toList();
         requireUnswept(ids, tooLateAt, transaction.deadline(), EXPIRED);
       }
     }
   }
 
-  static Stream<String> namedBy(Plan.Step step) {
+  static Stream<String> namedBy(WritePlan.Step step) {
     return switch (step) {
-      case Plan.UserEdit(Edit edit) ->
+      case WritePlan.UserEdit(Edit edit) ->
           Stream.of(Anchors.of(edit), edit.getLink().getTarget(), edit.getUnlink().getTarget())
               .filter(id -> !id.isEmpty());
-      case Plan.PackedRow row -> Stream.of(Anchors.of(row.edit()));
-      case Plan.RawWrite(Version record) -> Stream.of(Keys.entity(record.getKey()));
+      case WritePlan.PackedRow row -> Stream.of(Anchors.of(row.edit()));
+      case WritePlan.RawWrite(Version record) -> Stream.of(Keys.entity(record.getKey()));
     };
   }
 

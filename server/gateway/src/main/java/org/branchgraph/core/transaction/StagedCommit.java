@@ -16,12 +16,12 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Stage;
 import org.branchgraph.core.shard.Staging;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.route.Router;
 
 /**
@@ -176,9 +176,11 @@ public final class StagedCommit implements AutoCloseable {
   }
 
   private ReplicaStatus tell(Shard shard, Staging.Builder staging, Deadline deadline) {
-    Upkeep upkeep = Upkeep.newBuilder().setStaging(staging.setId(id)).build();
+    AdminCommand adminCommand = AdminCommand.newBuilder().setStaging(staging.setId(id)).build();
     return Router.requireUnsplit(
-        layer, shard, router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline));
+        layer,
+        shard,
+        router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline));
   }
 
   private Deadline deadline() {

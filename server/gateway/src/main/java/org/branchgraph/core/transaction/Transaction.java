@@ -23,14 +23,14 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Bag;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.shard.Attempt;
 import org.branchgraph.core.shard.Claim;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.index.PropSearch;
 import org.branchgraph.core.transaction.commit.CommitTerms;
-import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.plan.Work;
+import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.plan.WriteSet;
 import org.branchgraph.core.transaction.snapshot.FixedSnapshot;
 import org.branchgraph.core.transaction.snapshot.Snapshot;
@@ -66,7 +66,7 @@ public final class Transaction extends Bag.Member {
   private @Nullable Claim claim;
   private boolean checksId;
   private final Snapshot snapshot;
-  private final List<Plan.Step> steps = new ArrayList<>(2);
+  private final List<WritePlan.Step> steps = new ArrayList<>(2);
   private @Nullable Rescues rescues;
 
   private @Nullable Preview preview;
@@ -209,15 +209,15 @@ public final class Transaction extends Bag.Member {
   }
 
   public void edit(Edit edit) {
-    add(new Plan.UserEdit(edit));
+    add(new WritePlan.UserEdit(edit));
   }
 
   /** Writes a record or tombstone as it is. */
   public void write(Version version) {
-    add(new Plan.RawWrite(version));
+    add(new WritePlan.RawWrite(version));
   }
 
-  public void add(Plan.Step step) {
+  public void add(WritePlan.Step step) {
     if (snapshot instanceof FixedSnapshot) {
       throw INVALID_ARGUMENT.because(
           branch().getMirror()
@@ -263,7 +263,7 @@ public final class Transaction extends Bag.Member {
             .setMessage(message)
             .setClaim(claim());
     if (checksId) {
-      shell.setIdPosition(Attempt.positionOf(id, layers.id()));
+      shell.setIdPosition(CommitAttempt.positionOf(id, layers.id()));
     }
     return commits.run(shell.build(), author);
   }
@@ -378,7 +378,8 @@ public final class Transaction extends Bag.Member {
   public boolean editsOnlyProps() {
     return steps.stream()
         .allMatch(
-            step -> step instanceof Plan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
+            step ->
+                step instanceof WritePlan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
   }
 
   /** The live records of the edits that its reads see. */

@@ -17,10 +17,10 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Router;
 
@@ -87,8 +87,8 @@ final class Barriers {
       List<ReplicaStatus> after =
           onShards(
               branches,
-              ShardCalls.UPKEEP,
-              Upkeep.newBuilder().setClose(stamp).setForFork(forFork).build(),
+              ShardCalls.ADMIN_COMMAND,
+              AdminCommand.newBuilder().setClose(stamp).setForFork(forFork).build(),
               deadline);
       // A majority in the same term proves that whoever gave the clock was no deposed leader.
       if (reigns(before).equals(reigns(after))) {

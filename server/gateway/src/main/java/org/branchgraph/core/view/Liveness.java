@@ -5,9 +5,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.CUT_OFF;
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -113,7 +113,7 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
   }
 
   private boolean isCutOff() {
-    Shard group = catalog.view().get(Table.CATALOG_GROUP, "0");
+    Shard group = catalog.view().get(CatalogTable.CATALOG_GROUP, "0");
     return group == null
         || 2 * group.getMembersList().stream().filter(each -> rpc.reaches(each.getNode())).count()
             <= group.getMembersCount();

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
@@ -131,7 +131,8 @@ final class PointReader {
       if (catalogVersion != map.version()) {
         catalogVersion = map.version();
         byLane =
-            new Call[map.get(Table.NODES, node) instanceof NodeRow it ? it.getShardLanes() : 0];
+            new Call
+                [map.get(CatalogTable.NODES, node) instanceof NodeRow it ? it.getShardLanes() : 0];
       }
 
       Call call = byLane.length == 0 ? null : byLane[shard % byLane.length];

@@ -19,10 +19,10 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.SentMark;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.route.Router;
 
 /**
@@ -72,8 +72,9 @@ public record ShardMarks(Router router, Catalog catalog, Clock clock) {
 
   private Answer ask(Shard shard, long expected, long stamp, Deadline deadline) {
     SentMark mark = SentMark.newBuilder().setStamp(stamp).setExpected(expected).build();
-    Upkeep upkeep = Upkeep.newBuilder().setSent(mark).build();
-    ReplicaStatus status = router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline);
+    AdminCommand adminCommand = AdminCommand.newBuilder().setSent(mark).build();
+    ReplicaStatus status =
+        router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline);
     if (status.getShard().getTo() < shard.getTo()) {
       throw Failure.Kind.WRONG_SHARD.because("shard " + shard.getId() + " has been split");
     }

@@ -74,7 +74,7 @@ public final class BranchApi {
 
   private BranchInfo get(Caller caller, BranchName request, Deadline deadline) {
     if (BranchRef.parse(request.getName()) == null) {
-      Names.check("branch", request.getName());
+      BranchNames.check("branch", request.getName());
     }
     Branch branch = gateway.views().branch(request.getName(), deadline);
     return describe(branch).toBuilder()

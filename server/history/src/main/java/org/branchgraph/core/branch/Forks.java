@@ -138,7 +138,7 @@ public record Forks(Gateway gateway) {
     }
     Set<String> seen = new HashSet<>();
     for (String name : request.getNamesList()) {
-      Names.check("branch", name);
+      BranchNames.check("branch", name);
       if (!seen.add(name)) {
         throw ALREADY_EXISTS.because("the name '" + name + "' is given twice");
       }
@@ -171,7 +171,7 @@ public record Forks(Gateway gateway) {
         new Packing(update, gateway.lane().random(), gateway.clock().now())
             .choose(fork.getParent(), names.size(), conflicts);
     for (int i = 0; i < ids.size(); i++) {
-      Names.requireFree(update, names.get(i));
+      BranchNames.requireFree(update, names.get(i));
       update.put(fork.toBuilder().setId(ids.get(i)).setName(names.get(i)));
     }
     return Receipt.newBuilder().addAllBranches(ids).setStamp(fork.getForkedAt());

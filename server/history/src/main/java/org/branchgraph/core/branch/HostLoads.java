@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.shard.route.Router;
 
@@ -49,8 +49,8 @@ final class HostLoads {
         .distinct()
         .forEach(node -> add(node, SERVING_INHERITED_READS));
     add(
-        Groups.require(view, CatalogMachine.GROUP).getMembers(0).getNode(),
-        view.rows(Table.NODES, "").size() / NODES_STEWARDED_PER_UNIT);
+        PlacedGroups.require(view, CatalogMachine.GROUP).getMembers(0).getNode(),
+        view.rows(CatalogTable.NODES, "").size() / NODES_STEWARDED_PER_UNIT);
   }
 
   /** The member that serves the inherited reads of the shard's copyset. */
@@ -103,6 +103,7 @@ final class HostLoads {
 
   private String hostOf(String node) {
     return hosts.computeIfAbsent(
-        node, unused -> view.get(Table.NODES, node) instanceof NodeRow row ? row.getHost() : node);
+        node,
+        unused -> view.get(CatalogTable.NODES, node) instanceof NodeRow row ? row.getHost() : node);
   }
 }

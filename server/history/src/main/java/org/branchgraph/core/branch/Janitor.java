@@ -12,7 +12,7 @@ import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Receipts;
+import org.branchgraph.core.catalog.ChangeReceipts;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -108,7 +108,8 @@ public final class Janitor {
   private void discardReceipts() {
     CatalogView view = catalog.view();
     Ages ages = gateway.ages();
-    inBatches(lane.offload(() -> Receipts.surplus(view, ages)).await(), Receipts::discard);
+    inBatches(
+        lane.offload(() -> ChangeReceipts.surplus(view, ages)).await(), ChangeReceipts::discard);
   }
 
   private void discardQuotas() {

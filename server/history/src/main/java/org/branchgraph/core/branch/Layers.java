@@ -12,9 +12,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 
 /** Chooses the ids of new branches, and with them the shards that they start on. */
@@ -116,7 +116,7 @@ public final class Layers {
         moved.put(shard.getId(), shard.toBuilder().setIdsFrom(id + 1).build());
       }
     }
-    moved.forEach((id, shard) -> update.put(Table.SHARDS, id.toString(), shard));
+    moved.forEach((id, shard) -> update.put(CatalogTable.SHARDS, id.toString(), shard));
     SpentIds.add(update, aboveMarks);
   }
 

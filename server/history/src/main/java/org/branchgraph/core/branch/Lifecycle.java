@@ -27,8 +27,8 @@ import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
@@ -71,7 +71,7 @@ public record Lifecycle(Gateway gateway) {
         change.make(
             update -> {
               Branch branch =
-                  change.requireUnchanged(update, Names.require(update, request.getName()));
+                  change.requireUnchanged(update, BranchNames.require(update, request.getName()));
               requireMortal(branch);
               requireMayDelete(caller, branch);
               markDeleted(update, branch);
@@ -83,12 +83,12 @@ public record Lifecycle(Gateway gateway) {
   }
 
   Receipt undelete(Caller caller, BranchName request, Deadline deadline) {
-    Names.check("branch", request.getName());
+    BranchNames.check("branch", request.getName());
     ClientChange change = gateway.change(caller, request, deadline);
     Receipt receipt =
         change.make(
             update -> {
-              Names.requireFree(update, request.getName());
+              BranchNames.requireFree(update, request.getName());
               Branch branch =
                   change.requireUnchanged(update, lastDeleted(update, request.getName()));
               requireMayDelete(caller, branch);
@@ -105,7 +105,7 @@ public record Lifecycle(Gateway gateway) {
 
   /** Makes a deletion as old as can be, so that all that waits for retention to pass it goes on. */
   Receipt purge(Caller caller, BranchName request, Deadline deadline) {
-    Names.check("branch", request.getName());
+    BranchNames.check("branch", request.getName());
     ClientChange change = gateway.change(caller, request, deadline);
     Receipt receipt =
         change.make(
@@ -146,7 +146,7 @@ public record Lifecycle(Gateway gateway) {
         change.make(
             update -> {
               Branch branch =
-                  change.requireUnchanged(update, Names.require(update, request.getName()));
+                  change.requireUnchanged(update, BranchNames.require(update, request.getName()));
               Branch.Builder altered = branch.toBuilder();
               if (request.hasTtlMillis()) {
                 requireMortal(branch);
@@ -259,7 +259,7 @@ public record Lifecycle(Gateway gateway) {
       CatalogView map = gateway.catalog().view();
       Shard shard = map.shard(leader.getShard().getId());
       if (shard != null) {
-        for (String node : Changes.hosts(map, shard)) {
+        for (String node : GroupChanges.hosts(map, shard)) {
           replicas.add(gateway.lane().start(() -> awaitReplica(node, leader, deadline)));
         }
         Deadline former = leaseFrom(Math.min(leader.getClock(), shard.getVacatedAt()));

@@ -16,10 +16,10 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Stamps;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Packing {
   /** Keyed by {@code shard id/number}. */
-  static final Table<Quota> QUOTAS = new Table<>("quota", Quota.parser());
+  static final CatalogTable<Quota> QUOTAS = new CatalogTable<>("quota", Quota.parser());
 
   /**
    * A scenario makes about 70 commits a second, and the busiest of some hundred many times that. So
@@ -103,7 +103,7 @@ final class Packing {
 
   private int countCopysets(int parent) {
     int replicas = view.shardAt(Keys.firstPosition(parent)).getMembersCount();
-    return view.rows(Table.NODES, "").size() / replicas;
+    return view.rows(CatalogTable.NODES, "").size() / replicas;
   }
 
   private void take(String key, int branch) {
@@ -222,7 +222,7 @@ final class Packing {
 
   private Leader leaderOf(Shard shard) {
     String node = shard.getMembers(0).getNode();
-    NodeRow row = view.get(Table.NODES, node);
+    NodeRow row = view.get(CatalogTable.NODES, node);
     return new Leader(node, shard.getId() % Math.max(1, row == null ? 1 : row.getShardLanes()));
   }
 

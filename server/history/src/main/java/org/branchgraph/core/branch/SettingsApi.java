@@ -63,7 +63,7 @@ public record SettingsApi(Gateway gateway) {
           } else {
             setOwn(
                 update,
-                change.requireUnchanged(update, Names.require(update, request.getBranch())),
+                change.requireUnchanged(update, BranchNames.require(update, request.getBranch())),
                 length);
           }
         });

@@ -4,9 +4,9 @@ import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.IdList;
-import org.branchgraph.core.catalog.Table;
 
 /**
  * The ids of erased branches that no shard's mark has passed. Backups and partners know a branch by
@@ -14,7 +14,8 @@ import org.branchgraph.core.catalog.Table;
  */
 final class SpentIds {
   /** Keyed by the ids' upper bits, so there are at most 2,048 rows. */
-  private static final Table<IdList> TABLE = new Table<>("spent-ids", IdList.parser());
+  private static final CatalogTable<IdList> TABLE =
+      new CatalogTable<>("spent-ids", IdList.parser());
 
   private static final int IDS_PER_ROW = 1 << 20;
 

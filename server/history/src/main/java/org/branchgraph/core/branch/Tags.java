@@ -23,6 +23,7 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
@@ -30,7 +31,6 @@ import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
@@ -46,7 +46,7 @@ record Tags(Gateway gateway) {
 
   Tag create(Caller caller, Tag request, Deadline deadline) {
     String name = request.getName();
-    Names.check("tag", name);
+    BranchNames.check("tag", name);
     if (STAMP.matcher(name).matches() || asTime(name) != null) {
       throw INVALID_ARGUMENT.because("'" + name + "' would be taken for a stamp or a time");
     }
@@ -64,7 +64,7 @@ record Tags(Gateway gateway) {
     return update -> {
       change.requireUnchanged(update, branch);
       Forks.requireKept(update, branch.getId(), holder.getId(), stamp);
-      Branch present = Names.require(update, BranchRef.of(branch).text());
+      Branch present = BranchNames.require(update, BranchRef.of(branch).text());
       caller.requireWriterOf(present);
       if (find(update, present, name) != null) {
         throw ALREADY_EXISTS.because(
@@ -73,7 +73,7 @@ record Tags(Gateway gateway) {
       if (holders(present).noneMatch(id -> id == holder.getId())) {
         update.put(present.toBuilder().addTagHolders(holder.getId()));
       }
-      update.put(Table.PINS, key(pin.getBranch(), name), pin);
+      update.put(CatalogTable.PINS, key(pin.getBranch(), name), pin);
       return Receipt.newBuilder().setStamp(stamp);
     };
   }
@@ -85,12 +85,12 @@ record Tags(Gateway gateway) {
         change.make(
             update -> {
               Branch branch =
-                  change.requireUnchanged(update, Names.require(update, request.getBranch()));
+                  change.requireUnchanged(update, BranchNames.require(update, request.getBranch()));
               Pin pin = require(update, branch, name);
-              change.requireUnchanged(update, Table.PINS, key(pin.getBranch(), name));
+              change.requireUnchanged(update, CatalogTable.PINS, key(pin.getBranch(), name));
               requireMayDelete(caller, branch, pin);
               releaseIfLast(update, branch, pin.getBranch());
-              update.remove(Table.PINS, key(pin.getBranch(), name));
+              update.remove(CatalogTable.PINS, key(pin.getBranch(), name));
               Pins.letLinger(update, pin, gateway.clock().now());
               return Receipt.newBuilder().setStamp(pin.getStamp());
             });
@@ -122,7 +122,7 @@ record Tags(Gateway gateway) {
 
   TagList list(String branchName, Deadline deadline) {
     CatalogView current = gateway.catalog().refresh(deadline);
-    Branch branch = Names.require(current, branchName);
+    Branch branch = BranchNames.require(current, branchName);
     SortedMap<String, Pin> byName = new TreeMap<>();
     holders(branch)
         .forEach(
@@ -149,7 +149,7 @@ record Tags(Gateway gateway) {
     } else if (!STAMP.matcher(when).matches()) {
       // In an old copy the tag may stand for a stamp that it has since left.
       CatalogView current = gateway.catalog().refresh(deadline);
-      Pin pin = require(current, Names.require(current, request.getBranch()), when);
+      Pin pin = require(current, BranchNames.require(current, request.getBranch()), when);
       return found.setName(when).setStamp(pin.getStamp()).build();
     }
     Long stamp = Longs.tryParse(when);
@@ -211,7 +211,7 @@ record Tags(Gateway gateway) {
 
   private static @Nullable Pin find(CatalogView view, Branch branch, String name) {
     return holders(branch)
-        .map(id -> view.get(Table.PINS, key(id, name)))
+        .map(id -> view.get(CatalogTable.PINS, key(id, name)))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);

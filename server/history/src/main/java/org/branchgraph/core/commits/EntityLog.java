@@ -5,7 +5,7 @@ import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -45,7 +45,7 @@ record EntityLog(Gateway gateway, String id) {
         Version oldest = Iterables.getLast(record);
         if (Keys.part(oldest.getKey()).isOwned()) {
           record.forEach(version -> stamps.add(version.getStamp()));
-          if (Delta.mayBeCut(record, versionsMax, RECORD_BYTES)) {
+          if (ViewDiff.mayBeCut(record, versionsMax, RECORD_BYTES)) {
             reached = Math.max(reached, oldest.getStamp() - 1);
           }
         }

@@ -10,10 +10,10 @@ import org.branchgraph.api.Revisions;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
@@ -27,7 +27,8 @@ import org.branchgraph.core.view.View;
 /** Adds to revisions who made them, from the journals of the shards that stamped them. */
 public final class Attribution {
   /** The authors of commits that no shard has stamped, keyed by {@code stamp/layer}. */
-  private static final Table<UInt32Value> UNJOURNALED = new Table<>("author", UInt32Value.parser());
+  private static final CatalogTable<UInt32Value> UNJOURNALED =
+      new CatalogTable<>("author", UInt32Value.parser());
 
   private static final int SHARDS_AT_ONCE = 16;
   private static final long PATIENCE_MILLIS = 3000;

@@ -6,10 +6,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record BasePin(int source, long stamp, int target, long mergedAt) {
   /** Keyed as the pin is. */
-  private static final Table<Int64Value> MERGED_AT = new Table<>("merged-at", Int64Value.parser());
+  private static final CatalogTable<Int64Value> MERGED_AT =
+      new CatalogTable<>("merged-at", Int64Value.parser());
 
   public static @Nullable BasePin in(CatalogView catalog, String key) {
-    Pin row = catalog.get(Table.PINS, key);
+    Pin row = catalog.get(CatalogTable.PINS, key);
     if (row == null || !Pins.isOwnedBy(key, Pins.MERGE)) {
       return null;
     }
@@ -33,7 +34,7 @@ public record BasePin(int source, long stamp, int target, long mergedAt) {
   }
 
   public static List<BasePin> all(CatalogView catalog) {
-    return catalog.rows(Table.PINS, "").keySet().stream()
+    return catalog.rows(CatalogTable.PINS, "").keySet().stream()
         .map(key -> in(catalog, key))
         .filter(Objects::nonNull)
         .toList();
@@ -49,12 +50,12 @@ public record BasePin(int source, long stamp, int target, long mergedAt) {
   }
 
   public void put(Catalog.Update update) {
-    update.put(Table.PINS, key(), Pins.of(source, stamp));
+    update.put(CatalogTable.PINS, key(), Pins.of(source, stamp));
     update.put(MERGED_AT, key(), Int64Value.of(mergedAt));
   }
 
   public void remove(Catalog.Update update) {
-    update.remove(Table.PINS, key());
+    update.remove(CatalogTable.PINS, key());
     update.remove(MERGED_AT, key());
   }
 }

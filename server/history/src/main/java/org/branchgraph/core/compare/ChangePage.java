@@ -9,4 +9,4 @@ import java.util.List;
  * @param lastCommit the newest stamp that the later view has among the records that were compared,
  *     equal ones included; 0 if none
  */
-public record ChangePage(List<Change> list, ByteString resume, long lastCommit) {}
+public record ChangePage(List<RecordChange> list, ByteString resume, long lastCommit) {}

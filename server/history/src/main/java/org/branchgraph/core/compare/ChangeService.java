@@ -35,9 +35,9 @@ import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shard's side of {@link Delta}. A small layer is simply scanned. For a large one, the leader
- * finds the changed records once, through the journal or else by one scan, and keeps the list for
- * the pages and intervals that follow.
+ * The shard's side of {@link ViewDiff}. A small layer is simply scanned. For a large one, the
+ * leader finds the changed records once, through the journal or else by one scan, and keeps the
+ * list for the pages and intervals that follow.
  *
  * <p>A list draws on the heap's budget while it is made and while it is kept, and gives way to
  * clients. Without room for one, the layer is scanned, which is slower and as right.

@@ -61,7 +61,7 @@ public final class CompareApi {
         Caller.Role.READER,
         (caller, request, deadline) ->
             gate.pass(deadline, () -> metered(deadline, paid -> history(request, paid))));
-    PropTable table = new PropTable(gateway, snapshots);
+    CrossBranchTable table = new CrossBranchTable(gateway, snapshots);
     api.serve(
         CompareGrpc.getTableMethod(),
         Caller.Role.READER,
@@ -116,7 +116,7 @@ public final class CompareApi {
         deadline,
         catalog ->
             pager.page(
-                request.hasFrom() ? Snapshots.view(catalog, request.getFrom()) : Delta.NOTHING,
+                request.hasFrom() ? Snapshots.view(catalog, request.getFrom()) : ViewDiff.NOTHING,
                 Snapshots.view(catalog, request.getTo()),
                 Snapshots.branch(catalog, request.getTo().getBranch()),
                 request,
@@ -147,7 +147,7 @@ public final class CompareApi {
   }
 
   private Revisions history(HistoryRequest request, Deadline deadline) {
-    History history = new History(gateway, request);
+    RevisionPage history = new RevisionPage(gateway, request);
     List<Branch> branch = List.of(gateway.views().branch(request.getBranch(), deadline));
     Snapshot now = snapshots.latest(branch, deadline).getFirst().getSnapshot();
     return snapshots.reading(
@@ -155,7 +155,7 @@ public final class CompareApi {
   }
 
   private Difference.Slice slice(View from, View to, PageRequest request, Deadline deadline) {
-    Span span = Ranges.span(request.getRange());
+    Span span = ApiRanges.span(request.getRange());
     return new Difference(gateway, from, to).page(span, limit(request), deadline);
   }
 

@@ -31,15 +31,15 @@ import org.jspecify.annotations.Nullable;
 /** What differs between two views in users' terms: whole entities, and each link once. */
 public final class Difference {
   /** The links are given by their outgoing records. An empty resume is the end. */
-  public record Slice(List<EntityChange> entities, List<Change> links, ByteString resume) {
+  public record Slice(List<EntityChange> entities, List<RecordChange> links, ByteString resume) {
     /** Without the links' origins, which only a merge carries over. */
-    public List<Change> visibleLinks() {
+    public List<RecordChange> visibleLinks() {
       return links.stream()
           .map(
               link ->
-                  new Change(
+                  new RecordChange(
                       link.key(), Origins.without(link.before()), Origins.without(link.after())))
-          .filter(Change::differs)
+          .filter(RecordChange::differs)
           .toList();
     }
 
@@ -55,7 +55,7 @@ public final class Difference {
   private final Gateway gateway;
   private final View from;
   private final View to;
-  private final Delta delta;
+  private final ViewDiff delta;
 
   private final @Nullable Uncollected uncollected;
   private Consumer<Version> formerLinks = link -> {};
@@ -70,7 +70,7 @@ public final class Difference {
     this.from = from;
     this.to = to;
     this.uncollected = uncollected;
-    Delta live = new Delta(gateway, from, to, Part::isOwned);
+    ViewDiff live = new ViewDiff(gateway, from, to, Part::isOwned);
     delta = uncollected == null ? live : live.withRemains();
   }
 
@@ -86,7 +86,7 @@ public final class Difference {
 
   /** Only of the entities with these headers, and of the links with these outgoing keys. */
   public Slice at(List<ByteString> keys, Deadline deadline) {
-    Map<String, List<Change>> bodies = new LinkedHashMap<>();
+    Map<String, List<RecordChange>> bodies = new LinkedHashMap<>();
     List<ByteString> linkKeys = new ArrayList<>();
     for (ByteString key : ImmutableSortedSet.copyOf(Spans.ORDER, keys)) {
       if (Keys.part(key) == Part.OUT) {
@@ -98,13 +98,13 @@ public final class Difference {
     Lookups lookups = new Lookups(gateway);
     Iterator<Version> before = lookups.newest(from, linkKeys, deadline);
     Iterator<Version> after = lookups.newest(to, linkKeys, deadline);
-    List<Change> links = new ArrayList<>();
+    List<RecordChange> links = new ArrayList<>();
     long bytes = 0;
     for (ByteString key : linkKeys) {
       if (bytes >= SLICE_BYTES) {
         return new Slice(List.of(), List.of(), Spans.all().getFrom());
       }
-      links.add(Change.between(key, before.next(), after.next()));
+      links.add(RecordChange.between(key, before.next(), after.next()));
       bytes += links.getLast().bytes();
     }
     return slice(
@@ -115,15 +115,15 @@ public final class Difference {
   }
 
   private Slice of(ChangePage changes, Deadline deadline) {
-    Map<String, List<Change>> bodies = new LinkedHashMap<>();
-    List<Change> links = links(changes, deadline);
-    for (Change change : changes.list()) {
+    Map<String, List<RecordChange>> bodies = new LinkedHashMap<>();
+    List<RecordChange> links = links(changes, deadline);
+    for (RecordChange change : changes.list()) {
       if (change.part().isBody()) {
         bodies.computeIfAbsent(Keys.entity(change.key()), id -> new ArrayList<>()).add(change);
       }
     }
     ByteString resume = changes.resume();
-    if (Ranges.cutsEntity(resume) && Keys.part(resume).isBody()) {
+    if (ApiRanges.cutsEntity(resume) && Keys.part(resume).isBody()) {
       // This page takes the whole entity, and the next starts after it.
       String id = Keys.entity(resume);
       bodies.put(id, List.of());
@@ -132,8 +132,9 @@ public final class Difference {
     return slice(bodies, links, resume, deadline);
   }
 
-  private List<Change> links(ChangePage changes, Deadline deadline) {
-    List<Change> links = changes.list().stream().filter(each -> each.part() == Part.OUT).toList();
+  private List<RecordChange> links(ChangePage changes, Deadline deadline) {
+    List<RecordChange> links =
+        changes.list().stream().filter(each -> each.part() == Part.OUT).toList();
     if (uncollected != null) {
       Uncollected.Links seen = uncollected.uncollect(from, to, links, deadline);
       seen.former().forEach(formerLinks);
@@ -142,15 +143,15 @@ public final class Difference {
     return links.stream()
         .map(
             link ->
-                new Change(
+                new RecordChange(
                     link.key(),
                     Nans.canonicalLink(link.before()),
                     Nans.canonicalLink(link.after())))
-        .filter(Change::differs)
+        .filter(RecordChange::differs)
         .toList();
   }
 
-  public static LinkChange link(Change change) {
+  public static LinkChange link(RecordChange change) {
     LinkChange.Builder link = LinkChange.newBuilder();
     if (change.before() != null) {
       link.setBefore(Records.link(Records.of(change.key(), change.before())));
@@ -163,7 +164,10 @@ public final class Difference {
 
   /** Ends early if the entities are large: a small change brings all of its entity with it. */
   private Slice slice(
-      Map<String, List<Change>> bodies, List<Change> links, ByteString resume, Deadline deadline) {
+      Map<String, List<RecordChange>> bodies,
+      List<RecordChange> links,
+      ByteString resume,
+      Deadline deadline) {
     List<Span> unknown = new ArrayList<>();
     bodies.forEach(
         (id, changes) -> {
@@ -175,7 +179,7 @@ public final class Difference {
     SpanReader after = reader(to, unknown, deadline);
     List<EntityChange> entities = new ArrayList<>(bodies.size());
     long bytes = 0;
-    for (Map.Entry<String, List<Change>> body : bodies.entrySet()) {
+    for (Map.Entry<String, List<RecordChange>> body : bodies.entrySet()) {
       if (bytes >= SLICE_BYTES) {
         ByteString end = Keys.header(body.getKey());
         return new Slice(
@@ -183,11 +187,12 @@ public final class Difference {
             links.stream().filter(link -> Spans.ORDER.compare(link.key(), end) < 0).toList(),
             end);
       }
-      List<Change> changes = body.getValue();
+      List<RecordChange> changes = body.getValue();
       boolean whole = isWhole(changes);
       EntityState was =
-          whole ? Entities.state(side(changes, Change::before)) : Entities.state(before);
-      EntityState is = whole ? Entities.state(side(changes, Change::after)) : Entities.state(after);
+          whole ? Entities.state(side(changes, RecordChange::before)) : Entities.state(before);
+      EntityState is =
+          whole ? Entities.state(side(changes, RecordChange::after)) : Entities.state(after);
       bytes += weight(was) + weight(is);
       EntityChange change = Entities.change(body.getKey(), was, is);
       if (change != null) {
@@ -211,7 +216,7 @@ public final class Difference {
   }
 
   /** An entity that is missing on one side has all its live records among the changes. */
-  private boolean isWhole(List<Change> body) {
+  private boolean isWhole(List<RecordChange> body) {
     return !body.isEmpty()
         && (uncollected == null
             || body.stream().noneMatch(each -> each.hasRemains() || Rebirth.isMark(each.key())))
@@ -220,9 +225,9 @@ public final class Difference {
   }
 
   private static List<Version> side(
-      List<Change> changes, Function<Change, @Nullable ByteString> side) {
+      List<RecordChange> changes, Function<RecordChange, @Nullable ByteString> side) {
     List<Version> records = new ArrayList<>(changes.size());
-    for (Change change : changes) {
+    for (RecordChange change : changes) {
       ByteString value = side.apply(change);
       if (value != null) {
         records.add(Records.of(change.key(), value));

@@ -15,15 +15,15 @@ final class Digests {
     long entities = 0;
     long links = 0;
     for (EntityChange entity : slice.entities()) {
-      Change change =
-          new Change(
+      RecordChange change =
+          new RecordChange(
               Keys.header(entity.getId()),
               entity.hasBefore() ? hashed(entity.getBefore()) : null,
               entity.hasAfter() ? hashed(entity.getAfter()) : null);
       sum = sum.plus(Sum.of(change));
       entities += growth(change);
     }
-    for (Change link : slice.visibleLinks()) {
+    for (RecordChange link : slice.visibleLinks()) {
       sum = sum.plus(Sum.of(link));
       links += growth(link);
     }
@@ -40,7 +40,7 @@ final class Digests {
         .toByteString();
   }
 
-  private static int growth(Change change) {
+  private static int growth(RecordChange change) {
     return (change.after() == null ? 0 : 1) - (change.before() == null ? 0 : 1);
   }
 }

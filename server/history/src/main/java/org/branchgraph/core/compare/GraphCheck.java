@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GraphCheck {
   /** A record that must have this value, or with {@code ANY} just exist, or with null be absent. */
-  private record Demand(ByteString key, @Nullable ByteString value, Change cause) {}
+  private record Demand(ByteString key, @Nullable ByteString value, RecordChange cause) {}
 
   private static final ByteString ANY = ByteString.copyFrom(new byte[] {-1});
 
@@ -49,9 +49,9 @@ final class GraphCheck {
   }
 
   CheckPage page(Range range, int limit, Deadline deadline) {
-    Span span = Ranges.span(range);
+    Span span = ApiRanges.span(range);
     ChangePage changes =
-        new Delta(gateway, from, to, part -> part.isData() || part == Part.OWNER_HASH)
+        new ViewDiff(gateway, from, to, part -> part.isData() || part == Part.OWNER_HASH)
             .page(span, limit, deadline);
     checkDemands(changes.list(), deadline);
     checkDeleted(changes.list(), deadline);
@@ -66,10 +66,10 @@ final class GraphCheck {
     return result.setRecords(changes.list().size()).build();
   }
 
-  private void checkDemands(List<Change> changes, Deadline deadline) {
+  private void checkDemands(List<RecordChange> changes, Deadline deadline) {
     List<Demand> demands = new ArrayList<>();
-    Change vouched = null;
-    for (Change change : changes) {
+    RecordChange vouched = null;
+    for (RecordChange change : changes) {
       Part part = change.part();
       if (part == Part.OUT || part == Part.IN) {
         demands.add(new Demand(Keys.mirrorOf(change.key()), change.after(), change));
@@ -99,9 +99,9 @@ final class GraphCheck {
   }
 
   /** A deleted entity must have left nothing behind. */
-  private void checkDeleted(List<Change> changes, Deadline deadline) {
+  private void checkDeleted(List<RecordChange> changes, Deadline deadline) {
     List<Span> remains = new ArrayList<>();
-    for (Change change : changes) {
+    for (RecordChange change : changes) {
       if (change.part() == Part.HEADER && change.after() == null) {
         remains.add(Spans.entity(Keys.entity(change.key()), Part.PROP, Part.IN));
       }
@@ -120,10 +120,10 @@ final class GraphCheck {
 
   /** The changes within the top layer as its hashes count them, up to where the page ends. */
   private ChangePage ownChanges(Span whole, ByteString resume, Deadline deadline) {
-    Layer earlier = Delta.layerOf(from, branch.getId());
+    Layer earlier = ViewDiff.layerOf(from, branch.getId());
     long since = earlier == null ? 0 : earlier.stamp();
     View inherited = new View(to.inherited());
-    List<Change> changes = new ArrayList<>();
+    List<RecordChange> changes = new ArrayList<>();
     Span span = resume.isEmpty() ? whole : Spans.between(whole.getFrom(), resume);
     while (span != null && to.top().id() == branch.getId()) {
       ScanSpec asked =
@@ -140,9 +140,10 @@ final class GraphCheck {
               Pages.versions(page), new Lookups(gateway, true), inherited, deadline)) {
         ByteString key = version.getKey();
         if (version.getStamp() <= since) {
-          changes.add(new Change(key, Change.valueOf(version), changes.removeLast().after()));
+          changes.add(
+              new RecordChange(key, RecordChange.valueOf(version), changes.removeLast().after()));
         } else if (changes.isEmpty() || !changes.getLast().key().equals(key)) {
-          changes.add(new Change(key, null, Change.valueOf(version)));
+          changes.add(new RecordChange(key, null, RecordChange.valueOf(version)));
         }
       }
       span = Spans.after(span, page);
@@ -156,8 +157,8 @@ final class GraphCheck {
    */
   private Sum checkOwners(Range range, ChangePage changes) {
     ByteString owner = range.getFrom();
-    Sum open = Ranges.cutsEntity(owner) ? Sum.parse(range.getCarry()) : Sum.ZERO;
-    for (Change change : changes.list()) {
+    Sum open = ApiRanges.cutsEntity(owner) ? Sum.parse(range.getCarry()) : Sum.ZERO;
+    for (RecordChange change : changes.list()) {
       if (!Keys.sameEntity(change.key(), owner)) {
         requireBalanced(owner, open);
         owner = change.key();
@@ -169,7 +170,7 @@ final class GraphCheck {
         open = open.minus(Sum.parse(change.after())).plus(Sum.parse(change.before()));
       }
     }
-    if (Ranges.cutsEntity(changes.resume()) && Keys.sameEntity(changes.resume(), owner)) {
+    if (ApiRanges.cutsEntity(changes.resume()) && Keys.sameEntity(changes.resume(), owner)) {
       return open;
     }
     requireBalanced(owner, open);

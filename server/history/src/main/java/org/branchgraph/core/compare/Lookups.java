@@ -67,7 +67,7 @@ public final class Lookups {
   public Iterator<@Nullable ByteString> values(
       View view, List<ByteString> keys, Deadline deadline) {
     return Iterators.<Version, @Nullable ByteString>transform(
-        newest(view, keys, deadline), Change::valueOf);
+        newest(view, keys, deadline), RecordChange::valueOf);
   }
 
   /** As {@link #values}, but the stored versions. An absent record has a tombstone. */

@@ -98,7 +98,7 @@ final class ReplicaCheck {
 
   /** A rest that begins inside a record carries the oldest stamp that has been compared. */
   CheckPage page(Range range, Deadline deadline) {
-    Span span = Ranges.span(range);
+    Span span = ApiRanges.span(range);
     long compared = range.getCarry().isEmpty() ? 0 : Sum.parse(range.getCarry()).low();
     if (compared > 0 && Keys.isRecord(span.getFrom())) {
       Span record = Spans.of(span.getFrom());
@@ -198,7 +198,7 @@ final class ReplicaCheck {
   private End endOf(Span span, Page page) {
     for (Collection<Version> record :
         Multimaps.index(Pages.versions(page), Version::getKey).asMap().values()) {
-      if (Delta.mayBeCut(record, versionsMax, PAGE_BYTES)) {
+      if (ViewDiff.mayBeCut(record, versionsMax, PAGE_BYTES)) {
         Version oldest = Iterables.getLast(record);
         return new End(oldest.getKey(), oldest.getStamp());
       }

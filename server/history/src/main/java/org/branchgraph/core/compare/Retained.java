@@ -15,11 +15,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Retention;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.view.Layer;
 
 /** Which stamps pruning has spared, according to one version of the catalog. */
@@ -40,7 +40,8 @@ public final class Retained {
         Suppliers.memoize(
             () -> findForkPoints(all, heir -> heir.getDeletedAt() >= Math.max(1, all.horizon())));
     pinsThroughForks =
-        Suppliers.memoize(() -> findThroughForks(all, all.rows(Table.PINS, "").values().stream()));
+        Suppliers.memoize(
+            () -> findThroughForks(all, all.rows(CatalogTable.PINS, "").values().stream()));
     forksThroughForks =
         Suppliers.memoize(
             () ->

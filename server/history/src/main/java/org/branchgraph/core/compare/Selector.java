@@ -96,7 +96,7 @@ public final class Selector {
         .build();
   }
 
-  private List<Change> links(List<Change> links) {
+  private List<RecordChange> links(List<RecordChange> links) {
     Set<String> ends =
         withType(links.stream().flatMap(link -> Keys.ends(link.key()).stream()).toList());
     return links.stream()

@@ -71,7 +71,7 @@ public final class Snapshots {
 
   /** What the branch started as. */
   public static View inherited(CatalogView catalog, Branch branch) {
-    return branch.getParent() == 0 ? Delta.NOTHING : view(catalog, branch, branch.getForkedAt());
+    return branch.getParent() == 0 ? ViewDiff.NOTHING : view(catalog, branch, branch.getForkedAt());
   }
 
   /** The first layer of the snapshot's view, which costs no walk down the rest. */

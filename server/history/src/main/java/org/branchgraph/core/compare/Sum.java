@@ -31,7 +31,7 @@ public record Sum(long high, long low) {
   }
 
   /** What a change adds to a sum. */
-  public static Sum of(Change change) {
+  public static Sum of(RecordChange change) {
     return of(change.key(), change.after()).minus(of(change.key(), change.before()));
   }
 

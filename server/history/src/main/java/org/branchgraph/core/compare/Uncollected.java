@@ -46,7 +46,7 @@ public final class Uncollected {
    *
    * @param former the remains of former links that only the second view has
    */
-  record Links(List<Change> changes, List<Version> former) {}
+  record Links(List<RecordChange> changes, List<Version> former) {}
 
   private final Gateway gateway;
   private Function<List<Version>, Set<ByteString>> ignored = remains -> Set.of();
@@ -100,7 +100,7 @@ public final class Uncollected {
     return pages;
   }
 
-  Links uncollect(View from, View to, List<Change> links, Deadline deadline) {
+  Links uncollect(View from, View to, List<RecordChange> links, Deadline deadline) {
     Set<ByteString> before =
         present(from, keys(links, each -> !each.remainsBefore().isEmpty()), deadline);
     List<ByteString> collected = keys(links, each -> !each.remainsAfter().isEmpty());
@@ -114,7 +114,7 @@ public final class Uncollected {
                 .toList(),
             deadline);
     Links result = new Links(new ArrayList<>(links.size()), new ArrayList<>(0));
-    for (Change link : links) {
+    for (RecordChange link : links) {
       ByteString key = link.key();
       metRemains |= link.hasRemains();
       metReturn |= !link.remainsBefore().isEmpty() && link.after() != null;
@@ -122,7 +122,7 @@ public final class Uncollected {
           || after.contains(key)
           || !sources.contains(Keys.header(Keys.entity(key)))) {
         result.changes.add(
-            new Change(
+            new RecordChange(
                 key,
                 before.contains(key) ? Remains.value(link.remainsBefore()) : link.before(),
                 after.contains(key) ? Remains.value(link.remainsAfter()) : link.after()));
@@ -159,8 +159,8 @@ public final class Uncollected {
     return ByteString.EMPTY;
   }
 
-  private static List<ByteString> keys(List<Change> links, Predicate<Change> which) {
-    return links.stream().filter(which).map(Change::key).toList();
+  private static List<ByteString> keys(List<RecordChange> links, Predicate<RecordChange> which) {
+    return links.stream().filter(which).map(RecordChange::key).toList();
   }
 
   private Map<String, Version> sourceHeaders(View view, List<ByteString> links, Deadline deadline) {

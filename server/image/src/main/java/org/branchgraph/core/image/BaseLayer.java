@@ -66,9 +66,9 @@ final class BaseLayer {
     Parallel.forEach(lane, pieces, atOnce, scan);
   }
 
-  /** See {@link Subjects#requireKept}. */
+  /** See {@link ImagedLayers#requireKept}. */
   void requireKept(long... stamps) {
-    Subjects.requireKept(catalog.refresh(lane.deadline(CALL_MILLIS)), subject, stamps);
+    ImagedLayers.requireKept(catalog.refresh(lane.deadline(CALL_MILLIS)), subject, stamps);
   }
 
   Sample sample(long stamp) {
@@ -93,7 +93,7 @@ final class BaseLayer {
         router.routed(
             deadline,
             map -> {
-              if (!Subjects.isCurrent(map, subject)) {
+              if (!ImagedLayers.isCurrent(map, subject)) {
                 throw EXPIRED.because("the image's branch was erased or revived");
               }
               int shard = map.shardAt(position).getId();

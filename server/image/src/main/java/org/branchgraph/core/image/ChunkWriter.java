@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.store.Scratch;
 
-/** Packs lists as {@link Chunk} reads them. */
+/** Packs lists as {@link LinkChunk} reads them. */
 final class ChunkWriter {
   private final Scratch lists = new Scratch();
   private final Scratch edgeBytes = new Scratch();
@@ -22,9 +22,9 @@ final class ChunkWriter {
   private int count;
 
   void add(SplitId id, List<Edge> edges) {
-    if (count++ % Chunk.LISTS_PER_BLOCK == 0) {
+    if (count++ % LinkChunk.LISTS_PER_BLOCK == 0) {
       index.add((int) id.hash());
-      index.add(Chunk.HEADER_BYTES + lists.size());
+      index.add(LinkChunk.HEADER_BYTES + lists.size());
     }
     edgeBytes.clear();
     for (Edge edge : edges) {
@@ -43,11 +43,11 @@ final class ChunkWriter {
   }
 
   int bytes() {
-    return Chunk.HEADER_BYTES + lists.size() + words.size() + Integer.BYTES * index.size();
+    return LinkChunk.HEADER_BYTES + lists.size() + words.size() + Integer.BYTES * index.size();
   }
 
   ByteString build() {
-    int wordsStart = Chunk.HEADER_BYTES + lists.size();
+    int wordsStart = LinkChunk.HEADER_BYTES + lists.size();
     ByteBuffer chunk = ByteBuffer.allocate(bytes());
     chunk.putInt(wordsStart).putInt(wordsStart + words.size());
     chunk.put(lists.array(), 0, lists.size()).put(words.array(), 0, words.size());

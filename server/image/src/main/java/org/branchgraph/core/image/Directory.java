@@ -91,7 +91,7 @@ final class Directory {
     CatalogView catalog = router.map();
     if (catalog.version() != catalogVersion) {
       catalogVersion = catalog.version();
-      current = Subjects.isCurrent(catalog, subject);
+      current = ImagedLayers.isCurrent(catalog, subject);
     }
     return current;
   }

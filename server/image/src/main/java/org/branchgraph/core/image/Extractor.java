@@ -41,7 +41,7 @@ final class Extractor {
   Extract extract(int shard, ExtractRequest request) {
     ImageKind kind = request.getSubject().getKind();
     ImageLayout layout = request.getLayout();
-    Packer packer =
+    ChunkPacker packer =
         kind == ImageKind.ENTITIES
             ? new RowWriter()
             : new LinkPacker(
@@ -72,13 +72,13 @@ final class Extractor {
   }
 
   private Extract.Builder scan(
-      Replica replica, ExtractRequest request, Packer packer, Account memory) {
+      Replica replica, ExtractRequest request, ChunkPacker packer, Account memory) {
     Layer layer =
         new Layer(request.getSubject().getLayer(), request.getLayout().getStamp(), 0, true);
     long next = request.getFrom();
     int pages = 0;
     long recordBytes = 0;
-    Roster roster = new Roster();
+    EntityRoster roster = new EntityRoster();
     Consumer<Page> visitor =
         request.getWithRoster()
             ? entity -> {

@@ -33,7 +33,7 @@ final class ImageMemory {
     fitCache();
   }
 
-  /** What the cache always leaves for a {@link Roster}. */
+  /** What the cache always leaves for a {@link EntityRoster}. */
   long rosterBytes() {
     return shareBytes / ROSTERS_PER_SHARE;
   }

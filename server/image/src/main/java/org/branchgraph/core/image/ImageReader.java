@@ -175,7 +175,7 @@ public final class ImageReader implements LayerImages {
     if (directories.size() > DIRECTORIES_MAX) {
       entityReads.remove(directories.pollFirstEntry().getKey().getLayer());
     }
-    return Subjects.of(router.map(), layer, kind) instanceof ImageSubject subject
+    return ImagedLayers.of(router.map(), layer, kind) instanceof ImageSubject subject
         ? directories.computeIfAbsent(
             subject, unused -> new Directory(rpc, router, counts, subject))
         : null;

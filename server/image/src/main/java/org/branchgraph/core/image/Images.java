@@ -3,7 +3,7 @@ package org.branchgraph.core.image;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
-import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Invariants;
@@ -51,7 +51,7 @@ public final class Images {
     BaseLayer.Changes changes =
         (spec, span, deadline) -> {
           try (Account account = gateway.heap().openForExtras()) {
-            return Delta.read(gateway, spec, span, deadline.chargedTo(account));
+            return ViewDiff.read(gateway, spec, span, deadline.chargedTo(account));
           }
         };
     Function<ImageSubject, Keeper> begin =

@@ -204,7 +204,7 @@ final class Keeper {
   }
 
   private boolean isKept(long stamp) {
-    return Subjects.keptStamps(base.catalog(), base.subject).test(stamp);
+    return ImagedLayers.keptStamps(base.catalog(), base.subject).test(stamp);
   }
 
   private void rest(@Nullable Failure failure) {
@@ -216,7 +216,7 @@ final class Keeper {
     } else {
       LOG.warn(
           "Work on {} failed, so reads take longer: {}",
-          Subjects.describe(base.catalog(), base.subject),
+          ImagedLayers.describe(base.catalog(), base.subject),
           failure.getMessage());
       rested = lane.deadline(RETRY_MILLIS << failures);
       failures = Math.min(failures + 1, RETRY_DOUBLINGS_MAX);
@@ -319,7 +319,7 @@ final class Keeper {
       built.judgeHolders();
       CatalogView catalog = base.catalog();
       if (idle.passed()
-          || !Subjects.isCurrent(catalog, base.subject)
+          || !ImagedLayers.isCurrent(catalog, base.subject)
           || !Placement.keeperOf(catalog, base.subject).equals(Optional.of(holders.rpc().self()))) {
         discard();
       } else if (review.passed()) {

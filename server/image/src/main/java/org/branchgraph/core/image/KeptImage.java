@@ -24,8 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.net.Method;
@@ -132,7 +132,9 @@ final class KeptImage {
 
     void renewUntilReleased() {
       for (; !released; lane.sleep(RENEW_MILLIS)) {
-        isSlow = base.catalog().get(Table.NODES, holder) instanceof NodeRow node && node.getSlow();
+        isSlow =
+            base.catalog().get(CatalogTable.NODES, holder) instanceof NodeRow node
+                && node.getSlow();
         tell(ImageCalls.RENEW, name);
       }
     }
@@ -254,7 +256,7 @@ final class KeptImage {
   }
 
   private String hostOf(String node) {
-    return base.catalog().get(Table.NODES, node) instanceof NodeRow row ? row.getHost() : "";
+    return base.catalog().get(CatalogTable.NODES, node) instanceof NodeRow row ? row.getHost() : "";
   }
 
   void noteTimes(ImageDemand report) {
@@ -415,7 +417,7 @@ final class KeptImage {
   OptionalLong keptStamp() {
     return shape.getWindowsList().stream()
         .flatMapToLong(window -> LongStream.of(window.getFrom(), window.getUntil()))
-        .filter(Subjects.keptStamps(base.catalog(), base.subject))
+        .filter(ImagedLayers.keptStamps(base.catalog(), base.subject))
         .findFirst();
   }
 
@@ -434,6 +436,6 @@ final class KeptImage {
 
   @Override
   public String toString() {
-    return Subjects.describe(base.catalog(), base.subject);
+    return ImagedLayers.describe(base.catalog(), base.subject);
   }
 }

@@ -22,7 +22,7 @@ final class KeptRoster {
   private final long bytesMax;
 
   /** Null once it has become too large. */
-  private @Nullable Roster draft;
+  private @Nullable EntityRoster draft;
 
   private boolean gathered;
   private RosterMessage published = RosterMessage.getDefaultInstance();
@@ -30,7 +30,7 @@ final class KeptRoster {
   /** With a limit of 0 there is none. */
   KeptRoster(long bytesMax) {
     this.bytesMax = bytesMax;
-    draft = bytesMax == 0 ? null : new Roster();
+    draft = bytesMax == 0 ? null : new EntityRoster();
   }
 
   RosterMessage published() {
@@ -88,7 +88,7 @@ final class KeptRoster {
           draft
               .toMessage()
               .setStamps(image.getWindows(widenings))
-              .setBodyBytesMax(Roster.BODY_BYTES_MAX + widenings * GROWTH_BYTES_MAX)
+              .setBodyBytesMax(EntityRoster.BODY_BYTES_MAX + widenings * GROWTH_BYTES_MAX)
               .build();
       if (next.getSerializedSize() <= Math.min(bytesMax, MESSAGE_BYTES_MAX)) {
         published = next;

@@ -10,7 +10,7 @@ import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
 
 /** Deals lists of links out among the parts, by their ids. */
-final class LinkPacker implements Packer {
+final class LinkPacker implements ChunkPacker {
   /** One read of a shard brings so many that an image would save little. */
   private static final int EDGES_MAX = 256;
 

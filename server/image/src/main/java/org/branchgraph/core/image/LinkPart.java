@@ -13,7 +13,7 @@ final class LinkPart extends HeldPart {
 
   private final Partition partition;
   private final int number;
-  private List<Chunk> chunks = List.of();
+  private List<LinkChunk> chunks = List.of();
 
   LinkPart(ImageMemory memory, ReservePart request) {
     super(memory);
@@ -23,7 +23,7 @@ final class LinkPart extends HeldPart {
 
   @Override
   void open(List<ByteBuffer> all) {
-    chunks = all.stream().map(Chunk::new).toList();
+    chunks = all.stream().map(LinkChunk::new).toList();
   }
 
   PartLists walk(WalkPart request) {

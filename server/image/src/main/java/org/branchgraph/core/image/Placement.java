@@ -13,10 +13,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 
 /** Which nodes keep and hold an image. Every node works that out from its copy of the catalog. */
 final class Placement {
@@ -72,7 +72,7 @@ final class Placement {
   }
 
   static Stream<NodeRow> nodes(CatalogView catalog) {
-    return catalog.rows(Table.NODES, "").values().stream()
+    return catalog.rows(CatalogTable.NODES, "").values().stream()
         .filter(node -> !node.getAbsent() && !node.getRetiring());
   }
 

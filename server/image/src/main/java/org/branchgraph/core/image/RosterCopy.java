@@ -10,7 +10,7 @@ final class RosterCopy {
   private static final long PAUSE_MILLIS = 2000;
 
   /** Never changed. */
-  record Held(ImageSubject subject, StampWindow stamps, int bodyBytesMax, Roster roster) {}
+  record Held(ImageSubject subject, StampWindow stamps, int bodyBytesMax, EntityRoster roster) {}
 
   private final AtomicBoolean fetching = new AtomicBoolean();
   private volatile @Nullable Held held;
@@ -36,7 +36,7 @@ final class RosterCopy {
             .askKeeper(ImageCalls.ROSTER, directory.subject(), lane.deadline(FETCH_MILLIS))
             .await();
     if (message.hasStamps()) {
-      Roster roster = new Roster();
+      EntityRoster roster = new EntityRoster();
       roster.addAll(message);
       held = new Held(directory.subject(), message.getStamps(), message.getBodyBytesMax(), roster);
     }

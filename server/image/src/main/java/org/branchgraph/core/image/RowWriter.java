@@ -20,7 +20,7 @@ import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.LengthPrefix;
 
 /** Packs what entities own as one chunk in the {@link RowFormat}. */
-final class RowWriter implements Packer {
+final class RowWriter implements ChunkPacker {
   /** Of an entity's page. A larger one is left to its shard. */
   private static final int ENTITY_BYTES_MAX = 256 << 10;
 

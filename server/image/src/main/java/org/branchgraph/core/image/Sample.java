@@ -59,7 +59,7 @@ final class Sample {
       return;
     }
     ChunkWriter scale = new ChunkWriter();
-    for (Chunk.Reader list = new Chunk(chunk).reader(); list.next(); entities++) {
+    for (LinkChunk.Reader list = new LinkChunk(chunk).reader(); list.next(); entities++) {
       int before = scale.bytes();
       scale.add(list.id(), list.edges());
       weights.put(list.id(), scale.bytes() - before);

@@ -207,7 +207,8 @@ final class Scout {
     }
     asked.subList(0, reply.await().getAnswered()).forEach(stop -> stop.asked = true);
     // A list that was not asked for comes after one that leads to it.
-    for (Chunk.Reader list = Chunk.readOnly(reply.await().getChunk()).reader(); list.next(); ) {
+    for (LinkChunk.Reader list = LinkChunk.readOnly(reply.await().getChunk()).reader();
+        list.next(); ) {
       if (stops.get(list.id().text()) instanceof Stop stop && stop.list == null) {
         hold(stop, list.edges());
       }

@@ -4,14 +4,14 @@
  * <p>Ids are hashed over the shards. So a fork's misses each wake another node, and each level of a
  * walk asks about as many nodes as it has entities. An image has a layer at one stamp, in few
  * <em>parts</em>, each on one node ({@code Holder}). An image of entities has their records ({@code
- * RowFormat}), and an image of links one list of neighbours for each entity ({@code Chunk}).
+ * RowFormat}), and an image of links one list of neighbours for each entity ({@code LinkChunk}).
  *
  * <p>Take a fork of {@code main}. To set a prop of {@code reach/7}, its gateway finds in the {@code
- * Roster} that the reach exists. To read it, the gateway asks the holder of its hash, together with
- * the lane's other misses ({@code EntityReads}). To walk upstream from it, the gateway asks the
- * holder of its id, which walks on within its part and sends every list that it passed. The gateway
- * lays the fork's links over those ({@code PatchedWalk}), and asks again only where they lead
- * elsewhere ({@code Scout}).
+ * EntityRoster} that the reach exists. To read it, the gateway asks the holder of its hash,
+ * together with the lane's other misses ({@code EntityReads}). To walk upstream from it, the
+ * gateway asks the holder of its id, which walks on within its part and sends every list that it
+ * passed. The gateway lays the fork's links over those ({@code PatchedWalk}), and asks again only
+ * where they lead elsewhere ({@code Scout}).
  *
  * <p>The rule: <b>what a holder gives is the layer's at the reader's stamp, and all else is read
  * from the shards.</b> So a hub or a lost part costs time only. For forks at other stamps, an image

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -55,7 +55,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
   }
 
   /** The commit at which the side came to hold just this stamp of the branch; else 0. */
-  long markedAt(Side side, int branch, long stamp) {
+  long markedAt(MergeSide side, int branch, long stamp) {
     Descents descents = descents();
     GlobalSnapshot merged = descents.name(branch, stamp);
     return markers(side, List.of(GlobalBranch.of(merged))).stream()
@@ -66,7 +66,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
   }
 
   /** What the view, which the side reads, holds of at least these branches and its ancestors. */
-  Map<GlobalBranch, Long> held(View view, Side side, Collection<GlobalBranch> branches) {
+  Map<GlobalBranch, Long> held(View view, MergeSide side, Collection<GlobalBranch> branches) {
     Descents descents = descents();
     Map<GlobalBranch, Long> held = descent(view);
     for (Version marker : markers(side, branches)) {
@@ -101,7 +101,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
   }
 
   Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
-    return held(view, Side.of(gateway, view, deadline), branches);
+    return held(view, MergeSide.of(gateway, view, deadline), branches);
   }
 
   /** The last stamp that all the views descend from, merges aside; 0 if there is none. */
@@ -125,7 +125,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
   }
 
   /** The last stamp at which the view may have merged any of the branches; 0 if it never has. */
-  long lastMerge(View view, Side side, Collection<GlobalBranch> branches) {
+  long lastMerge(View view, MergeSide side, Collection<GlobalBranch> branches) {
     CatalogView catalog = gateway.catalog().view();
     Descents descents = new Descents(catalog);
     return LongStream.concat(
@@ -137,7 +137,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
         .reduce(0, Math::max);
   }
 
-  private static List<Version> markers(Side side, Collection<GlobalBranch> branches) {
+  private static List<Version> markers(MergeSide side, Collection<GlobalBranch> branches) {
     Stream<Span> named = branches.stream().map(branch -> Spans.of(Markers.key(branch)));
     return side.read(Stream.concat(Stream.of(Markers.LOCAL), named).toList()).stream()
         .flatMap(List::stream)
@@ -148,7 +148,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
   Map<GlobalBranch, Long> beyond(View view, Map<GlobalBranch, Long> held) {
     List<Version> records = new ArrayList<>();
     for (Stretch stretch : Iterables.concat(stretches(view, held), borrowed(view))) {
-      Side newer =
+      MergeSide newer =
           (spans, limit, content) -> {
             ScanSpec spec = stretch.layer().spec(limit, content).setSince(stretch.since()).build();
             return gateway.reader().layers().scan(spec, spans, deadline.get());
@@ -255,7 +255,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
     Version header = Version.getDefaultInstance();
     for (Span span = Spans.all(); span != null; ) {
       ScanSpec.Builder spec = stretch.layer().spec(0, false).setSince(stretch.since());
-      Page page = Delta.read(gateway, spec.build(), span, deadline.get());
+      Page page = ViewDiff.read(gateway, spec.build(), span, deadline.get());
       for (Version each : Pages.versions(page)) {
         header = Keys.part(each.getKey()) == Part.HEADER ? each : header;
         if (Keys.part(each.getKey()).isMerged()

@@ -17,9 +17,9 @@ import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Records;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lackMarks a base is from before an upgrade kept its imports, as each side has since
  */
-record Bases(List<Side> all, boolean lackMarks) {
+record Bases(List<MergeSide> all, boolean lackMarks) {
   /** Half of a surrogate pair, which no stored text can be. */
   static final String UNCLEAR_TEXT = String.valueOf(Character.MIN_HIGH_SURROGATE);
 
@@ -94,12 +94,12 @@ record Bases(List<Side> all, boolean lackMarks) {
         entities.add(Objects.requireNonNullElse(joint, change));
       }
     }
-    List<Change> links = new ArrayList<>();
-    var values = linksInEach(Lists.transform(changes.links(), Change::key));
-    for (Change change : changes.links()) {
+    List<RecordChange> links = new ArrayList<>();
+    var values = linksInEach(Lists.transform(changes.links(), RecordChange::key));
+    for (RecordChange change : changes.links()) {
       List<@Nullable ByteString> before = values.next();
       if (Collections.frequency(before.subList(0, base), change.after()) == base) {
-        links.add(new Change(change.key(), jointLink(before), change.after()));
+        links.add(new RecordChange(change.key(), jointLink(before), change.after()));
       }
     }
     return new Difference.Slice(entities, links, changes.resume());
@@ -115,7 +115,7 @@ record Bases(List<Side> all, boolean lackMarks) {
 
   /** For each of the things that are read, what each base has. */
   private <T> Iterator<List<@Nullable T>> inEach(
-      List<?> things, Function<Side, Iterator<@Nullable T>> read) {
+      List<?> things, Function<MergeSide, Iterator<@Nullable T>> read) {
     List<Iterator<@Nullable T>> byBase = all.stream().map(read).toList();
     return Iterators.transform(
         things.iterator(),

@@ -15,7 +15,7 @@ import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Value;
-import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.PackedLists;
@@ -83,7 +83,7 @@ final class Conflicts {
   }
 
   /** A limited merge leaves out this change, though it takes the opposite one at the same end. */
-  void partial(Change change, @Nullable ByteString target) {
+  void partial(RecordChange change, @Nullable ByteString target) {
     add(
         "partial",
         change.key(),
@@ -119,7 +119,7 @@ final class Conflicts {
     add("content", id, "", Lists.transform(sides, Conflicts::content));
   }
 
-  void link(Change change, @Nullable ByteString target) {
+  void link(RecordChange change, @Nullable ByteString target) {
     List<@Nullable ByteString> values = Arrays.asList(change.before(), change.after(), target);
     // One side may have removed a link of which the other has changed only the origins.
     boolean propsDiffer = values.stream().map(Conflicts::props).distinct().count() == values.size();
@@ -149,7 +149,7 @@ final class Conflicts {
             !difference.hasBefore() ? ABSENT : difference.hasAfter() ? "differs" : "exists"));
   }
 
-  void unsure(Change difference) {
+  void unsure(RecordChange difference) {
     add(
         "unsure",
         difference.key(),

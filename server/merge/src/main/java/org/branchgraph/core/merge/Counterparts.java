@@ -16,8 +16,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.jspecify.annotations.Nullable;
@@ -70,12 +70,12 @@ final class Counterparts {
   private final Picks picks;
   private final Conflicts conflicts;
   private final Edits edits;
-  private final Memory memory;
+  private final WalkMemory memory;
   private final LongSet taken = new LongOpenHashSet();
   private final Set<ByteString> judged = new HashSet<>();
   private boolean leavesAnyOut;
 
-  Counterparts(Sides sides, Picks picks, Conflicts conflicts, Edits edits, Memory memory) {
+  Counterparts(Sides sides, Picks picks, Conflicts conflicts, Edits edits, WalkMemory memory) {
     this.sides = sides;
     this.picks = picks;
     this.conflicts = conflicts;
@@ -97,21 +97,22 @@ final class Counterparts {
    *
    * @param sourceChanges hands over the source's changes again
    */
-  void settle(Consumer<Consumer<Difference.Slice>> sourceChanges, Consumer<List<Change>> merge) {
-    List<Change> doubtful = new ArrayList<>();
+  void settle(
+      Consumer<Consumer<Difference.Slice>> sourceChanges, Consumer<List<RecordChange>> merge) {
+    List<RecordChange> doubtful = new ArrayList<>();
     boolean selectedOnly = true;
     for (boolean tookMore = leavesAnyOut && !taken.isEmpty(); tookMore; selectedOnly = false) {
-      List<Change> missing = new ArrayList<>();
-      Lists.partition(leftOut(sourceChanges), Side.SPANS_PER_READ)
+      List<RecordChange> missing = new ArrayList<>();
+      Lists.partition(leftOut(sourceChanges), MergeSide.SPANS_PER_READ)
           .forEach(some -> missing.addAll(listThoseMissing(some)));
       tookMore = sides.sourceWins() && !missing.isEmpty();
       if (tookMore) {
-        for (Change link : missing) {
+        for (RecordChange link : missing) {
           if (link.after() == null && !(selectedOnly && isReplaced(link))) {
             doubtful.add(link);
           }
         }
-        for (List<Change> some : Lists.partition(missing, Side.SPANS_PER_READ)) {
+        for (List<RecordChange> some : Lists.partition(missing, MergeSide.SPANS_PER_READ)) {
           requireEnds(some);
           noteTaken(some);
         }
@@ -129,13 +130,13 @@ final class Counterparts {
   }
 
   /** Whether added links take its place at both ends, as those of a dam do in a river. */
-  private boolean isReplaced(Change removal) {
+  private boolean isReplaced(RecordChange removal) {
     return ends(removal).stream().allMatch(end -> isTaken(end.opposite().ofAnyType()));
   }
 
-  private void noteTaken(List<Change> links) {
+  private void noteTaken(List<RecordChange> links) {
     int before = taken.size();
-    for (Change link : links) {
+    for (RecordChange link : links) {
       for (End end : ends(link)) {
         taken.add(end.hash());
         taken.add(end.ofAnyType().hash());
@@ -149,19 +150,19 @@ final class Counterparts {
   /**
    * The changes that are not selected, though a counterpart is taken, in the order of their keys.
    */
-  private List<Change> leftOut(Consumer<Consumer<Difference.Slice>> sourceChanges) {
-    SortedMap<ByteString, Change> near = new TreeMap<>(Spans.ORDER);
+  private List<RecordChange> leftOut(Consumer<Consumer<Difference.Slice>> sourceChanges) {
+    SortedMap<ByteString, RecordChange> near = new TreeMap<>(Spans.ORDER);
     sourceChanges.accept(
         changes -> {
-          List<Change> links =
+          List<RecordChange> links =
               changes.links().stream()
                   .filter(link -> !judged.contains(link.key()))
                   .filter(link -> ends(link).stream().anyMatch(this::isTouched))
                   .toList();
           Difference.Slice picked =
               picks.among(new Difference.Slice(List.of(), links, ByteString.EMPTY));
-          Set<ByteString> selected = Set.copyOf(Lists.transform(picked.links(), Change::key));
-          for (Change link : links) {
+          Set<ByteString> selected = Set.copyOf(Lists.transform(picked.links(), RecordChange::key));
+          for (RecordChange link : links) {
             if (!selected.contains(link.key())) {
               memory.take(link.bytes());
               near.put(link.key(), detached(link));
@@ -183,12 +184,12 @@ final class Counterparts {
   }
 
   /** Returns those of the changes that the target has not made itself. */
-  private List<Change> listThoseMissing(List<Change> links) {
+  private List<RecordChange> listThoseMissing(List<RecordChange> links) {
     List<@Nullable ByteString> inTarget =
-        sides.target().values(Lists.transform(links, Change::key));
-    List<Change> missing = new ArrayList<>();
+        sides.target().values(Lists.transform(links, RecordChange::key));
+    List<RecordChange> missing = new ArrayList<>();
     for (int i = 0; i < links.size(); i++) {
-      Change link = links.get(i);
+      RecordChange link = links.get(i);
       judged.add(link.key());
       edits.keep(link.key());
       if ((link.after() == null) != (inTarget.get(i) == null)) {
@@ -199,7 +200,7 @@ final class Counterparts {
     return missing;
   }
 
-  private void requireEnds(List<Change> links) {
+  private void requireEnds(List<RecordChange> links) {
     Set<String> behind = picks.endsLeftBehind(links);
     if (!behind.isEmpty()) {
       throw INVALID_ARGUMENT.because(
@@ -217,7 +218,7 @@ final class Counterparts {
   }
 
   /** None if the link has only changed its props. */
-  private static List<End> ends(Change link) {
+  private static List<End> ends(RecordChange link) {
     boolean added = link.after() != null;
     if (added && link.before() != null && !link.before().equals(Bases.UNCLEAR_BYTES)) {
       return List.of();
@@ -231,8 +232,8 @@ final class Counterparts {
   }
 
   /** A change refers to the whole page that it was read from. */
-  private static Change detached(Change link) {
-    return new Change(
+  private static RecordChange detached(RecordChange link) {
+    return new RecordChange(
         copy(link.key()),
         link.before() == null ? null : copy(link.before()),
         link.after() == null ? null : copy(link.after()));

@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.api.EntityState;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
@@ -44,9 +44,9 @@ final class Cuts {
   }
 
   private final Sides sides;
-  private final Side written;
-  private final Side merged;
-  private final Memory memory;
+  private final MergeSide written;
+  private final MergeSide merged;
+  private final WalkMemory memory;
   private final Reach inMerged;
   private final Reach inSource;
   private final Reach inTarget;
@@ -62,7 +62,12 @@ final class Cuts {
    * @param sourcesAlone collects, over all searches of a merge, what is cut off and would be lost
    *     if the target came to reach it
    */
-  Cuts(Sides sides, Side written, Reach.Roots roots, Set<String> sourcesAlone, Memory memory) {
+  Cuts(
+      Sides sides,
+      MergeSide written,
+      Reach.Roots roots,
+      Set<String> sourcesAlone,
+      WalkMemory memory) {
     this.sourcesAlone = sourcesAlone;
     this.sides = sides;
     this.written = written;
@@ -112,7 +117,7 @@ final class Cuts {
     List<ByteString> added =
         changes.list().stream()
             .filter(change -> change.before() == null && change.after() != null)
-            .map(Change::key)
+            .map(RecordChange::key)
             .filter(Edits::leadsToEntity)
             .toList();
     if (!added.isEmpty()) {
@@ -134,7 +139,7 @@ final class Cuts {
     followFrom(
         changes.list().stream()
             .filter(change -> Edits.cuts(change.key(), change.after() != null))
-            .map(Change::key));
+            .map(RecordChange::key));
   }
 
   private void followWritten() {
@@ -227,7 +232,7 @@ final class Cuts {
   void mend(Edits edits) {
     Set<String> onPaths = onPaths();
     boolean sourceWins = sides.sourceWins();
-    Side winner = sourceWins ? sides.source() : sides.target();
+    MergeSide winner = sourceWins ? sides.source() : sides.target();
     Reach paths = paths();
     List<String> absent = merged.missing(onPaths);
     List<ByteString> steps =
@@ -267,7 +272,7 @@ final class Cuts {
     return more;
   }
 
-  private Side metered(Side side) {
+  private MergeSide metered(MergeSide side) {
     return (spans, limit, content) -> {
       spend(1);
       return side.pages(spans, limit, content);

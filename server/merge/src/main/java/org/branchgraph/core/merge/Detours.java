@@ -24,7 +24,7 @@ final class Detours {
   private Detours() {}
 
   /** Those of the outgoing links for which a short look around finds no such path. */
-  static Set<ByteString> without(Side graph, List<ByteString> links) {
+  static Set<ByteString> without(MergeSide graph, List<ByteString> links) {
     Set<ByteString> left = new LinkedHashSet<>(links);
     Multimap<String, ByteString> walks = LinkedHashMultimap.create();
     links.forEach(link -> walks.put(Keys.rest(link).get(1), link));

@@ -25,7 +25,7 @@ record Disputes(Sides sides, Conflicts conflicts) {
   /**
    * Those of the props that were in conflict and still are, which it lists with the later value.
    */
-  Set<ByteString> lasting(Collection<ByteString> keys, Side laterTarget) {
+  Set<ByteString> lasting(Collection<ByteString> keys, MergeSide laterTarget) {
     Multimap<String, ByteString> byEntity = Multimaps.index(keys, Keys::entity);
     List<String> ids = List.copyOf(byEntity.keySet());
     Iterator<@Nullable EntityState> inBase = sides.base().states(ids);

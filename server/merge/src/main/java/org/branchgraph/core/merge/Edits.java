@@ -75,12 +75,12 @@ final class Edits {
     }
   }
 
-  void copyEntities(Side from, List<String> ids) {
+  void copyEntities(MergeSide from, List<String> ids) {
     entities += ids.size();
     copy(from, Lists.transform(ids, Entities::body));
   }
 
-  void copy(Side from, List<Span> spans) {
+  void copy(MergeSide from, List<Span> spans) {
     from.forEach(spans, true, records -> records.forEach(this::write));
   }
 }

@@ -11,10 +11,10 @@ import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.usage.Task;
 
 /** A large merge or a rebase, as operators see it. */
-record JobTask(Driver driver, String operation, Task.Label label) implements Task {
+record JobTask(JobLease driver, String operation, Task.Label label) implements Task {
   private static final long CANCEL_MILLIS = 2000;
 
-  static void show(Driver driver, Caller caller, String operation, Promise<?> work) {
+  static void show(JobLease driver, Caller caller, String operation, Promise<?> work) {
     Gateway gateway = driver.gateway();
     Task.Label label = new Task.Label(caller.user(), gateway.lane().nanos());
     gateway.sessions().tabs().show(new JobTask(driver, operation, label), work);
@@ -38,14 +38,14 @@ record JobTask(Driver driver, String operation, Task.Label label) implements Tas
         .update(
             gateway.lane().deadline(CANCEL_MILLIS),
             update -> {
-              Job row = Driver.jobOn(update, own.getTarget());
+              Job row = JobLease.jobOn(update, own.getTarget());
               if (row == null || row.getDriver() != own.getDriver() || row.hasEnding()) {
                 return false;
               }
               // Not DENIED, which clients take for a merge that may yet have been made.
               Job.Builder orphan = row.toBuilder().clearDriver().clearTouchedAt();
               orphan.getEndingBuilder().setFailure(EXPIRED.name()).setReason(reason.getMessage());
-              update.put(Driver.JOBS, Integer.toString(own.getTarget()), orphan.build());
+              update.put(JobLease.JOBS, Integer.toString(own.getTarget()), orphan.build());
               return true;
             });
   }

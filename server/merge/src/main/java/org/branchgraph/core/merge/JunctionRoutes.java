@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.LinkOrigin;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -29,7 +29,7 @@ final class JunctionRoutes {
   private static final int BYTES_PER_SUM = 48;
 
   /** A claim that a side has made, with the sign 1, or given up, with -1. */
-  private record Move(Claim claim, int sign) {
+  private record Move(LinkClaim claim, int sign) {
     long reach() {
       return hash(claim.origin().toByteString());
     }
@@ -38,18 +38,18 @@ final class JunctionRoutes {
   private final Lane lane;
   private final Iterable<ChangePage> sourceLinks;
   private final Iterable<ChangePage> targetLinks;
-  private final Side target;
+  private final MergeSide target;
   private final Edits edits;
-  private final Memory memory;
+  private final WalkMemory memory;
   private @Nullable Promise<SetMultimap<LinkOrigin, ByteString>> found;
 
   JunctionRoutes(
       Lane lane,
       Iterable<ChangePage> sourceLinks,
       Iterable<ChangePage> targetLinks,
-      Side target,
+      MergeSide target,
       Edits edits,
-      Memory memory) {
+      WalkMemory memory) {
     this.lane = lane;
     this.sourceLinks = sourceLinks;
     this.targetLinks = targetLinks;
@@ -109,7 +109,7 @@ final class JunctionRoutes {
     memory.take((long) BYTES_PER_SUM * (sums.size() - before));
   }
 
-  private void remember(Claim claim, SetMultimap<LinkOrigin, ByteString> links) {
+  private void remember(LinkClaim claim, SetMultimap<LinkOrigin, ByteString> links) {
     memory.take(claim.link().size() + claim.origin().getSerializedSize());
     links.put(claim.origin(), ByteString.copyFrom(claim.link().asReadOnlyByteBuffer()));
   }
@@ -126,12 +126,12 @@ final class JunctionRoutes {
   }
 
   /** What the collector has removed, nobody has given up. */
-  private static List<Move> moves(Change link) {
+  private static List<Move> moves(RecordChange link) {
     List<Move> moves = new ArrayList<>();
     if (link.remainsAfter().isEmpty()) {
-      Claim.lost(link.key(), link.after(), link.before())
+      LinkClaim.lost(link.key(), link.after(), link.before())
           .forEach(each -> moves.add(new Move(each, 1)));
-      Claim.lost(link.key(), link.before(), link.after())
+      LinkClaim.lost(link.key(), link.before(), link.after())
           .forEach(each -> moves.add(new Move(each, -1)));
       moves.removeIf(move -> !move.claim().hasRow());
     }

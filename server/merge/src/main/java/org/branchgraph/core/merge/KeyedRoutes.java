@@ -34,10 +34,10 @@ final class KeyedRoutes {
    * The claims in the base, the source and the target, for each of these entities whose props name
    * other ids in all three.
    */
-  Map<String, List<List<Claim>>> changedOnBothSides(List<String> ids) {
+  Map<String, List<List<LinkClaim>>> changedOnBothSides(List<String> ids) {
     var states =
         List.of(sides.base().states(ids), sides.source().states(ids), sides.target().states(ids));
-    Map<String, List<List<Claim>>> routes = new LinkedHashMap<>();
+    Map<String, List<List<LinkClaim>>> routes = new LinkedHashMap<>();
     for (String id : ids) {
       List<Set<String>> named = states.stream().map(each -> named(each.next())).toList();
       if (Set.copyOf(named).size() == named.size()) {
@@ -52,7 +52,8 @@ final class KeyedRoutes {
     return routes;
   }
 
-  private static List<Claim> claims(String reach, List<Side> snapshots, Set<String> named) {
+  private static List<LinkClaim> claims(
+      String reach, List<MergeSide> snapshots, Set<String> named) {
     List<Span> spans =
         named.stream()
             .flatMap(id -> Stream.of(id, id + ".0"))
@@ -60,7 +61,7 @@ final class KeyedRoutes {
             .map(id -> Spans.entity(id, Part.OUT, Part.OUT))
             .toList();
     return Reroutes.links(snapshots, spans).values().stream()
-        .flatMap(links -> Claim.on(links).stream())
+        .flatMap(links -> LinkClaim.on(links).stream())
         .filter(claim -> !claim.hasTable() || claim.origin().getRow().equals(reach))
         .filter(claim -> Keys.link(claim.link()).getKey().equals(reach))
         .filter(claim -> !Keys.ends(claim.link()).contains(reach))

@@ -9,10 +9,10 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Revoked;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Attribution;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Version;
@@ -32,16 +32,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Landing {
   /** Keyed by the request's hexadecimal id. */
-  static final Table<Ending> ENDINGS = new Table<>("merged", Ending.parser());
+  static final CatalogTable<Ending> ENDINGS = new CatalogTable<>("merged", Ending.parser());
 
-  private final Driver driver;
+  private final JobLease driver;
   private final Gateway gateway;
   private final int target;
   private final int pieceRecords;
   private float shareCopied;
   private @Nullable StagedCommit staged;
 
-  Landing(Driver driver, int pieceRecords) {
+  Landing(JobLease driver, int pieceRecords) {
     this.driver = driver;
     this.pieceRecords = pieceRecords;
     gateway = driver.gateway();
@@ -80,7 +80,7 @@ final class Landing {
    *
    * @param last the key of a record that may still change, which is left for {@link #stageLast}
    */
-  void stage(Spool spool, ByteString last) {
+  void stage(OutcomeSpool spool, ByteString last) {
     StagedCommit commit = gateway.transactions().stage(target, false);
     staged = commit;
     copy(
@@ -151,7 +151,7 @@ final class Landing {
     Job job = driver.job();
     driver.finish(
         update -> {
-          Spool.discard(update, job.getSpool());
+          OutcomeSpool.discard(update, job.getSpool());
           if (job.getDraft() != 0 && update.branch(job.getDraft()) instanceof Branch draft) {
             lifecycle.markDeleted(update, draft);
           }
@@ -178,7 +178,7 @@ final class Landing {
       LayerWriter pieces = new LayerWriter(gateway.router(), shell);
       long stage = driver.job().getStage();
       if (stage == 0 || !pieces.adopt(stage, driver.step())) {
-        copy(new Spool(driver, pieceRecords), records -> pieces.put(records, driver.step()));
+        copy(new OutcomeSpool(driver, pieceRecords), records -> pieces.put(records, driver.step()));
       }
     }
     // Before the release, or weak reads could stay behind later commits.
@@ -192,7 +192,7 @@ final class Landing {
         });
   }
 
-  private void copy(Spool spool, Consumer<List<Version>> into) {
+  private void copy(OutcomeSpool spool, Consumer<List<Version>> into) {
     shareCopied = 0;
     driver.report(MergeProgress.Phase.WRITING, () -> shareCopied);
     spool.copyTo(into, share -> shareCopied += (float) share);

@@ -17,11 +17,11 @@ import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.hosting.RoomCheck;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -46,7 +46,7 @@ final class LargeMerge {
   private static final int CATCH_UPS_MAX = 5;
   private static final long CAUGHT_UP = 200 * Stamps.MILLISECOND;
 
-  private final Driver driver;
+  private final JobLease driver;
   private final Caller caller;
   private final Gateway gateway;
   private final MergeRequest request;
@@ -58,7 +58,7 @@ final class LargeMerge {
 
   private LongSupplier spooledBytes = () -> 0;
 
-  LargeMerge(Driver driver, Caller caller, MergeRequest request, SourcePin source) {
+  LargeMerge(JobLease driver, Caller caller, MergeRequest request, SourcePin source) {
     this.driver = driver;
     this.caller = caller;
     this.request = request;
@@ -120,7 +120,10 @@ final class LargeMerge {
     return inTarget != null
         ? inTarget
         : RoomCheck.refusal(
-            gateway.rpc(), view, driver.job().getSpool(), Math.min(bytes, Spool.BUFFER_BYTES));
+            gateway.rpc(),
+            view,
+            driver.job().getSpool(),
+            Math.min(bytes, OutcomeSpool.BUFFER_BYTES));
   }
 
   /** Null if a commit on the target has spoiled the outcome. */
@@ -128,8 +131,8 @@ final class LargeMerge {
     driver.report(MergeProgress.Phase.COMPARING, () -> 0f);
     driver.change(
         (update, job) -> {
-          Spool.discard(update, job.getSpool());
-          job.setSpool(Spool.create(update, gateway.lane().random()));
+          OutcomeSpool.discard(update, job.getSpool());
+          job.setSpool(OutcomeSpool.create(update, gateway.lane().random()));
         });
     checked = landing.latest();
     driver.lease(
@@ -143,12 +146,12 @@ final class LargeMerge {
             gateway,
             request,
             source,
-            Side.of(gateway, target, driver::step),
+            MergeSide.of(gateway, target, driver::step),
             () -> target,
             side -> side,
             driver::step);
     driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
-    Spool spool = new Spool(driver, SmallMerge.recordsMax(request));
+    OutcomeSpool spool = new OutcomeSpool(driver, SmallMerge.recordsMax(request));
     spooledBytes = spool::flushedBytes;
     MergeResult result =
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
@@ -181,7 +184,7 @@ final class LargeMerge {
   }
 
   /** It takes room for a third copy, and gains nothing if the target is frozen already. */
-  private void stage(Spool spool, ByteString receipt) {
+  private void stage(OutcomeSpool spool, ByteString receipt) {
     Job job = driver.job();
     CatalogView view = gateway.catalog().view();
     if (job.getEpoch() != 0
@@ -222,14 +225,14 @@ final class LargeMerge {
       }
 
       @Override
-      public Side written() {
+      public MergeSide written() {
         return outcome.written();
       }
     };
   }
 
   /** Leaves the target frozen, and says whether the outcome holds for all of its commits. */
-  private boolean catchUp(Merge merge, Spool spool) {
+  private boolean catchUp(Merge merge, OutcomeSpool spool) {
     for (int rounds = 0;
         rounds < CATCH_UPS_MAX && gateway.clock().now() - checked > CAUGHT_UP;
         rounds++) {
@@ -241,9 +244,9 @@ final class LargeMerge {
     return holdsUntil(landing.latest(), merge, spool);
   }
 
-  private boolean holdsUntil(long stamp, Merge merge, Spool spool) {
+  private boolean holdsUntil(long stamp, Merge merge, OutcomeSpool spool) {
     View later = targetAt(stamp);
-    Delta delta = new Delta(gateway, targetAt(checked), later, Part::isMerged).withRemains();
+    ViewDiff delta = new ViewDiff(gateway, targetAt(checked), later, Part::isMerged).withRemains();
     Predicate<ChangePage> bears =
         page ->
             (request.hasResetTo() && !page.list().isEmpty())
@@ -256,20 +259,23 @@ final class LargeMerge {
   }
 
   /** A prop that stays in conflict has no bearing, unless the merge rests on all of its entity. */
-  private static boolean touches(ChangePage page, View later, Merge merge, Spool spool) {
+  private static boolean touches(ChangePage page, View later, Merge merge, OutcomeSpool spool) {
     List<Span> affected = page.list().stream().flatMap(LargeMerge::affected).distinct().toList();
     if (!spool.touches(affected)) {
       return false;
     }
     List<ByteString> props =
-        page.list().stream().filter(each -> each.part() == Part.PROP).map(Change::key).toList();
+        page.list().stream()
+            .filter(each -> each.part() == Part.PROP)
+            .map(RecordChange::key)
+            .toList();
     Set<Span> settled =
         merge.lastingDisputes(spool.touched(props), later).stream().map(Spans::of).collect(toSet());
     return spool.touches(affected.stream().filter(span -> !settled.contains(span)).toList());
   }
 
   /** Each side's props may be within the limits, and not both together. */
-  private static boolean overfills(ChangePage page, View later, Merge merge, Spool spool) {
+  private static boolean overfills(ChangePage page, View later, Merge merge, OutcomeSpool spool) {
     List<String> grown =
         page.list().stream()
             .filter(
@@ -287,7 +293,7 @@ final class LargeMerge {
   }
 
   /** A header bears on all of its entity's records, and each of them on the header. */
-  private static Stream<Span> affected(Change change) {
+  private static Stream<Span> affected(RecordChange change) {
     String id = Keys.entity(change.key());
     return change.part() == Part.HEADER
         ? Stream.of(Spans.entity(id, Part.HEADER, Part.IN))

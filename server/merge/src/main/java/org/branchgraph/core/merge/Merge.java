@@ -25,12 +25,12 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.compare.ChangePage;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Page;
@@ -65,9 +65,9 @@ final class Merge {
   private final Snapshot from;
   private final @Nullable Replay replay;
   private final Supplier<Deadline> deadline;
-  private final Side target;
+  private final MergeSide target;
   private final Supplier<View> targetRead;
-  private final UnaryOperator<Side> checked;
+  private final UnaryOperator<MergeSide> checked;
   private final Uncollected uncollected;
   private final Conflicts conflicts = new Conflicts();
   private final Set<String> sourcesAlone = new LinkedHashSet<>();
@@ -90,9 +90,9 @@ final class Merge {
       Gateway gateway,
       MergeRequest request,
       SourcePin source,
-      Side target,
+      MergeSide target,
       Supplier<View> targetRead,
-      UnaryOperator<Side> checked,
+      UnaryOperator<MergeSide> checked,
       Supplier<Deadline> deadline) {
     this.gateway = gateway;
     this.request = request;
@@ -149,7 +149,7 @@ final class Merge {
    */
   MergeResult decide(Supplier<View> targetView, int fibers, Outcome outcome) {
     View source = Snapshots.view(gateway.catalog().view(), from);
-    Receipts receipts = new Receipts(target, from.getBranch());
+    MergeReceipts receipts = new MergeReceipts(target, from.getBranch());
     earlier = receipts.find(request.getRequestId());
     if (earlier != null) {
       return earlier;
@@ -185,7 +185,8 @@ final class Merge {
     long exchangedUntil =
         request.getFromForkPoint()
             ? Math.max(
-                ancestry.lastMerge(source, Side.of(gateway, source, deadline), offered.keySet()),
+                ancestry.lastMerge(
+                    source, MergeSide.of(gateway, source, deadline), offered.keySet()),
                 ancestry.lastMerge(into, target, offered.keySet()))
             : 0;
     Edits edits = compare(source, bases, exchangedUntil, fibers, outcome);
@@ -209,7 +210,7 @@ final class Merge {
     List<View> bases =
         base == null ? List.of() : List.of(Snapshots.view(gateway.catalog().view(), base));
     for (View view : Iterables.concat(bases, List.of(source))) {
-      if (!Side.of(gateway, view, deadline).missing(List.of(Keys.ROOT)).isEmpty()) {
+      if (!MergeSide.of(gateway, view, deadline).missing(List.of(Keys.ROOT)).isEmpty()) {
         throw EXPIRED.because(
             "the stamp is from before the cluster was founded; choose a later one");
       }
@@ -222,9 +223,9 @@ final class Merge {
 
   private Edits reset(View source, Outcome outcome) {
     Edits edits = new Edits(outcome);
-    Delta back = new Delta(gateway, targetRead.get(), source, Part::isOwned).withRemains();
-    new Reset(
-            Side.of(gateway, source, deadline),
+    ViewDiff back = new ViewDiff(gateway, targetRead.get(), source, Part::isOwned).withRemains();
+    new BranchReset(
+            MergeSide.of(gateway, source, deadline),
             remains -> uncollected.withContent(source, remains, deadline.get()),
             edits)
         .write(pages(back, deadline).iterator());
@@ -260,7 +261,7 @@ final class Merge {
   }
 
   Version receipt(MergeResult result) {
-    return Receipts.of(from.getBranch(), request.getRequestId(), result);
+    return MergeReceipts.of(from.getBranch(), request.getRequestId(), result);
   }
 
   /** Whether any of the entities would have too many props, with the outcome on a later target. */
@@ -280,7 +281,7 @@ final class Merge {
    */
   private boolean searchCuts(Sides sides, Outcome outcome, Predicate<Cuts> search) {
     for (Reach.Roots roots : List.of(Reach.Roots.ROOT, Reach.Roots.ROOT_AND_KEPT)) {
-      try (Memory memory = new Memory(gateway.heap())) {
+      try (WalkMemory memory = new WalkMemory(gateway.heap())) {
         Cuts cuts = new Cuts(sides, outcome.written(), roots, sourcesAlone, memory);
         if (search.test(cuts)) {
           return true;
@@ -293,7 +294,7 @@ final class Merge {
   }
 
   /** Each is read when it is wanted. */
-  static Stream<ChangePage> pages(Delta delta, Supplier<Deadline> deadline) {
+  static Stream<ChangePage> pages(ViewDiff delta, Supplier<Deadline> deadline) {
     Function<ByteString, ChangePage> from =
         key ->
             delta.page(Spans.between(key, Spans.all().getTo()), PAGE_RECORDS_MAX, deadline.get());
@@ -318,8 +319,8 @@ final class Merge {
     basesCount = views.size();
     Bygones bygones = bygones(source, views);
     uncollected.ignore(bygones::among);
-    Absences inSource = absences(side(() -> source), () -> source, views);
-    Absences inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
+    MissingRecords inSource = absences(side(() -> source), () -> source, views);
+    MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
     boolean lackMarks =
         views.stream()
             .anyMatch(view -> !view.withUnkeptImports(gateway.catalog().view()).isEmpty());
@@ -337,7 +338,7 @@ final class Merge {
     Edits edits = new Edits(outcome);
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
-    try (Memory memory = new Memory(gateway.heap())) {
+    try (WalkMemory memory = new WalkMemory(gateway.heap())) {
       JunctionRoutes junctions = junctionRoutes(source, views, sides, edits, memory);
       ThreeWay threeWay =
           new ThreeWay(
@@ -365,7 +366,7 @@ final class Merge {
       }
       threeWay.finish(outcome);
       listUnproven(bygones, picks);
-      Side live = Side.of(gateway, source, deadline);
+      MergeSide live = MergeSide.of(gateway, source, deadline);
       if (uncollected.metReturn() && !isStopped()) {
         Repeats repeats = new Repeats(sides, live, target, outcome.written(), edits);
         for (View base : views) {
@@ -382,7 +383,8 @@ final class Merge {
       boolean filled = inSource.hasFilled() || inTarget.hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
-        Revival revival = new Revival(sides, live, stored(() -> source), target, edits, memory);
+        Resurrection revival =
+            new Resurrection(sides, live, stored(() -> source), target, edits, memory);
         revival.settle(outcome);
         revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
       }
@@ -391,7 +393,7 @@ final class Merge {
   }
 
   private JunctionRoutes junctionRoutes(
-      View source, List<View> bases, Sides sides, Edits edits, Memory memory) {
+      View source, List<View> bases, Sides sides, Edits edits, WalkMemory memory) {
     return new JunctionRoutes(
         gateway.lane(),
         changedLinks(bases, () -> source),
@@ -409,15 +411,16 @@ final class Merge {
             base ->
                 () ->
                     pages(
-                            new Delta(gateway, base, side.get(), Part.OUT::equals).withRemains(),
+                            new ViewDiff(gateway, base, side.get(), Part.OUT::equals).withRemains(),
                             deadline)
                         .iterator()));
   }
 
   private void listDoubts(View source, View forkPoint, long exchangedUntil, Picks picks) {
     if (!forkPoint.layers().isEmpty() && exchangedUntil > forkPoint.stamp()) {
-      Doubts doubts =
-          new Doubts(stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
+      AmbiguousChanges doubts =
+          new AmbiguousChanges(
+              stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
       page(
           new Difference(gateway, targetRead.get(), source, uncollected),
           Spans.all(),
@@ -462,10 +465,10 @@ final class Merge {
     Maps.filterKeys(bygones.unproven(), id -> !leftOut.contains(id)).forEach(conflicts::unproven);
   }
 
-  private Absences absences(Side side, Supplier<View> view, List<View> bases) {
-    Absences.Trust trust =
-        Absences.Trust.of(gateway.catalog().view(), view.get(), bases, gateway.clock().now());
-    return new Absences(
+  private MissingRecords absences(MergeSide side, Supplier<View> view, List<View> bases) {
+    MissingRecords.Trust trust =
+        MissingRecords.Trust.of(gateway.catalog().view(), view.get(), bases, gateway.clock().now());
+    return new MissingRecords(
         side,
         stored(view),
         side(bases::getFirst),
@@ -477,7 +480,9 @@ final class Merge {
       Sides sides, View base, boolean droppedLink, Edits edits, Outcome outcome) {
     Iterable<ChangePage> targetChanges =
         () ->
-            pages(new Delta(gateway, base, targetRead.get(), Part::isOwned).withRemains(), deadline)
+            pages(
+                    new ViewDiff(gateway, base, targetRead.get(), Part::isOwned).withRemains(),
+                    deadline)
                 .iterator();
     // Settling a conflict, or a limit, may have dropped a link that the source added.
     boolean settled = droppedLink || conflicts.any() || isLimited();
@@ -532,12 +537,12 @@ final class Merge {
     return states + COPIES * largest;
   }
 
-  private Side side(Supplier<View> view) {
+  private MergeSide side(Supplier<View> view) {
     return (spans, limit, content) ->
         uncollected.read(view.get(), spans, limit, content, deadline.get());
   }
 
-  private Side stored(Supplier<View> view) {
+  private MergeSide stored(Supplier<View> view) {
     return (spans, limit, content) ->
         gateway.reader().readStored(view.get(), spans, limit, content, deadline.get());
   }

@@ -110,7 +110,7 @@ public final class MergeApi {
     }
     forgetPastLackOfRoom(request.getRequestId(), target, deadline);
     CatalogView catalog = gateway.catalog().view();
-    Job job = Driver.jobOn(catalog, target.getId());
+    Job job = JobLease.jobOn(catalog, target.getId());
     boolean begun = jobOf(catalog, request.getRequestId()).isPresent();
     // A held target could not take a small merge either.
     boolean held = job != null && job.getEpoch() != 0;
@@ -146,7 +146,7 @@ public final class MergeApi {
   }
 
   private static Optional<Job> jobOf(CatalogView catalog, long requestId) {
-    return catalog.rows(Driver.JOBS, "").values().stream()
+    return catalog.rows(JobLease.JOBS, "").values().stream()
         .filter(job -> job.getRequestId() == requestId)
         .findAny();
   }
@@ -212,7 +212,7 @@ public final class MergeApi {
             ? Optional.empty()
             : new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller);
     if (result.isEmpty()) {
-      Driver.claim(
+      JobLease.claim(
               gateway,
               deadline,
               update -> newJob(update, caller, request, target).filter(job -> from.stands(update)))
@@ -234,7 +234,7 @@ public final class MergeApi {
       Caller caller, MergeRequest request, Branch old, Deadline deadline) {
     ToIntFunction<Catalog.Update> draft =
         Rebase.prepare(gateway, caller, old, request.getRebaseAt(), deadline);
-    Driver.claim(
+    JobLease.claim(
             gateway,
             deadline,
             update ->
@@ -273,7 +273,7 @@ public final class MergeApi {
         .update(
             deadline,
             update -> {
-              Job job = Driver.jobOn(update, target.getId());
+              Job job = JobLease.jobOn(update, target.getId());
               boolean first =
                   Landing.endingOf(update, id) == null && (job == null || job.getRequestId() != id);
               if (first) {
@@ -285,7 +285,7 @@ public final class MergeApi {
 
   private static Optional<Job.Builder> newJob(
       CatalogView catalog, Caller caller, MergeRequest request, Branch target) {
-    return Driver.jobOn(catalog, target.getId()) == null
+    return JobLease.jobOn(catalog, target.getId()) == null
             && Landing.endingOf(catalog, request.getRequestId()) == null
         ? Optional.of(
             Job.newBuilder()

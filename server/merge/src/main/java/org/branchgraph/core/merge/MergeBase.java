@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.merge.Ancestry.Stretch;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.sync.lineage.Descents;
@@ -77,7 +77,7 @@ final class MergeBase {
       addCommon(offered, held);
     }
     if (candidates.isEmpty() && request.getAllowUnrelated()) {
-      return List.of(Delta.NOTHING);
+      return List.of(ViewDiff.NOTHING);
     } else if (candidates.isEmpty()) {
       throw INVALID_ARGUMENT.because(
           "the two branches have no common history that this cluster knows of; --allow-unrelated"
@@ -99,7 +99,7 @@ final class MergeBase {
       if (!rivals.sideHad(view(base), source, offered)
           || !rivals.sideHad(view(base), target, held)) {
         if (request.getAllowUnrelated()) {
-          return List.of(Delta.NOTHING);
+          return List.of(ViewDiff.NOTHING);
         }
         throw EXPIRED.because(
             ("the sides come from two histories of one cluster, which parted at a return to a copy or a revival,"
@@ -214,7 +214,7 @@ final class MergeBase {
 
   /** After a stamp that is not kept, earlier releases may have pruned all trace of a deletion. */
   private boolean startsWhole(Stretch stretch, View holder) {
-    Layer inherited = Delta.layerOf(holder, stretch.layer().id());
+    Layer inherited = ViewDiff.layerOf(holder, stretch.layer().id());
     long upgradedAt = descents.of(stretch.branch()).getRemainsSince();
     return (upgradedAt != 0 && stretch.since() >= upgradedAt)
         || stretch.since() <= stretch.branch().getForkedAt()

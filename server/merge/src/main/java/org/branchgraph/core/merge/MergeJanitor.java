@@ -31,18 +31,18 @@ public final class MergeJanitor {
   }
 
   private void watch() {
-    for (Job seen : gateway.catalog().view().rows(Driver.JOBS, "").values()) {
+    for (Job seen : gateway.catalog().view().rows(JobLease.JOBS, "").values()) {
       // Weak reads wait for this, and a driver may die between its decision and telling of it.
       gateway
           .lane()
           .start(() -> Landing.announce(gateway, seen, gateway.lane().deadline(WATCH_MILLIS)));
       // A driver's clock may be ahead as well as behind.
       if (Math.abs(gateway.clock().now() - seen.getTouchedAt()) > SILENCE_MAX) {
-        Driver.claim(
+        JobLease.claim(
                 gateway,
                 gateway.lane().deadline(SWEEP_MILLIS),
                 update ->
-                    Optional.ofNullable(Driver.jobOn(update, seen.getTarget()))
+                    Optional.ofNullable(JobLease.jobOn(update, seen.getTarget()))
                         .filter(seen::equals)
                         .map(Job::toBuilder))
             .ifPresent(this::finish);
@@ -55,7 +55,7 @@ public final class MergeJanitor {
     StrayHolds.all(catalog)
         .forEach(
             (target, epoch) -> {
-              Job job = Driver.jobOn(catalog, target);
+              Job job = JobLease.jobOn(catalog, target);
               if (job == null || job.getEpoch() != epoch) {
                 gateway.lane().start(() -> release(target, epoch)).settle();
               }
@@ -68,13 +68,13 @@ public final class MergeJanitor {
     gateway.catalog().change(deadline, update -> StrayHolds.forget(update, target, epoch));
   }
 
-  private void finish(Driver driver) {
+  private void finish(JobLease driver) {
     Landing landing = new Landing(driver, Integer.MAX_VALUE);
     gateway.lane().start(landing::finish).onDone(unused -> driver.stop());
   }
 
   private void sweep() {
-    long oldest = gateway.ages().ago(Receipts.LIFETIME);
+    long oldest = gateway.ages().ago(MergeReceipts.LIFETIME);
     gateway
         .catalog()
         .change(

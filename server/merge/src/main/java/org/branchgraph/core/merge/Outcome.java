@@ -11,7 +11,7 @@ interface Outcome {
   void keep(ByteString key);
 
   /** Reads what has been written by the time of the read, with the tombstones. */
-  Side written();
+  MergeSide written();
 
   /** The merge is about to read far more than it writes. */
   default void expectLongSearch() {}

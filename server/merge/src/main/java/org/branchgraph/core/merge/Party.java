@@ -16,12 +16,12 @@ import org.branchgraph.core.view.View;
 final class Party {
   private final Ancestry ancestry;
   private final View view;
-  private final Side stored;
+  private final MergeSide stored;
   private final Map<GlobalBranch, Long> line;
   private final Map<GlobalBranch, Long> held = new HashMap<>();
   private final Supplier<Long> forgottenUntil;
 
-  Party(Ancestry ancestry, View view, Side stored) {
+  Party(Ancestry ancestry, View view, MergeSide stored) {
     this.ancestry = ancestry;
     this.view = view;
     this.stored = stored;
@@ -35,7 +35,7 @@ final class Party {
                     .reduce(0L, Math::max));
   }
 
-  Side stored() {
+  MergeSide stored() {
     return stored;
   }
 

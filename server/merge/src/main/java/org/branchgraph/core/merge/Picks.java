@@ -10,15 +10,15 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.Selection;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Span;
 
 /** The source's changes that a merge takes. */
-record Picks(boolean isLimited, Selector selector, Side target) {
+record Picks(boolean isLimited, Selector selector, MergeSide target) {
   static Picks of(Selection selection, Sides sides) {
     return new Picks(
         !Selector.takesAll(selection),
@@ -46,7 +46,7 @@ record Picks(boolean isLimited, Selector selector, Side target) {
   }
 
   /** Of the ends of the links that the source has, those that the target lacks and is not given. */
-  Set<String> endsLeftBehind(List<Change> links) {
+  Set<String> endsLeftBehind(List<RecordChange> links) {
     List<String> ends =
         links.stream()
             .filter(link -> link.after() != null)
@@ -65,8 +65,8 @@ record Picks(boolean isLimited, Selector selector, Side target) {
 
   /** Those of the source's new links, by outgoing key, that are left out. */
   Set<ByteString> linksLeftOut(Set<ByteString> added) {
-    List<Change> all =
-        added.stream().map(link -> new Change(link, null, ByteString.EMPTY)).toList();
+    List<RecordChange> all =
+        added.stream().map(link -> new RecordChange(link, null, ByteString.EMPTY)).toList();
     Set<ByteString> leftOut = new HashSet<>(added);
     among(new Difference.Slice(List.of(), all, ByteString.EMPTY))
         .links()

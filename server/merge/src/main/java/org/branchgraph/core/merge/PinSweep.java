@@ -21,9 +21,9 @@ import org.branchgraph.api.Descent;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.sync.lineage.Descents;
@@ -61,7 +61,7 @@ final class PinSweep {
     findSuccessors();
     recent = Math.max(catalog.horizon(), Ages.at(catalog, now).ago(GRACE));
     catalog
-        .rows(Table.PINS, "")
+        .rows(CatalogTable.PINS, "")
         .forEach(
             (key, row) -> {
               BasePin pin = BasePin.in(catalog, key);
@@ -85,7 +85,7 @@ final class PinSweep {
   void applyTo(Catalog.Update update) {
     for (BasePin pin : kept) {
       BasePin origin = handedOn.get(pin);
-      if (origin != null && update.get(Table.PINS, origin.key()) != null) {
+      if (origin != null && update.get(CatalogTable.PINS, origin.key()) != null) {
         pin.put(update);
       }
     }

@@ -81,9 +81,9 @@ final class Reach {
     }
   }
 
-  private final Side graph;
+  private final MergeSide graph;
   private final Roots roots;
-  private final Memory memory;
+  private final WalkMemory memory;
   private final Map<String, Vertex> vertices = new HashMap<>();
 
   /** The outgoing links that the search from the root has yet to read. */
@@ -91,7 +91,7 @@ final class Reach {
 
   private long linksRead;
 
-  Reach(Side graph, Roots roots, Memory memory) {
+  Reach(MergeSide graph, Roots roots, WalkMemory memory) {
     this.roots = roots;
     this.graph = graph;
     this.memory = memory;
@@ -207,7 +207,7 @@ final class Reach {
         }
       }
     }
-    ahead.addAll(Side.rests(spans, pages));
+    ahead.addAll(MergeSide.rests(spans, pages));
   }
 
   private List<Page> read(List<Span> spans) {

@@ -43,7 +43,7 @@ import org.branchgraph.core.transaction.Gateway;
  * they thaw, so none follows. If the node dies, the janitor thaws them and drops the draft.
  */
 final class Rebase {
-  private final Driver driver;
+  private final JobLease driver;
   private final Gateway gateway;
   private final Caller caller;
   private final MergeRequest request;
@@ -53,7 +53,7 @@ final class Rebase {
   private final BiFunction<MergeRequest, Deadline, MergeResult> merges;
 
   Rebase(
-      Driver driver,
+      JobLease driver,
       Caller caller,
       MergeRequest request,
       BiFunction<MergeRequest, Deadline, MergeResult> merges) {

@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Value;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
@@ -29,27 +29,28 @@ import org.jspecify.annotations.Nullable;
  * Carries the source's edits that repeat what had been collected. Without collection they would
  * have changed nothing, but a target in which the id was used again does not show them yet.
  */
-record Repeats(Sides sides, Side liveSource, Side liveTarget, Side written, Edits edits) {
+record Repeats(
+    Sides sides, MergeSide liveSource, MergeSide liveTarget, MergeSide written, Edits edits) {
   /** Takes the changes as readers see them. */
   void carry(Difference.Slice changes) {
     carryBodies(changes.entities().stream().filter(EntityChange::hasAfter).toList());
     carryLinks(changes.links().stream().filter(link -> link.after() != null).toList());
   }
 
-  private void carryLinks(List<Change> all) {
+  private void carryLinks(List<RecordChange> all) {
     Map<ByteString, Version> stored =
-        sides.storedTarget().newest(Lists.transform(all, Change::key));
-    List<Change> links =
+        sides.storedTarget().newest(Lists.transform(all, RecordChange::key));
+    List<RecordChange> links =
         all.stream()
             .filter(
                 link ->
                     Remains.areIn(stored.getOrDefault(link.key(), Version.getDefaultInstance())))
             .toList();
-    List<ByteString> keys = Lists.transform(links, Change::key);
+    List<ByteString> keys = Lists.transform(links, RecordChange::key);
     Iterator<@Nullable ByteString> inBase = sides.base().links(keys).iterator();
     Set<ByteString> decided = written.newest(keys).keySet();
     Set<String> collected = new HashSet<>(liveTarget.missing(Lists.transform(keys, Keys::entity)));
-    for (Change link : links) {
+    for (RecordChange link : links) {
       if (Objects.equals(inBase.next(), link.after())
           && !decided.contains(link.key())
           && !collected.contains(Keys.entity(link.key()))) {

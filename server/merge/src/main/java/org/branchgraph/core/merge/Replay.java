@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *               base                   source
  * cherry-pick   before the commits     after them
  * revert        after the commits      before them
- * reset         none: see {@link Reset}      the state to return to
+ * reset         none: see {@link BranchReset}      the state to return to
  * </pre>
  *
  * @param message for a request that has none

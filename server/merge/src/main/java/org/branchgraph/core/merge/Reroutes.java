@@ -28,7 +28,7 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Value;
-import org.branchgraph.core.compare.Change;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Origins;
@@ -45,9 +45,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the imported links that the two sides have led different ways. A link's ends are part of
  * its name, so taken one by one these changes would all merge, and a reach would flow both ways.
- * Their {@link Claim}s are in dispute if they follow a prop in conflict, as in a river table, if
- * both sides have replaced the same claim by others of its table and type, or if they are those of
- * one reach between junctions ({@link JunctionRoutes}, {@link KeyedRoutes}). The preferred side
+ * Their {@link LinkClaim}s are in dispute if they follow a prop in conflict, as in a river table,
+ * if both sides have replaced the same claim by others of its table and type, or if they are those
+ * of one reach between junctions ({@link JunctionRoutes}, {@link KeyedRoutes}). The preferred side
  * decides those claims, and all others on the same links merge as usual.
  *
  * <p>A link's {@link Origins} say that a table made it. Links from before they were stored have
@@ -88,19 +88,19 @@ final class Reroutes {
     if (!disputed.containsKey(link)) {
       return merged;
     }
-    Predicate<Claim> isDisputed = claim -> disputed.containsEntry(link, claim.origin());
-    List<Claim> claims =
+    Predicate<LinkClaim> isDisputed = claim -> disputed.containsEntry(link, claim.origin());
+    List<LinkClaim> claims =
         Stream.concat(
-                Claim.on(link, merged).stream().filter(isDisputed.negate()),
-                Claim.on(link, preferred).stream().filter(isDisputed))
+                LinkClaim.on(link, merged).stream().filter(isDisputed.negate()),
+                LinkClaim.on(link, preferred).stream().filter(isDisputed))
             .toList();
     if (claims.isEmpty()) {
       return null;
     }
     return Origins.with(
         requireNonNull(merged == null ? preferred : merged),
-        claims.stream().allMatch(Claim::hasTable)
-            ? Lists.transform(claims, Claim::origin)
+        claims.stream().allMatch(LinkClaim::hasTable)
+            ? Lists.transform(claims, LinkClaim::origin)
             : List.of());
   }
 
@@ -111,7 +111,8 @@ final class Reroutes {
     if (!sides.sourceWins()) {
       return;
     }
-    for (List<ByteString> links : Iterables.partition(disputed.keySet(), Side.SPANS_PER_READ)) {
+    for (List<ByteString> links :
+        Iterables.partition(disputed.keySet(), MergeSide.SPANS_PER_READ)) {
       List<@Nullable ByteString> before = sides.base().links(links);
       List<@Nullable ByteString> ours = sides.source().values(links);
       List<@Nullable ByteString> theirs = sides.target().values(links);
@@ -131,8 +132,8 @@ final class Reroutes {
   }
 
   /** These are merged though they are not selected, so the verdicts on their ends may change. */
-  void expectUnselected(List<Change> changes) {
-    for (Change link : changes) {
+  void expectUnselected(List<RecordChange> changes) {
+    for (RecordChange link : changes) {
       takenUnselected.add(link.key());
       Keys.ends(link.key()).forEach(judged::remove);
     }
@@ -142,25 +143,25 @@ final class Reroutes {
    * Lists the disputes that these changes are part of. Without a preference, a prop in conflict
    * stops the merge by itself.
    */
-  void examine(List<Change> changes, List<@Nullable ByteString> inTarget) {
+  void examine(List<RecordChange> changes, List<@Nullable ByteString> inTarget) {
     boolean prefers = sides.prefer() != MergeRequest.Side.NEITHER;
     Set<String> ends = new LinkedHashSet<>();
     Set<LinkOrigin> reaches = new LinkedHashSet<>();
     Set<String> keys = new LinkedHashSet<>();
     for (int i = 0; i < changes.size(); i++) {
-      Change link = changes.get(i);
+      RecordChange link = changes.get(i);
       ByteString theirs = inTarget.get(i);
-      List<Claim> made = Claim.lost(link.key(), link.after(), link.before());
-      List<Claim> givenUp = Claim.lost(link.key(), link.before(), link.after());
-      List<Claim> moved =
+      List<LinkClaim> made = LinkClaim.lost(link.key(), link.after(), link.before());
+      List<LinkClaim> givenUp = LinkClaim.lost(link.key(), link.before(), link.after());
+      List<LinkClaim> moved =
           Stream.of(
                   made,
                   givenUp,
-                  Claim.lost(link.key(), theirs, link.after()),
-                  Claim.lost(link.key(), link.after(), theirs))
+                  LinkClaim.lost(link.key(), theirs, link.after()),
+                  LinkClaim.lost(link.key(), link.after(), theirs))
               .flatMap(List::stream)
               .toList();
-      moved.stream().filter(Claim::hasRow).map(Claim::origin).forEach(reaches::add);
+      moved.stream().filter(LinkClaim::hasRow).map(LinkClaim::origin).forEach(reaches::add);
       boolean bothRemoved = givenUp.stream().anyMatch(claim -> !claim.holdsWith(theirs));
       // A limited merge may take a link without the removal of the one that it replaces.
       boolean added = !made.isEmpty() && (prefers || picks.isLimited());
@@ -205,12 +206,12 @@ final class Reroutes {
   }
 
   /** Links that all leave one junction are judged there, and those with tables by their origins. */
-  private void judgeKeyedReach(String id, List<List<Claim>> bySnapshot) {
+  private void judgeKeyedReach(String id, List<List<LinkClaim>> bySnapshot) {
     List<Set<ByteString>> routes =
         bySnapshot.stream().<Set<ByteString>>map(each -> new LinkedHashSet<>(keys(each))).toList();
     Set<ByteString> ours = routes.get(1);
     Set<ByteString> theirs = routes.get(2);
-    List<Claim> differing =
+    List<LinkClaim> differing =
         Stream.concat(bySnapshot.get(1).stream(), bySnapshot.get(2).stream())
             .filter(claim -> ours.contains(claim.link()) != theirs.contains(claim.link()))
             .toList();
@@ -219,7 +220,7 @@ final class Reroutes {
         && !theirs.isEmpty()
         && Set.copyOf(routes).size() == routes.size()
         && routes.stream().flatMap(Set::stream).map(Keys::entity).distinct().count() > 1
-        && !differing.stream().allMatch(Claim::hasTable)
+        && !differing.stream().allMatch(LinkClaim::hasTable)
         && isInDispute(routes.get(0), ours, theirs)
         && disputedReaches.add(reach)) {
       differing.forEach(claim -> disputed.put(claim.link(), claim.origin()));
@@ -238,7 +239,7 @@ final class Reroutes {
   private static Set<ByteString> route(
       LinkOrigin reach, List<ByteString> links, List<@Nullable ByteString> values) {
     return IntStream.range(0, links.size())
-        .filter(i -> new Claim(links.get(i), reach).holdsWith(values.get(i)))
+        .filter(i -> new LinkClaim(links.get(i), reach).holdsWith(values.get(i)))
         .mapToObj(links::get)
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
@@ -289,21 +290,21 @@ final class Reroutes {
   }
 
   /** The claims that follow a prop in conflict, and no other. */
-  private Set<Claim> following(
+  private Set<LinkClaim> following(
       String id, List<Naming> props, List<Map<ByteString, ByteString>> snapshots) {
-    Set<Claim> following = new HashSet<>();
-    Set<Claim> explained = new HashSet<>();
+    Set<LinkClaim> following = new HashSet<>();
+    Set<LinkClaim> explained = new HashSet<>();
     for (Naming prop : props) {
       for (boolean outgoing : List.of(true, false)) {
-        Predicate<Claim> toNamed =
+        Predicate<LinkClaim> toNamed =
             claim ->
                 !claim.hasRow()
                     && Keys.entity(claim.link()).equals(id) == outgoing
                     && prop.bySnapshot().stream().anyMatch(ids -> ids.contains(farEnd(claim, id)))
                     && !farEnd(claim, id).equals(id);
-        List<List<Claim>> claims =
+        List<List<LinkClaim>> claims =
             snapshots.stream()
-                .map(links -> Claim.on(links).stream().filter(toNamed).toList())
+                .map(links -> LinkClaim.on(links).stream().filter(toNamed).toList())
                 .toList();
         (prop.inConflict() ? following : explained).addAll(followingByTable(id, prop, claims));
       }
@@ -315,12 +316,12 @@ final class Reroutes {
    * Other tables may lead to the same ends, so each is tried by itself. Links without a table may
    * be its older ones or a user's. Only a table that has changed its name needs all together.
    */
-  private List<Claim> followingByTable(String id, Naming prop, List<List<Claim>> claims) {
-    List<Claim> all = new ArrayList<>();
+  private List<LinkClaim> followingByTable(String id, Naming prop, List<List<LinkClaim>> claims) {
+    List<LinkClaim> all = new ArrayList<>();
     for (LinkOrigin table :
-        claims.stream().flatMap(List::stream).map(Claim::origin).distinct().toList()) {
-      Predicate<Claim> own = claim -> claim.origin().equals(table);
-      List<Claim> found = namedExactly(id, prop, claims, own.or(claim -> !claim.hasTable()));
+        claims.stream().flatMap(List::stream).map(LinkClaim::origin).distinct().toList()) {
+      Predicate<LinkClaim> own = claim -> claim.origin().equals(table);
+      List<LinkClaim> found = namedExactly(id, prop, claims, own.or(claim -> !claim.hasTable()));
       all.addAll(found.isEmpty() ? namedExactly(id, prop, claims, own) : found);
     }
     return all.isEmpty() ? namedExactly(id, prop, claims, _ -> true) : all;
@@ -330,14 +331,14 @@ final class Reroutes {
    * The candidates, if each snapshot has just those that the prop's value names there. An id that
    * is the entity's own, or nobody's, stands for no link. Nor does a row claim a user's link.
    */
-  private List<Claim> namedExactly(
-      String id, Naming prop, List<List<Claim>> bySnapshot, Predicate<Claim> isCandidate) {
+  private List<LinkClaim> namedExactly(
+      String id, Naming prop, List<List<LinkClaim>> bySnapshot, Predicate<LinkClaim> isCandidate) {
     Set<String> unlinked = new LinkedHashSet<>();
-    Set<Claim> candidates = new LinkedHashSet<>();
+    Set<LinkClaim> candidates = new LinkedHashSet<>();
     for (int i = 0; i < bySnapshot.size(); i++) {
       Set<String> named = prop.bySnapshot().get(i);
       Set<String> linked = Sets.newHashSet(id);
-      for (Claim claim : bySnapshot.get(i)) {
+      for (LinkClaim claim : bySnapshot.get(i)) {
         if (isCandidate.test(claim)) {
           if (!named.contains(farEnd(claim, id))) {
             return List.of();
@@ -366,27 +367,28 @@ final class Reroutes {
 
   private void judge(
       String id,
-      Set<Claim> following,
+      Set<LinkClaim> following,
       Map<ByteString, ByteString> base,
       Map<ByteString, ByteString> source,
       Map<ByteString, ByteString> target) {
-    List<Claim> onlyOurs = Claim.lost(source, target);
-    List<Claim> onlyTheirs = Claim.lost(target, source);
-    Set<Claim> found = Sets.newLinkedHashSet(Iterables.concat(onlyOurs, onlyTheirs));
+    List<LinkClaim> onlyOurs = LinkClaim.lost(source, target);
+    List<LinkClaim> onlyTheirs = LinkClaim.lost(target, source);
+    Set<LinkClaim> found = Sets.newLinkedHashSet(Iterables.concat(onlyOurs, onlyTheirs));
     found.retainAll(following);
-    for (Claim gone : Claim.lost(base, source)) {
+    for (LinkClaim gone : LinkClaim.lost(base, source)) {
       if (gone.holdsIn(target)) {
         continue;
       }
-      Predicate<Claim> isOther = claim -> !claim.holdsIn(base) && isAlternative(claim, gone, id);
-      List<Claim> ourOthers = onlyOurs.stream().filter(isOther).toList();
-      List<Claim> theirOthers = onlyTheirs.stream().filter(isOther).toList();
-      List<Claim> ours = successors(gone, ourOthers, theirOthers);
-      List<Claim> theirs = successors(gone, theirOthers, ourOthers);
-      List<Claim> both = Stream.concat(ours.stream(), theirs.stream()).toList();
+      Predicate<LinkClaim> isOther =
+          claim -> !claim.holdsIn(base) && isAlternative(claim, gone, id);
+      List<LinkClaim> ourOthers = onlyOurs.stream().filter(isOther).toList();
+      List<LinkClaim> theirOthers = onlyTheirs.stream().filter(isOther).toList();
+      List<LinkClaim> ours = successors(gone, ourOthers, theirOthers);
+      List<LinkClaim> theirs = successors(gone, theirOthers, ourOthers);
+      List<LinkClaim> both = Stream.concat(ours.stream(), theirs.stream()).toList();
       if (!ours.isEmpty()
           && !theirs.isEmpty()
-          && !both.stream().allMatch(Claim::hasRow)
+          && !both.stream().allMatch(LinkClaim::hasRow)
           && found.addAll(both)
           && listed.add(gone.link())) {
         conflicts.route(gone.link(), keys(ours), keys(theirs));
@@ -399,7 +401,8 @@ final class Reroutes {
   }
 
   /** Those of one side's new claims that may have taken the place of one that is gone. */
-  private static List<Claim> successors(Claim gone, List<Claim> own, List<Claim> ofOtherSide) {
+  private static List<LinkClaim> successors(
+      LinkClaim gone, List<LinkClaim> own, List<LinkClaim> ofOtherSide) {
     return own.stream()
         .filter(
             claim ->
@@ -409,8 +412,8 @@ final class Reroutes {
         .toList();
   }
 
-  private static List<ByteString> keys(Collection<Claim> claims) {
-    return claims.stream().map(Claim::link).distinct().toList();
+  private static List<ByteString> keys(Collection<LinkClaim> claims) {
+    return claims.stream().map(LinkClaim::link).distinct().toList();
   }
 
   /** For each prop that has changed, if the sides have changed any differently. */
@@ -462,7 +465,7 @@ final class Reroutes {
   }
 
   /** By entity, the links that any of the sides has, under their outgoing keys. */
-  static Map<String, Map<ByteString, ByteString>> links(List<Side> all, List<Span> spans) {
+  static Map<String, Map<ByteString, ByteString>> links(List<MergeSide> all, List<Span> spans) {
     Map<String, Map<ByteString, ByteString>> links = new HashMap<>();
     all.forEach(side -> addLinks(side, spans, links));
     return links;
@@ -470,7 +473,7 @@ final class Reroutes {
 
   /** Those of an entity, until they show that it is a hub. */
   private static void addLinks(
-      Side side, List<Span> spans, Map<String, Map<ByteString, ByteString>> links) {
+      MergeSide side, List<Span> spans, Map<String, Map<ByteString, ByteString>> links) {
     for (List<Span> asked = spans; !asked.isEmpty(); ) {
       List<Page> pages = side.pages(asked, LINKS_MAX, false);
       for (Version record :
@@ -484,7 +487,7 @@ final class Reroutes {
                 Reroutes::withOriginsOfBoth);
       }
       asked =
-          Side.rests(asked, pages).stream()
+          MergeSide.rests(asked, pages).stream()
               .filter(
                   rest ->
                       links.getOrDefault(Keys.entity(rest.getFrom()), Map.of()).size() < LINKS_MAX)
@@ -497,7 +500,7 @@ final class Reroutes {
   }
 
   /** Whether another of the links has its type and key. */
-  private static boolean recurs(Claim claim, Collection<Claim> others) {
+  private static boolean recurs(LinkClaim claim, Collection<LinkClaim> others) {
     var name = Keys.link(claim.link());
     return keys(others).stream()
         .filter(other -> !other.equals(claim.link()))
@@ -507,13 +510,13 @@ final class Reroutes {
                 other.getType().equals(name.getType()) && other.getKey().equals(name.getKey()));
   }
 
-  private static boolean isAlternative(Claim claim, Claim other, String source) {
+  private static boolean isAlternative(LinkClaim claim, LinkClaim other, String source) {
     return Keys.entity(claim.link()).equals(source)
         && Keys.entity(other.link()).equals(source)
         && Keys.link(claim.link()).getType().equals(Keys.link(other.link()).getType());
   }
 
-  private static String farEnd(Claim claim, String id) {
+  private static String farEnd(LinkClaim claim, String id) {
     List<String> ends = Keys.ends(claim.link());
     return plain(ends.getFirst().equals(id) ? ends.getLast() : ends.getFirst());
   }

@@ -22,7 +22,7 @@ import org.branchgraph.core.graph.Version;
  *
  * @param stored a side with its tombstones
  */
-record SeveredLinks(Side stored) {
+record SeveredLinks(MergeSide stored) {
   private static final int RECORDS_PER_READ = 100;
 
   /** Takes the outgoing keys of links whose far ends exist. */

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 record Sides(
     Bases base,
-    Side source,
-    Side target,
-    Side storedTarget,
-    Absences sourceAbsences,
-    Absences targetAbsences,
+    MergeSide source,
+    MergeSide target,
+    MergeSide storedTarget,
+    MissingRecords sourceAbsences,
+    MissingRecords targetAbsences,
     MergeRequest.Side prefer) {
   /** A link's record at one end, and its value in the base. */
   record Attached(Version record, @Nullable ByteString inBase) {
@@ -49,15 +49,15 @@ record Sides(
     }
 
     boolean isUnchanged() {
-      return Objects.equals(Side.value(record), inBase);
+      return Objects.equals(MergeSide.value(record), inBase);
     }
 
     boolean isNew() {
-      return inBase == null || outliving(inBase, Side.value(record)) != null;
+      return inBase == null || outliving(inBase, MergeSide.value(record)) != null;
     }
 
     boolean yieldsToRemoval() {
-      return Sides.yieldsToRemoval(inBase, Side.value(record));
+      return Sides.yieldsToRemoval(inBase, MergeSide.value(record));
     }
   }
 
@@ -87,7 +87,7 @@ record Sides(
     return prefer == MergeRequest.Side.SOURCE;
   }
 
-  Sides withTarget(Side later) {
+  Sides withTarget(MergeSide later) {
     return new Sides(base, source, later, storedTarget, sourceAbsences, targetAbsences, prefer);
   }
 
@@ -97,7 +97,7 @@ record Sides(
   }
 
   /** Hands over the links in the spans on one side, some at a time. */
-  void forEachLink(Side side, List<Span> spans, Consumer<List<Attached>> visitor) {
+  void forEachLink(MergeSide side, List<Span> spans, Consumer<List<Attached>> visitor) {
     side.forEach(
         spans,
         false,

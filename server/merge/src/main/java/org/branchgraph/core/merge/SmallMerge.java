@@ -83,7 +83,13 @@ final class SmallMerge implements Outcome {
         () -> Snapshots.view(gateway.catalog().view(), tx.branch(), tx.snapshot());
     Merge merge =
         new Merge(
-            gateway, request, source, Side.of(tx), read, side -> side.after(tx), this::nextRead);
+            gateway,
+            request,
+            source,
+            MergeSide.of(tx),
+            read,
+            side -> side.after(tx),
+            this::nextRead);
     // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
     // commits above that stamp would pass for changes of the source.
     MergeResult result =
@@ -120,7 +126,7 @@ final class SmallMerge implements Outcome {
   }
 
   @Override
-  public Side written() {
+  public MergeSide written() {
     return (spans, limit, content) ->
         spans.stream()
             .map(span -> writes.subMap(span.getFrom(), span.getTo()).values())

@@ -9,14 +9,14 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.transaction.Gateway;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * conflicts.
  */
 final class SourcePin {
-  private static final Table<Trial> TRIALS = new Table<>("merge-trials", Trial.parser());
+  private static final CatalogTable<Trial> TRIALS =
+      new CatalogTable<>("merge-trials", Trial.parser());
 
   /** A commit whose caller has given up is decided long before this. */
   private static final long TRIAL_SLACK = 120 * Stamps.SECOND;
@@ -60,7 +61,8 @@ final class SourcePin {
     revivals = Figure.REVIVALS.in(before);
     oppositeEndedBefore =
         Sets.difference(
-            before.rows(Table.PINS, opposite).keySet(), before.rows(TRIALS, opposite).keySet());
+            before.rows(CatalogTable.PINS, opposite).keySet(),
+            before.rows(TRIALS, opposite).keySet());
     snapshot =
         replay != null
             ? replay.source()
@@ -82,7 +84,7 @@ final class SourcePin {
         .forEach(
             (key, trial) -> {
               if (trial.getUntil() < gateway.clock().now()
-                  && Driver.jobOn(catalog, trial.getTarget()) == null) {
+                  && JobLease.jobOn(catalog, trial.getTarget()) == null) {
                 gateway.lane().start(() -> settle(gateway, key, trial, deadline)).settle();
               }
             });
@@ -101,9 +103,9 @@ final class SourcePin {
                     tx -> {
                       long markedAt =
                           new Ancestry(gateway, () -> deadline)
-                              .markedAt(Side.of(tx), trial.getSource(), trial.getStamp());
+                              .markedAt(MergeSide.of(tx), trial.getSource(), trial.getStamp());
                       if (trial.getRevoked() && markedAt == 0) {
-                        tx.write(Receipts.fence(trial.getSource()));
+                        tx.write(MergeReceipts.fence(trial.getSource()));
                       }
                       return markedAt;
                     });
@@ -163,7 +165,7 @@ final class SourcePin {
                 update -> {
                   boolean silent =
                       trial.equals(update.get(TRIALS, other))
-                          && Driver.jobOn(update, trial.getTarget()) == null;
+                          && JobLease.jobOn(update, trial.getTarget()) == null;
                   if (silent) {
                     update.put(TRIALS, other, revoked);
                   }
@@ -180,7 +182,7 @@ final class SourcePin {
     return !pinned || source.getMirror() || (trial != null && !trial.getRevoked());
   }
 
-  /** The node's catalog must have been refreshed since the merge read its {@link Receipts}. */
+  /** The node's catalog must have been refreshed since the merge read its {@link MergeReceipts}. */
   void requireStanding() {
     requireNoRevival(gateway.catalog().view());
     if (!stands(gateway.catalog().view())) {
@@ -200,12 +202,12 @@ final class SourcePin {
       throw UNAVAILABLE.because("the merge took longer than retention to begin; try again");
     }
     // Of two merges that shared a pin, the one that found nothing to do would release it.
-    boolean taken = update.get(Table.PINS, key) != null;
+    boolean taken = update.get(CatalogTable.PINS, key) != null;
     if ((taken && !source.getMirror())
-        || !oppositeEndedBefore.containsAll(update.rows(Table.PINS, opposite).keySet())) {
+        || !oppositeEndedBefore.containsAll(update.rows(CatalogTable.PINS, opposite).keySet())) {
       return false;
     }
-    update.put(Table.PINS, key, Pins.of(source.getId(), trial.getStamp()));
+    update.put(CatalogTable.PINS, key, Pins.of(source.getId(), trial.getStamp()));
     update.put(TRIALS, key, trial);
     return true;
   }
@@ -256,10 +258,10 @@ final class SourcePin {
     View target = Snapshots.view(catalog, Snapshots.of(merged.target(), Long.MAX_VALUE));
     for (Layer layer :
         Snapshots.inherited(catalog, Snapshots.branch(catalog, merged.source())).layers()) {
-      Layer own = Delta.layerOf(target, layer.id());
+      Layer own = ViewDiff.layerOf(target, layer.id());
       if (own == null || own.stamp() < layer.stamp()) {
         BasePin pin = new BasePin(layer.id(), layer.stamp(), merged.target(), merged.mergedAt());
-        if (update.get(Table.PINS, pin.key()) == null) {
+        if (update.get(CatalogTable.PINS, pin.key()) == null) {
           pin.put(update);
         }
       }

@@ -23,18 +23,18 @@ import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.merge.Fates.Bodies;
-import org.branchgraph.core.merge.Fates.Fate;
-import org.branchgraph.core.merge.Fates.Verdict;
+import org.branchgraph.core.merge.DeletedEntities.Bodies;
+import org.branchgraph.core.merge.DeletedEntities.Fate;
+import org.branchgraph.core.merge.DeletedEntities.Verdict;
 import org.branchgraph.core.merge.Sides.Attached;
 import org.branchgraph.core.view.SpanReader;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +50,10 @@ final class ThreeWay {
   private final Sides sides;
   private final Conflicts conflicts;
   private final Edits edits;
-  private final Fields fields;
-  private final Fates fates;
+  private final ValueMerger fields;
+  private final DeletedEntities fates;
   private final Reroutes reroutes;
-  private final Memory memory;
+  private final WalkMemory memory;
 
   /** Revived entities of which the target cannot say who removed them. */
   private final List<String> perhapsCollected = new ArrayList<>();
@@ -68,7 +68,7 @@ final class ThreeWay {
       Picks picks,
       Conflicts conflicts,
       Edits edits,
-      Memory memory,
+      WalkMemory memory,
       JunctionRoutes junctions,
       boolean keepsAll) {
     this.memory = memory;
@@ -76,8 +76,8 @@ final class ThreeWay {
     this.sides = sides;
     this.conflicts = conflicts;
     this.edits = edits;
-    fields = new Fields(sides.sourceWins(), conflicts, edits);
-    fates = new Fates(sides);
+    fields = new ValueMerger(sides.sourceWins(), conflicts, edits);
+    fates = new DeletedEntities(sides);
     reroutes = new Reroutes(sides, picks, conflicts, edits, junctions);
   }
 
@@ -92,9 +92,9 @@ final class ThreeWay {
   }
 
   /** For the links that a limited merge takes besides those that are selected. */
-  void decideUnselected(List<Change> links) {
+  void decideUnselected(List<RecordChange> links) {
     reroutes.expectUnselected(links);
-    Lists.partition(links, Side.SPANS_PER_READ).forEach(this::mergeLinks);
+    Lists.partition(links, MergeSide.SPANS_PER_READ).forEach(this::mergeLinks);
   }
 
   /** Some at a time, since they may be far larger in the target. */
@@ -179,7 +179,7 @@ final class ThreeWay {
     boolean newContent =
         theirs == null ? ours.getContentSize() > 0 : fields.takesContent(change, theirs);
     if (theirs == null) {
-      Fields.requireWhole(id, ours);
+      ValueMerger.requireWhole(id, ours);
       edits.write(Records.header(id, ours.getType(), ours.getPropsList()));
     }
     boolean kept =
@@ -203,18 +203,21 @@ final class ThreeWay {
     }
   }
 
-  private void mergeLinks(List<Change> changes) {
+  private void mergeLinks(List<RecordChange> changes) {
     List<@Nullable ByteString> inTarget = linksInTarget(changes);
     reroutes.examine(changes, inTarget);
     Set<ByteString> unexplained =
         sides
             .sourceAbsences()
             .unexplainedLinks(
-                changes.stream().filter(link -> link.after() == null).map(Change::key).toList());
+                changes.stream()
+                    .filter(link -> link.after() == null)
+                    .map(RecordChange::key)
+                    .toList());
     Map<String, Verdict> verdicts = fates.of(doubtfulEnds(changes, inTarget));
     List<String> revived = new ArrayList<>();
     for (int i = 0; i < changes.size(); i++) {
-      Change link = changes.get(i);
+      RecordChange link = changes.get(i);
       ByteString theirs = inTarget.get(i);
       Set<Fate> ends = verdicts.isEmpty() ? Set.of() : meetEnds(link.key(), verdicts, revived);
       ByteString before = unexplained.contains(link.key()) ? Bases.UNCLEAR_BYTES : link.before();
@@ -266,9 +269,9 @@ final class ThreeWay {
    * A user who deletes an entity leaves the remains of the links to it, which would have gone with
    * it had they been live. That matters where the source has written one.
    */
-  private List<@Nullable ByteString> linksInTarget(List<Change> changes) {
+  private List<@Nullable ByteString> linksInTarget(List<RecordChange> changes) {
     List<@Nullable ByteString> values =
-        new ArrayList<>(sides.target().values(Lists.transform(changes, Change::key)));
+        new ArrayList<>(sides.target().values(Lists.transform(changes, RecordChange::key)));
     ListMultimap<String, Integer> byFarEnd = ArrayListMultimap.create();
     for (int i = 0; i < changes.size(); i++) {
       if (changes.get(i).after() != null && values.get(i) != null) {
@@ -298,11 +301,12 @@ final class ThreeWay {
    * link is undone only in the target's favour: otherwise the entity goes too, or its conflict
    * stops the merge.
    */
-  private List<String> doubtfulEnds(List<Change> changes, List<@Nullable ByteString> inTarget) {
+  private List<String> doubtfulEnds(
+      List<RecordChange> changes, List<@Nullable ByteString> inTarget) {
     Set<String> ofAdded = new LinkedHashSet<>();
     Set<String> ofRemoved = new LinkedHashSet<>();
     for (int i = 0; i < changes.size(); i++) {
-      Change link = changes.get(i);
+      RecordChange link = changes.get(i);
       if (link.after() != null && inTarget.get(i) == null) {
         ofAdded.addAll(Keys.ends(link.key()));
       } else if (link.after() == null
@@ -355,7 +359,7 @@ final class ThreeWay {
   void finish(Outcome outcome) {
     reroutes.finish();
     while (!perhapsCollected.isEmpty()) {
-      Side merged = sides.target().under(outcome.written());
+      MergeSide merged = sides.target().under(outcome.written());
       List<Span> outgoing =
           perhapsCollected.stream().map(id -> Spans.links(id, false, null)).toList();
       perhapsCollected.clear();
@@ -363,7 +367,7 @@ final class ThreeWay {
     }
   }
 
-  private void reviveTargets(Side merged, List<Version> links) {
+  private void reviveTargets(MergeSide merged, List<Version> links) {
     List<String> targets =
         links.stream().map(link -> Keys.link(link.getKey()).getTarget()).distinct().toList();
     List<String> missing = merged.missing(targets);
@@ -411,7 +415,7 @@ final class ThreeWay {
 
   /** A link between two entities of the same fate is taken up at its source. */
   private void forEachLinkOnce(
-      Side side,
+      MergeSide side,
       List<String> ids,
       Fate fate,
       Predicate<Attached> wanted,

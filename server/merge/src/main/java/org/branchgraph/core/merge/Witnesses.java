@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -72,7 +72,7 @@ final class Witnesses {
   private void search(Layer layer) {
     for (Span span = Spans.all(); span != null; ) {
       Page page =
-          Delta.read(
+          ViewDiff.read(
               gateway, layer.spec(PAGE_RECORDS, false).build(), span, ancestry.deadline().get());
       List<Version> versions =
           Pages.versions(page).stream()
@@ -98,12 +98,12 @@ final class Witnesses {
   }
 
   private boolean differOnlyWhereProven(long allProvenUntil) {
-    Delta delta = new Delta(gateway, lookups, holder, base);
+    ViewDiff delta = new ViewDiff(gateway, lookups, holder, base);
     for (Span span = Spans.all(); ; ) {
       ChangePage page = delta.page(span, PAGE_RECORDS, ancestry.deadline().get());
       Iterator<Version> versions =
           lookups.newest(
-              base, Lists.transform(page.list(), Change::key), ancestry.deadline().get());
+              base, Lists.transform(page.list(), RecordChange::key), ancestry.deadline().get());
       while (versions.hasNext()) {
         long stamp = Remains.writtenAt(versions.next());
         // A record with no version may have had a deletion, which has been pruned.

@@ -7,9 +7,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import java.util.function.Supplier;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Revoked;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.TokenRow;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
@@ -61,7 +61,7 @@ public final class Authenticator {
       return Caller.NODE_KEY;
     }
     copy.requireBelieved(lane, deadline.within(START_MILLIS));
-    if (catalog.view().get(Table.TOKENS, Tokens.hash(secret)) == null) {
+    if (catalog.view().get(CatalogTable.TOKENS, Tokens.hash(secret)) == null) {
       refreshes.submit(DONE).await(deadline, "the catalog");
     }
     return known(secret);
@@ -69,7 +69,7 @@ public final class Authenticator {
 
   /** As {@link #authenticate}, but never waits. */
   public Caller known(String secret) {
-    TokenRow row = catalog.view().get(Table.TOKENS, Tokens.hash(secret));
+    TokenRow row = catalog.view().get(CatalogTable.TOKENS, Tokens.hash(secret));
     if (row == null) {
       throw DENIED.because("this cluster has no such token; ask an admin for one");
     } else if (row.getInfo().getRevoked()) {

@@ -3,8 +3,8 @@ package org.branchgraph.core.access;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Revoked;
-import org.branchgraph.core.catalog.Table;
 
 /**
  * The tokens that this node knows to be revoked, for one lane's shard leaders. A gateway that was
@@ -29,7 +29,7 @@ public final class Revocations {
       outdated = false;
       revoked =
           LongOpenHashSet.toSet(
-              catalog.view().rows(Table.TOKENS, "").values().stream()
+              catalog.view().rows(CatalogTable.TOKENS, "").values().stream()
                   .filter(row -> row.getInfo().getRevoked())
                   .mapToLong(Tokens::number));
     }

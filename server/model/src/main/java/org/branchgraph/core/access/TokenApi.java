@@ -26,10 +26,10 @@ import org.branchgraph.api.TokensGrpc;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Receipt;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.TokenRow;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.net.Rpc;
@@ -77,7 +77,7 @@ public final class TokenApi {
         change(caller, request, deadline, update -> markRevoked(update, request.getId()));
     // An operator who retires a silent node says that it is gone for good.
     Map<Boolean, List<NodeRow>> byGone =
-        catalog.view().rows(Table.NODES, "").values().stream()
+        catalog.view().rows(CatalogTable.NODES, "").values().stream()
             .filter(node -> !node.getStopped())
             .collect(Collectors.groupingBy(node -> node.getAbsent() && node.getRetiring()));
     List<NodeRow> gone = new ArrayList<>(byGone.getOrDefault(true, List.of()));
@@ -146,7 +146,7 @@ public final class TokenApi {
 
   private TokenList list(Deadline deadline) {
     List<TokenInfo> tokens =
-        catalog.refresh(deadline).rows(Table.TOKENS, "").values().stream()
+        catalog.refresh(deadline).rows(CatalogTable.TOKENS, "").values().stream()
             .map(TokenRow::getInfo)
             .sorted(Comparator.comparingLong(TokenInfo::getCreatedUnixMillis))
             .toList();
@@ -154,7 +154,7 @@ public final class TokenApi {
   }
 
   private static TokenInfo markRevoked(Catalog.Update update, String id) {
-    SortedMap<String, TokenRow> tokens = update.rows(Table.TOKENS, "");
+    SortedMap<String, TokenRow> tokens = update.rows(CatalogTable.TOKENS, "");
     Map.Entry<String, TokenRow> token =
         tokens.entrySet().stream()
             .filter(each -> each.getValue().getInfo().getId().equals(id))
@@ -166,7 +166,7 @@ public final class TokenApi {
     }
     TokenRow.Builder row = token.getValue().toBuilder();
     row.getInfoBuilder().setRevoked(true);
-    update.put(Table.TOKENS, token.getKey(), row.build());
+    update.put(CatalogTable.TOKENS, token.getKey(), row.build());
     return row.getInfo();
   }
 

@@ -8,8 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -95,7 +95,7 @@ public final class TokenCopy {
   private List<String> somePeers() {
     List<String> peers =
         new ArrayList<>(
-            catalog.view().rows(Table.NODES, "").values().stream()
+            catalog.view().rows(CatalogTable.NODES, "").values().stream()
                 .map(NodeRow::getAddress)
                 .filter(node -> !node.equals(rpc.self()))
                 .toList());

@@ -11,9 +11,9 @@ import org.branchgraph.api.CreateTokenRequest;
 import org.branchgraph.api.TokenInfo;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Revoked;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.TokenRow;
 import org.branchgraph.core.catalog.WallTimes;
 
@@ -40,7 +40,7 @@ public final class Tokens {
 
   private static TokenInfo addHash(
       Catalog.Update update, String hash, CreateTokenRequest request, long now) {
-    if (update.get(Table.TOKENS, hash) != null) {
+    if (update.get(CatalogTable.TOKENS, hash) != null) {
       throw ALREADY_EXISTS.because("a token has been made from this ticket; take another");
     }
     TokenInfo info =
@@ -50,7 +50,7 @@ public final class Tokens {
             .setRole(request.getRole())
             .setCreatedUnixMillis(new WallTimes(update.unguarded()).toUnixMillis(now))
             .build();
-    update.put(Table.TOKENS, hash, TokenRow.newBuilder().setInfo(info).build());
+    update.put(CatalogTable.TOKENS, hash, TokenRow.newBuilder().setInfo(info).build());
     return info;
   }
 
@@ -61,7 +61,7 @@ public final class Tokens {
 
   /** The users by the low half of their tokens' numbers; an empty name where two share one. */
   public static Map<Integer, String> usersByAuthor(CatalogView catalog) {
-    return catalog.rows(Table.TOKENS, "").values().stream()
+    return catalog.rows(CatalogTable.TOKENS, "").values().stream()
         .collect(
             Collectors.toMap(
                 row -> (int) number(row),

@@ -13,9 +13,10 @@ import org.branchgraph.core.runtime.Stamps;
  */
 public final class Ages {
   /** One row: the time of the last heartbeat. */
-  public static final Table<Int64Value> HEARTBEAT = new Table<>("heartbeat", Int64Value.parser());
+  public static final CatalogTable<Int64Value> HEARTBEAT =
+      new CatalogTable<>("heartbeat", Int64Value.parser());
 
-  private static final Table<Gaps> GAPS = new Table<>("gaps", Gaps.parser());
+  private static final CatalogTable<Gaps> GAPS = new CatalogTable<>("gaps", Gaps.parser());
   private static final int BEATS_PER_RETENTION = 10;
   private static final long PERIOD_MAX = 5 * Stamps.SECOND;
   private static final long LATENESS_MAX = 2 * Stamps.SECOND;

@@ -16,10 +16,10 @@ final class Bulletin {
   static final long POLL_MILLIS = WAIT_MILLIS + 1500;
 
   private final Lane lane;
-  private final Ledger ledger;
+  private final StoredCatalog ledger;
   private final Set<Promise<Done>> waiters = new LinkedHashSet<>();
 
-  Bulletin(Lane lane, Ledger ledger) {
+  Bulletin(Lane lane, StoredCatalog ledger) {
     this.lane = lane;
     this.ledger = ledger;
   }

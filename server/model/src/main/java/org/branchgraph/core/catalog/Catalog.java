@@ -50,15 +50,15 @@ public interface Catalog {
 
   /** A change in the making. Reads through it are guarded, and do not see its own writes. */
   interface Update extends CatalogView {
-    <R extends MessageLite> void put(Table<R> table, String key, R row);
+    <R extends MessageLite> void put(CatalogTable<R> table, String key, R row);
 
     default void put(Branch.Builder branch) {
       Branch before = branch(branch.getId());
       branch.setCreatedIn(before == null ? version() : before.getCreatedIn());
-      put(Table.BRANCHES, Integer.toString(branch.getId()), branch.build());
+      put(CatalogTable.BRANCHES, Integer.toString(branch.getId()), branch.build());
     }
 
-    void remove(Table<?> table, String key);
+    void remove(CatalogTable<?> table, String key);
 
     /** Gives a pin another key. That adds no row, so a full catalog allows it. */
     void movePin(String from, String to);

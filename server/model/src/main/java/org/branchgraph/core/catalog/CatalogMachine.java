@@ -38,7 +38,7 @@ public final class CatalogMachine implements StateMachine {
 
   private final Lane lane;
   private final Store store;
-  private final Ledger ledger;
+  private final StoredCatalog ledger;
   private final Bulletin bulletin;
   private final Runnable onLead;
   private final Batcher<Amendment, Done> proposals;
@@ -56,7 +56,7 @@ public final class CatalogMachine implements StateMachine {
     this.onLead = onLead;
     this.lane = lane;
     this.store = store;
-    ledger = new Ledger(store, GROUP);
+    ledger = new StoredCatalog(store, GROUP);
     bulletin = new Bulletin(lane, ledger);
     proposals = new Batcher<>(lane, this::propose);
     loadProgress();
@@ -75,7 +75,7 @@ public final class CatalogMachine implements StateMachine {
   static void found(Store store, Delta first, CatalogProgress start) {
     Batch batch = new Batch();
     batch.put(Column.META, KeyRange.metaKey(GROUP, PROGRESS), start.toByteArray());
-    new Ledger(store, GROUP).apply(first, batch);
+    new StoredCatalog(store, GROUP).apply(first, batch);
   }
 
   static CatalogProgress progressIn(Store store) {
@@ -221,7 +221,7 @@ public final class CatalogMachine implements StateMachine {
   }
 
   private static boolean holds(Guard guard, Amendment amendment, Edition edition) {
-    Collection<Row> rows = edition.covered(guard.getPath(), guard.getPrefix());
+    Collection<CatalogRow> rows = edition.covered(guard.getPath(), guard.getPrefix());
     return rows.size() == guard.getRows()
         && rows.stream().allMatch(row -> row.version <= amendment.getBase());
   }

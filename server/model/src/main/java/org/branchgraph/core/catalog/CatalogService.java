@@ -39,10 +39,10 @@ public final class CatalogService {
   private final Rpc rpc;
   private final Lane lane;
   private final Store store;
-  private final Ledger copy;
+  private final StoredCatalog copy;
   private final LeaderFinder leaders;
   private final Bulletin bulletin;
-  private final Feed feed;
+  private final CatalogPoller feed;
   private final Successions successions;
   private final Batcher<Done, CatalogAnswer> refreshes;
   private final List<Consumer<Delta>> watchers = new ArrayList<>();
@@ -59,15 +59,15 @@ public final class CatalogService {
     this.rpc = rpc;
     this.store = store;
     lane = rpc.lane();
-    copy = new Ledger(store, KeyRange.NODE_GROUP);
+    copy = new StoredCatalog(store, KeyRange.NODE_GROUP);
     leaders = new LeaderFinder(rpc, copy, seeds);
     bulletin = new Bulletin(lane, copy);
-    feed = new Feed(rpc, copy, bulletin, this);
+    feed = new CatalogPoller(rpc, copy, bulletin, this);
     successions = new Successions(rpc, store, copy, this);
     refreshes =
         new Batcher<>(lane, asked -> askLeader(SETTLE, null, lane.deadline(REFRESH_MILLIS)));
     rpc.serve(SETTLE, (slot, question) -> requireMember().settle(question));
-    rpc.serve(Feed.POLL_LEADER, (slot, question) -> requireMember().poll(question));
+    rpc.serve(CatalogPoller.POLL_LEADER, (slot, question) -> requireMember().poll(question));
     rpc.serve(LeaderFinder.WHO_LEADS, (slot, request) -> whoLeads());
   }
 
@@ -97,7 +97,7 @@ public final class CatalogService {
   }
 
   /** The watcher runs on the control lane whenever one of the tables changes. It must not wait. */
-  public void watch(List<Table<?>> tables, Runnable watcher) {
+  public void watch(List<CatalogTable<?>> tables, Runnable watcher) {
     List<String> paths = tables.stream().map(table -> table.path("")).toList();
     watchers.add(
         delta -> {

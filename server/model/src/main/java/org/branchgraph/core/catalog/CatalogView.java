@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 public interface CatalogView {
   long version();
 
-  <R extends MessageLite> @Nullable R get(Table<R> table, String key);
+  <R extends MessageLite> @Nullable R get(CatalogTable<R> table, String key);
 
   /** The version in which the row was last written; 0 if there is none. */
-  long versionOf(Table<?> table, String key);
+  long versionOf(CatalogTable<?> table, String key);
 
   /** The rows whose keys start with the prefix. */
-  <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix);
+  <R extends MessageLite> SortedMap<String, R> rows(CatalogTable<R> table, String prefix);
 
   /** The branch with this id, deleted or not. */
   @Nullable Branch branch(int id);
@@ -32,7 +32,7 @@ public interface CatalogView {
       Branch branch = ref.in(this);
       return branch == null || branch.getDeletedAt() != 0 ? null : branch;
     }
-    UInt32Value id = get(Table.NAMES, name);
+    UInt32Value id = get(CatalogTable.NAMES, name);
     return id == null ? null : branch(id.getValue());
   }
 

@@ -17,7 +17,7 @@ import org.branchgraph.core.runtime.Failure;
 /**
  * One copy of a client's request to change the catalog. Other copies may come before it, beside it
  * or long after it. The first verdict under the request's id is stored with the change itself, as a
- * {@linkplain Receipts receipt}, and is every copy's answer.
+ * {@linkplain ChangeReceipts receipt}, and is every copy's answer.
  *
  * @param token the id of the caller's
  * @param id 0 if the caller gave none
@@ -71,14 +71,14 @@ public record ClientChange(
   }
 
   /** Keeps a late copy from acting on a row that the caller cannot have meant. */
-  public void requireUnchanged(Catalog.Update update, Table<?> table, String key) {
+  public void requireUnchanged(Catalog.Update update, CatalogTable<?> table, String key) {
     if (begunIn != 0 && update.versionOf(table, key) > begunIn) {
       throw CONFLICT.because("what the request names has changed since its ticket was issued");
     }
   }
 
   public Branch requireUnchanged(Catalog.Update update, Branch branch) {
-    requireUnchanged(update, Table.BRANCHES, Integer.toString(branch.getId()));
+    requireUnchanged(update, CatalogTable.BRANCHES, Integer.toString(branch.getId()));
     return branch;
   }
 
@@ -103,19 +103,19 @@ public record ClientChange(
     return catalog.update(
         deadline,
         update -> {
-          Receipt earlier = Receipts.find(update, id, begunIn);
+          Receipt earlier = ChangeReceipts.find(update, id, begunIn);
           if (earlier != null) {
             // The receipt must outlast every ticket that was used with its id.
             return earlier.getVersion() >= begunIn
                 ? earlier
-                : Receipts.keep(update, id, earlier.toBuilder(), clock.now());
+                : ChangeReceipts.keep(update, id, earlier.toBuilder(), clock.now());
           }
           Receipt.Builder receipt = body.apply(update).setMadeIn(update.version());
           long now = clock.now();
           if (receipt.getStamp() == 0 && !receipt.hasRefusal()) {
             receipt.setStamp(now);
           }
-          return id == 0 ? receipt.build() : Receipts.keep(update, id, receipt, now);
+          return id == 0 ? receipt.build() : ChangeReceipts.keep(update, id, receipt, now);
         });
   }
 }

@@ -19,8 +19,8 @@ public record ClusterVersion(String release, int oldest, int newest) {
   public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 1);
 
   /** One row. */
-  public static final Table<UInt32Value> TABLE =
-      new Table<>("cluster-version", UInt32Value.parser());
+  public static final CatalogTable<UInt32Value> TABLE =
+      new CatalogTable<>("cluster-version", UInt32Value.parser());
 
   /** Data from before there were versions has the first. */
   public static int of(CatalogView catalog) {

@@ -78,11 +78,11 @@ public final class Draft implements Catalog.Update {
   }
 
   @Override
-  public <R extends MessageLite> void put(Table<R> table, String key, R row) {
-    if (table.equals(Table.BRANCHES) || table.equals(Table.PINS)) {
+  public <R extends MessageLite> void put(CatalogTable<R> table, String key, R row) {
+    if (table.equals(CatalogTable.BRANCHES) || table.equals(CatalogTable.PINS)) {
       requireRoom(table.path(key));
     }
-    if (table.equals(Table.BRANCHES)) {
+    if (table.equals(CatalogTable.BRANCHES)) {
       rename(Integer.parseInt(key), liveName((Branch) row));
     }
     write(table.path(key), row);
@@ -90,9 +90,9 @@ public final class Draft implements Catalog.Update {
 
   @Override
   public void movePin(String from, String to) {
-    if (get(Table.PINS, from) instanceof Pin pin) {
-      remove(Table.PINS, from);
-      write(Table.PINS.path(to), pin);
+    if (get(CatalogTable.PINS, from) instanceof Pin pin) {
+      remove(CatalogTable.PINS, from);
+      write(CatalogTable.PINS.path(to), pin);
     }
   }
 
@@ -103,7 +103,7 @@ public final class Draft implements Catalog.Update {
   /** The rows that users can multiply stop at the limit. Deletions and upkeep go on. */
   private void requireRoom(String path) {
     // Receipts have a limit of their own.
-    int rows = base.rowCount() - base.covered(Receipts.TABLE.path(""), true).size();
+    int rows = base.rowCount() - base.covered(ChangeReceipts.TABLE.path(""), true).size();
     if (rows + changes.size() >= ROWS_MAX && base.covered(path, false).isEmpty()) {
       throw INVALID_ARGUMENT.because(
           "the catalog has its limit of %s rows for nodes with this heap. A branch takes two, a tag one, and a deleted branch one until a retention has passed; wait, delete some, or give the nodes larger heaps"
@@ -112,8 +112,8 @@ public final class Draft implements Catalog.Update {
   }
 
   @Override
-  public void remove(Table<?> table, String key) {
-    if (table.equals(Table.BRANCHES)) {
+  public void remove(CatalogTable<?> table, String key) {
+    if (table.equals(CatalogTable.BRANCHES)) {
       rename(Integer.parseInt(key), "");
     }
     String path = table.path(key);
@@ -126,12 +126,12 @@ public final class Draft implements Catalog.Update {
     if (former.equals(name)) {
       return;
     }
-    if (!former.isEmpty() && !changes.containsKey(Table.NAMES.path(former))) {
-      remove(Table.NAMES, former);
+    if (!former.isEmpty() && !changes.containsKey(CatalogTable.NAMES.path(former))) {
+      remove(CatalogTable.NAMES, former);
     }
     if (!name.isEmpty()) {
-      guard(Table.NAMES.path(name), false);
-      put(Table.NAMES, name, UInt32Value.of(id));
+      guard(CatalogTable.NAMES.path(name), false);
+      put(CatalogTable.NAMES, name, UInt32Value.of(id));
     }
   }
 
@@ -140,7 +140,7 @@ public final class Draft implements Catalog.Update {
   }
 
   @Override
-  public long versionOf(Table<?> table, String key) {
+  public long versionOf(CatalogTable<?> table, String key) {
     guard(table.path(key), false);
     return base.versionOf(table, key);
   }
@@ -163,55 +163,55 @@ public final class Draft implements Catalog.Update {
   }
 
   @Override
-  public <R extends MessageLite> @Nullable R get(Table<R> table, String key) {
+  public <R extends MessageLite> @Nullable R get(CatalogTable<R> table, String key) {
     guard(table.path(key), false);
     return base.get(table, key);
   }
 
   @Override
-  public <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix) {
+  public <R extends MessageLite> SortedMap<String, R> rows(CatalogTable<R> table, String prefix) {
     guard(table.path(prefix), true);
     return base.rows(table, prefix);
   }
 
   @Override
   public @Nullable Branch branch(int id) {
-    return get(Table.BRANCHES, Integer.toString(id));
+    return get(CatalogTable.BRANCHES, Integer.toString(id));
   }
 
   @Override
   public Stream<Branch> branchesAfter(String name) {
-    guard(Table.BRANCHES.path(""), true);
+    guard(CatalogTable.BRANCHES.path(""), true);
     return base.branchesAfter(name);
   }
 
   @Override
   public int countNames() {
-    guard(Table.NAMES.path(""), true);
+    guard(CatalogTable.NAMES.path(""), true);
     return base.countNames();
   }
 
   @Override
   public Stream<Branch> branches() {
-    guard(Table.BRANCHES.path(""), true);
+    guard(CatalogTable.BRANCHES.path(""), true);
     return base.branches();
   }
 
   @Override
   public Collection<Shard> shards() {
-    guard(Table.SHARDS.path(""), true);
+    guard(CatalogTable.SHARDS.path(""), true);
     return base.shards();
   }
 
   @Override
   public int countBranches(int fromId, int toId) {
-    guard(Table.BRANCHES.path(""), true);
+    guard(CatalogTable.BRANCHES.path(""), true);
     return base.countBranches(fromId, toId);
   }
 
   @Override
   public @Nullable Shard shard(int id) {
-    return get(Table.SHARDS, Integer.toString(id));
+    return get(CatalogTable.SHARDS, Integer.toString(id));
   }
 
   @Override
@@ -223,7 +223,7 @@ public final class Draft implements Catalog.Update {
 
   @Override
   public @Nullable String clientAddress(String node) {
-    guard(Table.NODES.path(node), false);
+    guard(CatalogTable.NODES.path(node), false);
     return base.clientAddress(node);
   }
 

@@ -25,26 +25,26 @@ final class Edition implements CatalogView {
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
-          new Shortcuts());
+          new FlatLookups());
 
-  private static final String BRANCH_PATH = Table.BRANCHES.path("");
-  private static final String SHARD_PATH = Table.SHARDS.path("");
+  private static final String BRANCH_PATH = CatalogTable.BRANCHES.path("");
+  private static final String SHARD_PATH = CatalogTable.SHARDS.path("");
 
   private final long version;
-  private final TreePMap<String, Row> rows;
-  private final TreePMap<Integer, Row> branches;
+  private final TreePMap<String, CatalogRow> rows;
+  private final TreePMap<Integer, CatalogRow> branches;
   private final TreePMap<Integer, Shard> shards;
   private final TreePMap<Long, Shard> shardsByStart;
-  private final Shortcuts shortcuts;
+  private final FlatLookups shortcuts;
   private final Map<Figure, Long> figures = new EnumMap<>(Figure.class);
 
   private Edition(
       long version,
-      TreePMap<String, Row> rows,
-      TreePMap<Integer, Row> branches,
+      TreePMap<String, CatalogRow> rows,
+      TreePMap<Integer, CatalogRow> branches,
       TreePMap<Integer, Shard> shards,
       TreePMap<Long, Shard> shardsByStart,
-      Shortcuts shortcuts) {
+      FlatLookups shortcuts) {
     this.shortcuts = shortcuts;
     this.version = version;
     this.rows = rows;
@@ -57,20 +57,21 @@ final class Edition implements CatalogView {
   }
 
   Edition with(long nextVersion, List<RowChange> changes) {
-    TreePMap<String, Row> nextRows = rows;
-    TreePMap<Integer, Row> nextBranches = branches;
+    TreePMap<String, CatalogRow> nextRows = rows;
+    TreePMap<Integer, CatalogRow> nextBranches = branches;
     TreePMap<Integer, Shard> nextShards = shards;
     TreePMap<Long, Shard> nextStarts = shardsByStart;
-    Shortcuts nextShortcuts = shortcuts.copy();
+    FlatLookups nextShortcuts = shortcuts.copy();
     for (RowChange change : changes) {
       String path = change.getPath();
-      Row row = change.hasValue() ? new Row(change.getVersion(), change.getValue()) : null;
+      CatalogRow row =
+          change.hasValue() ? new CatalogRow(change.getVersion(), change.getValue()) : null;
       nextRows = set(nextRows, path, row);
       if (path.startsWith(BRANCH_PATH)) {
         nextBranches = set(nextBranches, idIn(path), row);
         nextShortcuts.forgetBranch(idIn(path));
       } else if (path.startsWith(SHARD_PATH)) {
-        Shard shard = row == null ? null : row.as(Table.SHARDS);
+        Shard shard = row == null ? null : row.as(CatalogTable.SHARDS);
         // A shard's first position never changes.
         Shard known = shard == null ? nextShards.get(idIn(path)) : shard;
         nextStarts = known == null ? nextStarts : set(nextStarts, known.getFrom(), shard);
@@ -103,15 +104,15 @@ final class Edition implements CatalogView {
   }
 
   /** The rows that a guard of this path covers. */
-  Collection<Row> covered(String path, boolean prefix) {
+  Collection<CatalogRow> covered(String path, boolean prefix) {
     if (prefix) {
       return startingWith(path).values();
     }
-    Row row = rows.get(path);
+    CatalogRow row = rows.get(path);
     return row == null ? List.of() : List.of(row);
   }
 
-  private SortedMap<String, Row> startingWith(String path) {
+  private SortedMap<String, CatalogRow> startingWith(String path) {
     return rows.subMap(path, path + Character.MAX_VALUE);
   }
 
@@ -121,19 +122,19 @@ final class Edition implements CatalogView {
   }
 
   @Override
-  public <R extends MessageLite> @Nullable R get(Table<R> table, String key) {
-    Row row = rows.get(table.path(key));
+  public <R extends MessageLite> @Nullable R get(CatalogTable<R> table, String key) {
+    CatalogRow row = rows.get(table.path(key));
     return row == null ? null : row.as(table);
   }
 
   @Override
-  public long versionOf(Table<?> table, String key) {
-    Row row = rows.get(table.path(key));
+  public long versionOf(CatalogTable<?> table, String key) {
+    CatalogRow row = rows.get(table.path(key));
     return row == null ? 0 : row.version;
   }
 
   @Override
-  public <R extends MessageLite> SortedMap<String, R> rows(Table<R> table, String prefix) {
+  public <R extends MessageLite> SortedMap<String, R> rows(CatalogTable<R> table, String prefix) {
     int keyStart = table.path("").length();
     ImmutableSortedMap.Builder<String, R> found = ImmutableSortedMap.naturalOrder();
     startingWith(table.path(prefix))
@@ -147,25 +148,28 @@ final class Edition implements CatalogView {
     if (known != null) {
       return known;
     }
-    Row row = branches.get(id);
-    return row == null ? null : shortcuts.remember(row.as(Table.BRANCHES));
+    CatalogRow row = branches.get(id);
+    return row == null ? null : shortcuts.remember(row.as(CatalogTable.BRANCHES));
   }
 
   @Override
   public Stream<Branch> branchesAfter(String name) {
-    String end = Table.NAMES.path("") + Character.MAX_VALUE;
-    return rows.subMap(Table.NAMES.path(name), false, end, false).values().stream()
-        .map(row -> Invariants.present(branch(row.as(Table.NAMES).getValue()), "a named branch"));
+    String end = CatalogTable.NAMES.path("") + Character.MAX_VALUE;
+    return rows.subMap(CatalogTable.NAMES.path(name), false, end, false).values().stream()
+        .map(
+            row ->
+                Invariants.present(
+                    branch(row.as(CatalogTable.NAMES).getValue()), "a named branch"));
   }
 
   @Override
   public int countNames() {
-    return startingWith(Table.NAMES.path("")).size();
+    return startingWith(CatalogTable.NAMES.path("")).size();
   }
 
   @Override
   public Stream<Branch> branches() {
-    return branches.values().stream().map(row -> row.as(Table.BRANCHES));
+    return branches.values().stream().map(row -> row.as(CatalogTable.BRANCHES));
   }
 
   @Override
@@ -194,7 +198,7 @@ final class Edition implements CatalogView {
 
   @Override
   public @Nullable String clientAddress(String node) {
-    NodeRow row = get(Table.NODES, node);
+    NodeRow row = get(CatalogTable.NODES, node);
     return row == null ? null : row.getClientAddress();
   }
 

@@ -21,7 +21,7 @@ public enum Figure {
   PARTNERS_FORGOTTEN,
   /** The number of the last revival. What clients keep from before one may have been lost. */
   REVIVALS,
-  /** The catalog's version up to which {@link Receipts} may be gone. */
+  /** The catalog's version up to which {@link ChangeReceipts} may be gone. */
   RECEIPTS_DISCARDED,
   /** See {@link OldImports.Survey}. */
   IMPORTS_KEPT;
@@ -32,11 +32,11 @@ public enum Figure {
   }
 
   long storedIn(CatalogView view) {
-    Int64Value row = view.get(Table.FIGURES, name());
+    Int64Value row = view.get(CatalogTable.FIGURES, name());
     return row == null ? 0 : row.getValue();
   }
 
   public void set(Catalog.Update update, long value) {
-    update.put(Table.FIGURES, name(), Int64Value.of(value));
+    update.put(CatalogTable.FIGURES, name(), Int64Value.of(value));
   }
 }

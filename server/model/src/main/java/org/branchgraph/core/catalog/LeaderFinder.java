@@ -35,7 +35,7 @@ final class LeaderFinder {
 
   private final Rpc rpc;
   private final Lane lane;
-  private final Ledger copy;
+  private final StoredCatalog copy;
   private final List<String> seeds;
   private final Batcher<Integer, Done> probes;
   private Promise<Done> found = Promise.of(DONE);
@@ -43,7 +43,7 @@ final class LeaderFinder {
   private @Nullable String hearsay;
   private long heardNanos;
 
-  LeaderFinder(Rpc rpc, Ledger copy, List<String> seeds) {
+  LeaderFinder(Rpc rpc, StoredCatalog copy, List<String> seeds) {
     this.rpc = rpc;
     this.copy = copy;
     this.seeds = seeds;
@@ -119,7 +119,7 @@ final class LeaderFinder {
 
   private Set<String> candidates(boolean widely) {
     Set<String> nodes = new LinkedHashSet<>();
-    Shard group = copy.current().get(Table.CATALOG_GROUP, "0");
+    Shard group = copy.current().get(CatalogTable.CATALOG_GROUP, "0");
     if (group != null) {
       group.getMembersList().forEach(member -> nodes.add(member.getNode()));
     }
@@ -128,7 +128,7 @@ final class LeaderFinder {
     }
     if (widely || nodes.isEmpty()) {
       nodes.add(seeds.get(lane.random().nextInt(seeds.size())));
-      Collection<String> all = copy.current().rows(Table.NODES, "").keySet();
+      Collection<String> all = copy.current().rows(CatalogTable.NODES, "").keySet();
       if (!all.isEmpty()) {
         nodes.add(Iterables.get(all, lane.random().nextInt(all.size())));
       }

@@ -19,10 +19,12 @@ public final class LostCommits {
    * Keyed by the last stamp that surely lost nothing, and the shard's range of positions; the last
    * stamp that was sent by then. A key without a range stands for all positions.
    */
-  private static final Table<Int64Value> TABLE = new Table<>("lost-after", Int64Value.parser());
+  private static final CatalogTable<Int64Value> TABLE =
+      new CatalogTable<>("lost-after", Int64Value.parser());
 
   /** Its one row has the highest stamp that was sent. */
-  private static final Table<Int64Value> SENT = new Table<>("last-sent", Int64Value.parser());
+  private static final CatalogTable<Int64Value> SENT =
+      new CatalogTable<>("last-sent", Int64Value.parser());
 
   private record Loss(long kept, long sent, long from, long to) {
     boolean includes(long stamp) {

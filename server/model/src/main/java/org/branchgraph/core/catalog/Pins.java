@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads {@link Table#PINS}, the stamps that are kept readable beyond retention. */
+/** Reads {@link CatalogTable#PINS}, the stamps that are kept readable beyond retention. */
 public final class Pins {
   /** The owner of merge bases. */
   public static final String MERGE = "/merge/";
@@ -17,19 +17,21 @@ public final class Pins {
   public static final String SYNC = "/sync/";
 
   /** The stamps of deleted tags, which stay readable for the transactions that are open at them. */
-  public static final Table<Pin> LINGERING = new Table<>("lingering-pin", Pin.parser());
+  public static final CatalogTable<Pin> LINGERING =
+      new CatalogTable<>("lingering-pin", Pin.parser());
 
   /**
    * Released pins of snapshots that a partner still has, under their old keys. They keep nothing
    * readable, but only the remains that a merge from such a base needs.
    */
-  public static final Table<Pin> ABROAD = new Table<>("abroad-pin", Pin.parser());
+  public static final CatalogTable<Pin> ABROAD = new CatalogTable<>("abroad-pin", Pin.parser());
 
   /**
    * By branch, the last stamp that was sent to a partner which has been forgotten since. That
    * partner may still have it, and be synced again. These keep nothing readable either.
    */
-  public static final Table<Pin> FORGOTTEN = new Table<>("forgotten-pin", Pin.parser());
+  public static final CatalogTable<Pin> FORGOTTEN =
+      new CatalogTable<>("forgotten-pin", Pin.parser());
 
   /** A branch, a partner's id, a kind and a stamp. */
   private static final Pattern SYNC_KEY =
@@ -47,7 +49,7 @@ public final class Pins {
 
   /** The branch's pins, whoever owns them, by key. */
   public static SortedMap<String, Pin> on(CatalogView catalog, int branch) {
-    return catalog.rows(Table.PINS, branch + "/");
+    return catalog.rows(CatalogTable.PINS, branch + "/");
   }
 
   public static boolean hold(CatalogView catalog, int branch, long stamp) {
@@ -56,7 +58,7 @@ public final class Pins {
 
   /** By key. */
   public static SortedMap<String, Pin> tags(CatalogView catalog, int branch) {
-    return catalog.rows(Table.PINS, branch + TAG);
+    return catalog.rows(CatalogTable.PINS, branch + TAG);
   }
 
   /** See {@link #FORGOTTEN}; 0 if no such partner had the branch. */

@@ -44,7 +44,7 @@ public final class Quarantine {
       if (stamp != NO_LOSS && (!covers(branch) || stamp < branch.getQuarantinedAbove())) {
         update.put(branch.toBuilder().setQuarantinedAbove(stamp));
         if (branch.getDeletedAt() == 0 && stamp != NO_STAMP && stamp >= update.horizon()) {
-          update.put(Table.PINS, branch.getId() + PIN, Pins.of(branch.getId(), stamp));
+          update.put(CatalogTable.PINS, branch.getId() + PIN, Pins.of(branch.getId(), stamp));
         }
       }
     }
@@ -96,7 +96,7 @@ public final class Quarantine {
 
   public static void accept(Catalog.Update update, Branch branch) {
     update.put(branch.toBuilder().clearQuarantinedAbove());
-    update.remove(Table.PINS, branch.getId() + PIN);
+    update.remove(CatalogTable.PINS, branch.getId() + PIN);
   }
 
   /** A mirror that a sync has replaced cannot be accepted itself, but its forks still need it. */

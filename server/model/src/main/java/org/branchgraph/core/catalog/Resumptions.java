@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * after the rest had stopped, and so have old commits above the present time.
  */
 public final class Resumptions {
-  private static final Table<Resumption> TABLE = new Table<>("resumption", Resumption.parser());
+  private static final CatalogTable<Resumption> TABLE =
+      new CatalogTable<>("resumption", Resumption.parser());
 
   private Resumptions() {}
 

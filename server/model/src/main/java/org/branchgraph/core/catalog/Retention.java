@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Retention {
   /** Keyed by decimal branch id. */
-  private static final Table<OwnRetention> OWN = new Table<>("retention", OwnRetention.parser());
+  private static final CatalogTable<OwnRetention> OWN =
+      new CatalogTable<>("retention", OwnRetention.parser());
 
   /** Each step of a branch's own horizon costs a scan of its shards. */
   private static final int STEPS_PER_RETENTION = 10;

@@ -7,14 +7,15 @@ import java.util.List;
 /** The revivals of shards or of the catalog that this history of the cluster has come through. */
 public final class RevivalLog {
   /** Keyed by their place in the order, in hexadecimal digits. */
-  public static final Table<RevivalRecord> TABLE = new Table<>("revival", RevivalRecord.parser());
+  public static final CatalogTable<RevivalRecord> TABLE =
+      new CatalogTable<>("revival", RevivalRecord.parser());
 
   private RevivalLog() {}
 
   /** Oldest first. */
   public static List<RevivalRecord> all(CatalogView view) {
     List<RevivalRecord> recorded = List.copyOf(view.rows(TABLE, "").values());
-    Shard group = view.get(Table.CATALOG_GROUP, "0");
+    Shard group = view.get(CatalogTable.CATALOG_GROUP, "0");
     // Earlier releases recorded only the number of the catalog's last revival.
     return recorded.isEmpty() && group != null && group.getRevival() != 0
         ? List.of(RevivalRecord.newBuilder().setId(group.getRevival()).build())

@@ -19,7 +19,10 @@ public final class Revoked {
   /** Makes the update fail if a revocation comes first. The cluster's own jobs have token 0. */
   public static void guardAgainst(Catalog.Update update, long token) {
     if (token != 0
-        && update.rows(Table.TOKENS, HexFormat.of().toHexDigits(token, ID_LENGTH)).values().stream()
+        && update
+            .rows(CatalogTable.TOKENS, HexFormat.of().toHexDigits(token, ID_LENGTH))
+            .values()
+            .stream()
             .anyMatch(row -> row.getInfo().getRevoked())) {
       throw denial();
     }

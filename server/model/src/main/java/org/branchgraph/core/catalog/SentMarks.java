@@ -18,7 +18,8 @@ import org.branchgraph.core.catalog.SentRanges.Marked;
  */
 public final class SentMarks {
   /** Keyed by all three numbers, so that marks which are raised side by side never conflict. */
-  private static final Table<Marked> TABLE = new Table<>("sent-mark", Marked.parser());
+  private static final CatalogTable<Marked> TABLE =
+      new CatalogTable<>("sent-mark", Marked.parser());
 
   private final RangeMap<Long, Long> marks = TreeRangeMap.create();
 

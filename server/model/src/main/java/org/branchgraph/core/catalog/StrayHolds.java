@@ -10,7 +10,8 @@ import java.util.TreeMap;
  */
 public final class StrayHolds {
   /** Keyed by the target's decimal id: the hold's epoch. */
-  private static final Table<Int64Value> TABLE = new Table<>("stray-holds", Int64Value.parser());
+  private static final CatalogTable<Int64Value> TABLE =
+      new CatalogTable<>("stray-holds", Int64Value.parser());
 
   private StrayHolds() {}
 

@@ -17,10 +17,10 @@ public final class Successions {
 
   private final Lane lane;
   private final Store store;
-  private final Ledger copy;
+  private final StoredCatalog copy;
   private final CatalogService service;
 
-  Successions(Rpc rpc, Store store, Ledger copy, CatalogService service) {
+  Successions(Rpc rpc, Store store, StoredCatalog copy, CatalogService service) {
     lane = rpc.lane();
     this.store = store;
     this.copy = copy;

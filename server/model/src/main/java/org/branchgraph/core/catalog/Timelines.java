@@ -34,7 +34,8 @@ public final class Timelines {
   /** Runs carry the list, so a larger cluster's start has only its digest. */
   private static final int SHARDS_LISTED = 64;
 
-  private static final Table<OwnTimelines> TABLE = new Table<>("timelines", OwnTimelines.parser());
+  private static final CatalogTable<OwnTimelines> TABLE =
+      new CatalogTable<>("timelines", OwnTimelines.parser());
 
   private final CatalogView catalog;
   private final OwnTimelines stored;
@@ -69,7 +70,7 @@ public final class Timelines {
 
   /** Release 0.2.0 left no trace of a sync but its pins. */
   private long lastSentWithoutTimelines() {
-    return catalog.rows(Table.PINS, "").entrySet().stream()
+    return catalog.rows(CatalogTable.PINS, "").entrySet().stream()
         .filter(row -> Pins.partnerOf(row.getKey()) != null)
         .map(Map.Entry::getValue)
         .filter(pin -> catalog.branch(pin.getBranch()) instanceof Branch own && !own.getMirror())

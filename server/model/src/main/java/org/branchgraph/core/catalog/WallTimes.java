@@ -16,7 +16,8 @@ import org.branchgraph.core.runtime.Stamps;
  * them, so their difference is kept as a line with steps and slopes.
  */
 public final class WallTimes {
-  private static final Table<WallOffsets> TABLE = new Table<>("wall", WallOffsets.parser());
+  private static final CatalogTable<WallOffsets> TABLE =
+      new CatalogTable<>("wall", WallOffsets.parser());
 
   /** About as well as the nodes' clocks agree. */
   private static final long TOLERANCE = 20 * Stamps.MILLISECOND;

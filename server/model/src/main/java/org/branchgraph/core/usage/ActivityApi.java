@@ -16,8 +16,8 @@ import org.branchgraph.api.UsageRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -50,10 +50,14 @@ public final class ActivityApi {
     this.rpc = rpc;
     this.catalog = catalog;
     this.tabs = tabs;
-    tasks = new Canvass<>(rpc, lanes, TASKS, this::findHere, Reports::join);
+    tasks = new Canvass<>(rpc, lanes, TASKS, this::findHere, UsageReports::join);
     usages =
         new Canvass<>(
-            rpc, lanes, USAGE, asked -> tabs.usage(asked.getMillis(), nodeName()), Reports::sum);
+            rpc,
+            lanes,
+            USAGE,
+            asked -> tabs.usage(asked.getMillis(), nodeName()),
+            UsageReports::sum);
   }
 
   public void register(Api api) {
@@ -145,7 +149,7 @@ public final class ActivityApi {
   }
 
   private String nodeName() {
-    NodeRow self = catalog.view().get(Table.NODES, rpc.self());
+    NodeRow self = catalog.view().get(CatalogTable.NODES, rpc.self());
     return self == null ? rpc.self() : self.getName();
   }
 }

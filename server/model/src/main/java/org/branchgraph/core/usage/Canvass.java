@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -52,7 +52,9 @@ final class Canvass<Q extends MessageLite, R extends MessageLite> {
     List<R> answers = new ArrayList<>();
     Parallel.forEach(
         rpc.lane(),
-        catalog.rows(Table.NODES, "").values().stream().filter(node -> !node.getStopped()).toList(),
+        catalog.rows(CatalogTable.NODES, "").values().stream()
+            .filter(node -> !node.getStopped())
+            .toList(),
         NODES_AT_ONCE,
         node -> {
           Promise<R> reply =

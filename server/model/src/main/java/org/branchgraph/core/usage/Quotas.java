@@ -8,20 +8,22 @@ import java.util.TreeMap;
 import org.branchgraph.api.SetQuotaRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 
 /** Limits on the branches that a user owns, and on what those store. */
 public final class Quotas {
   /** In a request, removes a limit. */
   private static final long NO_LIMIT = -1;
 
-  private static final Table<QuotaRules> RULES = new Table<>("quota-rules", QuotaRules.parser());
-  private static final Table<Overdrafts> OVERDRAFTS =
-      new Table<>("quota-overdrafts", Overdrafts.parser());
+  private static final CatalogTable<QuotaRules> RULES =
+      new CatalogTable<>("quota-rules", QuotaRules.parser());
+  private static final CatalogTable<Overdrafts> OVERDRAFTS =
+      new CatalogTable<>("quota-overdrafts", Overdrafts.parser());
 
   /** By user. Each fork under a limit writes its user's row, so no two pass it together. */
-  private static final Table<BranchCount> COUNTS = new Table<>("quota-count", BranchCount.parser());
+  private static final CatalogTable<BranchCount> COUNTS =
+      new CatalogTable<>("quota-count", BranchCount.parser());
 
   private Quotas() {}
 

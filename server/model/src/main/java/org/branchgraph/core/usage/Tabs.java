@@ -104,7 +104,7 @@ public final class Tabs {
   UsageReport usage(long millis, String node) {
     closePeriod();
     List<UsageReport> periods = history.last(millis);
-    UsageReport.Builder usage = lane.offload(() -> Reports.sum(periods)).await().toBuilder();
+    UsageReport.Builder usage = lane.offload(() -> UsageReports.sum(periods)).await().toBuilder();
     usage.getSlowestBuilderList().forEach(each -> each.setNode(node));
     return (history.reachesBack(millis) ? usage : usage.addStarted(node)).build();
   }
@@ -118,7 +118,7 @@ public final class Tabs {
     found.sort(Comparator.comparingLong(task -> task.label().beganNanos));
 
     ActivityReport.Builder report = ActivityReport.newBuilder().setTotal(found.size());
-    for (Task task : Iterables.limit(found, Reports.ACTIVITIES_MAX)) {
+    for (Task task : Iterables.limit(found, UsageReports.ACTIVITIES_MAX)) {
       Task.Label label = task.label();
       if (label.id.isEmpty()) {
         label.id = HexFormat.of().toHexDigits(lane.random().nextLong(), ID_DIGITS);

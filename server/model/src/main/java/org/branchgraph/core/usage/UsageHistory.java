@@ -29,7 +29,7 @@ final class UsageHistory {
   /** Oldest first. */
   private final List<Period> periods = new ArrayList<>();
 
-  private final Queue<Activity> slowest = new PriorityQueue<>(Reports.BY_TIME);
+  private final Queue<Activity> slowest = new PriorityQueue<>(UsageReports.BY_TIME);
   private long slowNanos = SLOW_NANOS_MIN;
   private long closedNanos;
 
@@ -46,7 +46,7 @@ final class UsageHistory {
 
   void noteSlow(Activity.Builder request, long nanos) {
     slowest.add(lasting(request, nanos));
-    if (slowest.size() > Reports.SLOWEST_MAX) {
+    if (slowest.size() > UsageReports.SLOWEST_MAX) {
       slowNanos = (long) (slowest.remove().getSeconds() * 1e9);
     }
   }
@@ -74,7 +74,7 @@ final class UsageHistory {
       Period older = periods.get(i - 1);
       Period newer = periods.get(i);
       if (newer.toNanos() - older.fromNanos() <= (now - older.fromNanos()) / AGE_PER_LENGTH) {
-        UsageReport both = Reports.sum(List.of(older.usage(), newer.usage()));
+        UsageReport both = UsageReports.sum(List.of(older.usage(), newer.usage()));
         periods.set(i - 1, new Period(older.fromNanos(), newer.toNanos(), both));
         periods.remove(i);
       }

@@ -10,7 +10,8 @@ class RevivalLogTest {
     Delta earlier =
         Draft.first(
             update ->
-                update.put(Table.CATALOG_GROUP, "0", Shard.newBuilder().setRevival(5000).build()));
+                update.put(
+                    CatalogTable.CATALOG_GROUP, "0", Shard.newBuilder().setRevival(5000).build()));
     RevivalRecord first = RevivalRecord.newBuilder().setId(5000).build();
     RevivalRecord next = RevivalRecord.newBuilder().setId(-3).addDisks(7).build();
 

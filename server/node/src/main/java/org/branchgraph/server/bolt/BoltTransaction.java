@@ -62,8 +62,8 @@ final class BoltTransaction {
       begin.setRetries(retries).setSteady(retries == 0);
       try {
         return runAndCommit(query);
-      } catch (Refusal refusal) {
-        if (!refusal.code.equals(Refusal.CONFLICT) || millisSpent() > REQUEST_MILLIS_DEFAULT) {
+      } catch (BoltFailure refusal) {
+        if (!refusal.code.equals(BoltFailure.CONFLICT) || millisSpent() > REQUEST_MILLIS_DEFAULT) {
           throw refusal;
         }
       }
@@ -96,8 +96,9 @@ final class BoltTransaction {
     QueryPage page = send(Request.newBuilder().setQuery(query).setLast(last)).getQuery();
     if (page.hasProblem()) {
       QueryProblem problem = page.getProblem();
-      throw new Refusal(
-          problem.getWhileRunning() ? Refusal.ARGUMENT : Refusal.SYNTAX, problem.getMessage());
+      throw new BoltFailure(
+          problem.getWhileRunning() ? BoltFailure.ARGUMENT : BoltFailure.SYNTAX,
+          problem.getMessage());
     }
     anchor = anchor.isEmpty() ? page.getAnchor() : anchor;
     return page;
@@ -111,8 +112,8 @@ final class BoltTransaction {
         Committed committed = send(Request.newBuilder().setCommit(commit)).getCommitted();
         unfinished = committed.getUnfinished();
         stamp = committed.getStamp();
-      } catch (Refusal refusal) {
-        if (!refusal.code.equals(Refusal.OUTCOME_UNKNOWN)) {
+      } catch (BoltFailure refusal) {
+        if (!refusal.code.equals(BoltFailure.OUTCOME_UNKNOWN)) {
           throw refusal;
         }
         stamp = resolve(id);
@@ -136,11 +137,11 @@ final class BoltTransaction {
       if (reply.getCommitted().getStamp() != 0) {
         return reply.getCommitted().getStamp();
       } else if (!reply.hasProblem()) {
-        throw new Refusal(Refusal.UNAVAILABLE, "the commit was not made; try again");
+        throw new BoltFailure(BoltFailure.UNAVAILABLE, "the commit was not made; try again");
       }
     }
-    throw new Refusal(
-        Refusal.OUTCOME_UNKNOWN,
+    throw new BoltFailure(
+        BoltFailure.OUTCOME_UNKNOWN,
         "the commit may or may not have been made; read what it wrote before repeating it");
   }
 
@@ -158,15 +159,15 @@ final class BoltTransaction {
     if (reply.hasProblem()) {
       boolean late =
           reply.getProblem().getCode() == ErrorCode.UNAVAILABLE && millisSpent() - sentAt >= millis;
-      throw late ? timedOut() : Refusal.of(reply.getProblem());
+      throw late ? timedOut() : BoltFailure.of(reply.getProblem());
     }
     stamp = Math.max(stamp, reply.getSnapshot());
     return reply;
   }
 
-  private static Refusal timedOut() {
-    return new Refusal(
-        Refusal.TIMED_OUT,
+  private static BoltFailure timedOut() {
+    return new BoltFailure(
+        BoltFailure.TIMED_OUT,
         "the transaction ran out of time, and changed nothing; allow a longer timeout");
   }
 

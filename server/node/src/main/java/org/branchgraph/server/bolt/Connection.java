@@ -28,12 +28,12 @@ final class Connection {
   private static final Duration SILENCE_MAX = Duration.ofMinutes(10);
 
   /**
-   * @param request throws the {@link Refusal} of a message that could not be read
+   * @param request throws the {@link BoltFailure} of a message that could not be read
    */
-  private record Arrival(Supplier<Message> request, Account memory) {}
+  private record Arrival(Supplier<BoltRequest> request, Account memory) {}
 
   private static final Arrival END =
-      new Arrival(() -> new Message(Message.GOODBYE, List.of()), Account.UNMETERED);
+      new Arrival(() -> new BoltRequest(BoltRequest.GOODBYE, List.of()), Account.UNMETERED);
 
   private final Socket socket;
   private final BoltServer.Setting setting;
@@ -84,12 +84,12 @@ final class Connection {
     while (true) {
       Arrival arrival = next(wire, dialogue);
       try (Account _ = arrival.memory()) {
-        Message request = arrival.request().get();
-        if (request.tag() == Message.GOODBYE) {
+        BoltRequest request = arrival.request().get();
+        if (request.tag() == BoltRequest.GOODBYE) {
           return;
         }
         dialogue.answer(request);
-      } catch (Refusal unreadable) {
+      } catch (BoltFailure unreadable) {
         dialogue.refuse(unreadable);
       }
       if (dialogue.isSignedIn()) {
@@ -145,17 +145,18 @@ final class Connection {
     }
   }
 
-  private Supplier<Message> read(Wire wire, Dialogue dialogue, Account memory) throws IOException {
+  private Supplier<BoltRequest> read(Wire wire, Dialogue dialogue, Account memory)
+      throws IOException {
     try {
-      Message request =
+      BoltRequest request =
           wire.read(
               () -> dialogue.isSignedIn() ? MESSAGE_BYTES_MAX : STRANGERS_MESSAGE_BYTES_MAX,
               bytes -> pay(memory, bytes));
-      if (request.tag() == Message.RESET) {
+      if (request.tag() == BoltRequest.RESET) {
         dialogue.interrupt();
       }
       return () -> request;
-    } catch (Refusal refusal) {
+    } catch (BoltFailure refusal) {
       return () -> {
         throw refusal;
       };
@@ -168,7 +169,7 @@ final class Connection {
         throw setting.heap().shortage();
       }
     } catch (Failure noRoom) {
-      throw Refusal.of(noRoom.toProblem());
+      throw BoltFailure.of(noRoom.toProblem());
     }
   }
 

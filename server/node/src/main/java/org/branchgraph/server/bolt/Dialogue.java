@@ -66,8 +66,8 @@ final class Dialogue implements AutoCloseable {
   }
 
   /** Throws if the connection is to end. */
-  void answer(Message request) throws IOException {
-    if (request.tag() == Message.RESET) {
+  void answer(BoltRequest request) throws IOException {
+    if (request.tag() == BoltRequest.RESET) {
       resets.decrementAndGet();
     } else if (failed || (resets.get() > 0 && isSignedIn())) {
       ignore();
@@ -75,10 +75,10 @@ final class Dialogue implements AutoCloseable {
     }
     try {
       send(SUCCESS, serve(request));
-    } catch (Refusal refusal) {
+    } catch (BoltFailure refusal) {
       refuse(refusal);
     } catch (Failure failure) {
-      refuse(Refusal.of(failure.toProblem()));
+      refuse(BoltFailure.of(failure.toProblem()));
     }
   }
 
@@ -86,7 +86,7 @@ final class Dialogue implements AutoCloseable {
     wire.write(out -> out.structure(IGNORED, 0));
   }
 
-  void refuse(Refusal refusal) throws IOException {
+  void refuse(BoltFailure refusal) throws IOException {
     if (failed) {
       ignore();
       return;
@@ -108,23 +108,24 @@ final class Dialogue implements AutoCloseable {
         });
   }
 
-  private Map<String, ?> serve(Message request) throws IOException {
+  private Map<String, ?> serve(BoltRequest request) throws IOException {
     return switch (request.tag()) {
-      case Message.HELLO -> hello(request.map(0));
-      case Message.LOGON -> signIn(request.map(0));
-      case Message.LOGOFF -> signOut();
-      case Message.ROUTE -> routes(request.map(2));
-      case Message.BEGIN -> begin(request.map(0));
-      case Message.RUN -> run(request);
-      case Message.PULL, Message.DISCARD -> pull(request.map(0), request.tag() == Message.PULL);
-      case Message.COMMIT -> commit();
-      case Message.ROLLBACK, Message.RESET -> {
+      case BoltRequest.HELLO -> hello(request.map(0));
+      case BoltRequest.LOGON -> signIn(request.map(0));
+      case BoltRequest.LOGOFF -> signOut();
+      case BoltRequest.ROUTE -> routes(request.map(2));
+      case BoltRequest.BEGIN -> begin(request.map(0));
+      case BoltRequest.RUN -> run(request);
+      case BoltRequest.PULL, BoltRequest.DISCARD ->
+          pull(request.map(0), request.tag() == BoltRequest.PULL);
+      case BoltRequest.COMMIT -> commit();
+      case BoltRequest.ROLLBACK, BoltRequest.RESET -> {
         failed = false;
         endTransaction();
         yield Map.of();
       }
-      case Message.TELEMETRY -> Map.of();
-      default -> throw Refusal.malformed("Bolt has no request of the kind " + request.tag());
+      case BoltRequest.TELEMETRY -> Map.of();
+      default -> throw BoltFailure.malformed("Bolt has no request of the kind " + request.tag());
     };
   }
 
@@ -139,15 +140,15 @@ final class Dialogue implements AutoCloseable {
 
   private Map<String, ?> signIn(Map<?, ?> auth) {
     if (session != null) {
-      throw Refusal.malformed("the connection has signed in already");
+      throw BoltFailure.malformed("the connection has signed in already");
     }
     try {
       session =
           new LaneSession(
-              frontend, Message.option(auth, "credentials", String.class).orElse(""), hangUp);
+              frontend, BoltRequest.option(auth, "credentials", String.class).orElse(""), hangUp);
     } catch (Failure failure) {
       throw failure.kind() == Failure.Kind.DENIED
-          ? new Refusal(Refusal.UNAUTHORIZED, failure.getMessage())
+          ? new BoltFailure(BoltFailure.UNAUTHORIZED, failure.getMessage())
           : failure;
     }
     return Map.of();
@@ -163,7 +164,8 @@ final class Dialogue implements AutoCloseable {
   private LaneSession session() {
     LaneSession signedIn = session;
     if (signedIn == null) {
-      throw new Refusal(Refusal.UNAUTHORIZED, "sign in first, with a token as bearer or password");
+      throw new BoltFailure(
+          BoltFailure.UNAUTHORIZED, "sign in first, with a token as bearer or password");
     }
     return signedIn;
   }
@@ -192,7 +194,7 @@ final class Dialogue implements AutoCloseable {
 
   private void open(Map<?, ?> extra) {
     if (transaction != null) {
-      throw Refusal.malformed("the connection has a transaction already");
+      throw BoltFailure.malformed("the connection has a transaction already");
     }
     transaction = new BoltTransaction(Terms.of(extra, session()), session(), setting.heap());
     if (resets.get() > 0) {
@@ -204,20 +206,20 @@ final class Dialogue implements AutoCloseable {
   private BoltTransaction transaction() {
     BoltTransaction open = transaction;
     if (open == null) {
-      throw Refusal.malformed("the connection has no transaction");
+      throw BoltFailure.malformed("the connection has no transaction");
     }
     return open;
   }
 
-  private Map<String, ?> run(Message request) throws IOException {
+  private Map<String, ?> run(BoltRequest request) throws IOException {
     if (results.size() >= RESULTS_MAX) {
-      throw Refusal.malformed(
+      throw BoltFailure.malformed(
           "a transaction may have %s unfinished results".formatted(RESULTS_MAX));
     } else if (!explicit) {
       open(request.map(2));
     }
     Query.Builder query = Query.newBuilder().setText(request.text(0));
-    Data.addParameters(request.map(1), query);
+    BoltValues.addParameters(request.map(1), query);
     Stopwatch watch = Stopwatch.createStarted();
     Result result = explicit ? transaction().run(query) : transaction().runAlone(query);
     results.put(++lastQuery, result);
@@ -227,11 +229,11 @@ final class Dialogue implements AutoCloseable {
 
   private Map<String, ?> pull(Map<?, ?> extra, boolean wanted) throws IOException {
     long query =
-        Message.option(extra, "qid", Long.class).filter(id -> id != LATEST).orElse(lastQuery);
-    long rows = Message.option(extra, "n", Long.class).orElse(ALL);
+        BoltRequest.option(extra, "qid", Long.class).filter(id -> id != LATEST).orElse(lastQuery);
+    long rows = BoltRequest.option(extra, "n", Long.class).orElse(ALL);
     Result result = results.get(query);
     if (result == null || (rows != ALL && (rows < 1 || !wanted))) {
-      throw Refusal.malformed("pull some rows of an unfinished result, or discard them all");
+      throw BoltFailure.malformed("pull some rows of an unfinished result, or discard them all");
     } else if (!wanted) {
       result.discard();
     }
@@ -257,7 +259,7 @@ final class Dialogue implements AutoCloseable {
 
   private Map<String, ?> commit() throws IOException {
     if (!explicit) {
-      throw Refusal.malformed("only a transaction that was begun can be committed");
+      throw BoltFailure.malformed("only a transaction that was begun can be committed");
     }
     BoltTransaction open = transaction();
     open.commit();

@@ -73,7 +73,7 @@ final class Result implements AutoCloseable {
     out.structure(RECORD, 1);
     out.list(columns.size());
     for (int i = 0; i < columns.size(); i++) {
-      Data.pack(rest, out);
+      BoltValues.pack(rest, out);
     }
   }
 

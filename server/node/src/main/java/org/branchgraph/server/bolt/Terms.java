@@ -26,12 +26,14 @@ record Terms(
   private static final String BOOKMARK = "branchgraph:";
 
   static String database(Map<?, ?> extra) {
-    return Message.option(extra, "db", String.class).filter(name -> !name.isEmpty()).orElse("main");
+    return BoltRequest.option(extra, "db", String.class)
+        .filter(name -> !name.isEmpty())
+        .orElse("main");
   }
 
   static Terms of(Map<?, ?> extra, LaneSession session) {
-    if (Message.option(extra, "imp_user", String.class).isPresent()) {
-      throw Refusal.malformed("impersonation is not supported; sign in with that user's token");
+    if (BoltRequest.option(extra, "imp_user", String.class).isPresent()) {
+      throw BoltFailure.malformed("impersonation is not supported; sign in with that user's token");
     }
     String database = database(extra);
     List<String> parts = Splitter.on('@').limit(2).splitToList(database);
@@ -46,8 +48,8 @@ record Terms(
               .setGeneration(branch.getGeneration())
               .setStrong(isStrong(extra));
       if (branch.getUnconfirmed() && begin.getStrong()) {
-        throw new Refusal(
-            Refusal.UNAVAILABLE,
+        throw new BoltFailure(
+            BoltFailure.UNAVAILABLE,
             "this node is cut off, and the name may have passed to another branch");
       } else if (parts.size() > 1) {
         var when =
@@ -61,34 +63,34 @@ record Terms(
           database,
           branch.getRef(),
           begin.build(),
-          Message.option(extra, "mode", String.class).orElse("w").equals("r"),
-          Message.option(extra, "tx_timeout", Long.class));
+          BoltRequest.option(extra, "mode", String.class).orElse("w").equals("r"),
+          BoltRequest.option(extra, "tx_timeout", Long.class));
     } catch (Failure failure) {
       throw failure.kind() == Failure.Kind.NOT_FOUND
-          ? new Refusal(Refusal.NO_DATABASE, failure.getMessage())
+          ? new BoltFailure(BoltFailure.NO_DATABASE, failure.getMessage())
           : failure;
     }
   }
 
   private static boolean isStrong(Map<?, ?> extra) {
-    Map<?, ?> metadata = Message.option(extra, "tx_metadata", Map.class).orElse(Map.of());
-    return switch (Message.option(metadata, "isolation", String.class).orElse("strong")) {
+    Map<?, ?> metadata = BoltRequest.option(extra, "tx_metadata", Map.class).orElse(Map.of());
+    return switch (BoltRequest.option(metadata, "isolation", String.class).orElse("strong")) {
       case "strong" -> true;
       case "weak" -> false;
-      default -> throw Refusal.malformed("'isolation' must be 'strong' or 'weak'");
+      default -> throw BoltFailure.malformed("'isolation' must be 'strong' or 'weak'");
     };
   }
 
   /** Drivers pass on the bookmarks of all databases. */
   private static long newestBookmark(Map<?, ?> extra, String branchRef) {
     String prefix = BOOKMARK + branchRef + ":";
-    List<?> bookmarks = Message.option(extra, "bookmarks", List.class).orElse(List.of());
+    List<?> bookmarks = BoltRequest.option(extra, "bookmarks", List.class).orElse(List.of());
     long newest = 0;
     for (Object bookmark : bookmarks) {
       if (bookmark instanceof String text && text.startsWith(prefix)) {
         Long stamp = Longs.tryParse(text.substring(prefix.length()));
         if (stamp == null) {
-          throw Refusal.malformed("a bookmark must end in a stamp");
+          throw BoltFailure.malformed("a bookmark must end in a stamp");
         }
         newest = Math.max(newest, stamp);
       }

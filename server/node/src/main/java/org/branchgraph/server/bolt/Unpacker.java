@@ -31,21 +31,21 @@ final class Unpacker {
     this.pay = pay;
   }
 
-  Message message() {
+  BoltRequest message() {
     try {
       int marker = Byte.toUnsignedInt(bytes.get());
       if ((marker & ~Marker.TINY_MAX) != Marker.STRUCTURE) {
-        throw Refusal.malformed("this is no message of Bolt");
+        throw BoltFailure.malformed("this is no message of Bolt");
       }
-      return new Message(bytes.get(), list(marker & Marker.TINY_MAX, 0));
+      return new BoltRequest(bytes.get(), list(marker & Marker.TINY_MAX, 0));
     } catch (BufferUnderflowException e) {
-      throw Refusal.malformed("the message ends too soon");
+      throw BoltFailure.malformed("the message ends too soon");
     }
   }
 
   private Object value(int depth) {
     if (depth > DEPTH_MAX) {
-      throw new Refusal(Refusal.ARGUMENT, "lists and maps nest too deeply");
+      throw new BoltFailure(BoltFailure.ARGUMENT, "lists and maps nest too deeply");
     }
     pay.accept(VALUE_BYTES);
     byte first = bytes.get();
@@ -56,8 +56,8 @@ final class Unpacker {
       case Marker.TINY_LIST -> list(tiny, depth);
       case Marker.TINY_MAP -> map(tiny, depth);
       case Marker.STRUCTURE ->
-          throw new Refusal(
-              Refusal.ARGUMENT,
+          throw new BoltFailure(
+              BoltFailure.ARGUMENT,
               "dates, durations, points and vectors are not supported; pass a string, number or list");
       default -> first >= Marker.TINY_INTEGER_MIN ? Long.valueOf(first) : marked(marker, depth);
     };
@@ -76,7 +76,7 @@ final class Unpacker {
       case Marker.TEXT, Marker.TEXT + 1, Marker.TEXT + 2 -> text(size(marker - Marker.TEXT));
       case Marker.LIST, Marker.LIST + 1, Marker.LIST + 2 -> list(size(marker - Marker.LIST), depth);
       case Marker.MAP, Marker.MAP + 1, Marker.MAP + 2 -> map(size(marker - Marker.MAP), depth);
-      default -> throw Refusal.malformed("no value begins with the byte " + marker);
+      default -> throw BoltFailure.malformed("no value begins with the byte " + marker);
     };
   }
 
@@ -98,7 +98,7 @@ final class Unpacker {
   private String text(long size) {
     ByteString text = data(size);
     if (!text.isValidUtf8()) {
-      throw Refusal.malformed("a string is not valid UTF-8");
+      throw BoltFailure.malformed("a string is not valid UTF-8");
     }
     return text.toStringUtf8();
   }
@@ -115,7 +115,7 @@ final class Unpacker {
     Map<String, Object> entries = new LinkedHashMap<>();
     for (long i = 0; i < size; i++) {
       if (!(value(depth + 1) instanceof String key)) {
-        throw Refusal.malformed("the keys of a map must be strings");
+        throw BoltFailure.malformed("the keys of a map must be strings");
       }
       entries.put(key, value(depth + 1));
     }

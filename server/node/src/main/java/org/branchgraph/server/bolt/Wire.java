@@ -63,12 +63,13 @@ final class Wire {
   }
 
   /**
-   * Waits for the next message. If it throws a {@link Refusal}, the message has been passed over.
+   * Waits for the next message. If it throws a {@link BoltFailure}, the message has been passed
+   * over.
    *
    * @param bytesMax asked as the message arrives, since signing in raises it
    * @param pay throws if there is no room for so many more bytes
    */
-  Message read(IntSupplier bytesMax, LongConsumer pay) throws IOException {
+  BoltRequest read(IntSupplier bytesMax, LongConsumer pay) throws IOException {
     ByteString message = ByteString.EMPTY;
     // An empty chunk between messages only keeps the connection alive.
     for (int size = in.readUnsignedShort();
@@ -76,12 +77,12 @@ final class Wire {
         size = in.readUnsignedShort()) {
       try {
         if (message.size() + size > bytesMax.getAsInt()) {
-          throw Refusal.malformed(
+          throw BoltFailure.malformed(
               "a message may have %s KiB; send less at a time"
                   .formatted(bytesMax.getAsInt() >> 10));
         }
         pay.accept((long) COPIES * size);
-      } catch (Refusal tooLarge) {
+      } catch (BoltFailure tooLarge) {
         skipRest(size);
         throw tooLarge;
       }

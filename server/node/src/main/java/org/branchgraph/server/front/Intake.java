@@ -44,7 +44,7 @@ final class Intake extends ServerStreamTracer.Factory {
 
   /** Takes nothing from the bytes that clients with a token may hold. */
   private static final class HealthShare extends ServerStreamTracer {
-    private final Reset reset = new Reset();
+    private final StreamReset reset = new StreamReset();
     private long wireBytes;
     private long plainBytes;
 

@@ -57,7 +57,7 @@ final class Outflow extends ServerStreamTracer.Factory {
   /** A call's queue has all that it has sent since it was last known not to be behind. */
   @Override
   public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
-    Reset reset = new Reset();
+    StreamReset reset = new StreamReset();
     Queue queue = newQueue(() -> reset.because("the client does not take its replies"));
     return new ServerStreamTracer() {
       @Override

@@ -46,8 +46,8 @@ final class Reception extends ChannelInboundHandlerAdapter {
   private final HeapBudget heap;
   private final Outflow outflow;
   private final Metrics metrics;
-  private final Backlog.Budget ofClients;
-  private final Backlog.Budget ofStrangers;
+  private final InboundBacklog.Budget ofClients;
+  private final InboundBacklog.Budget ofStrangers;
   private final AtomicInteger unplaced = new AtomicInteger();
 
   Reception(
@@ -65,8 +65,8 @@ final class Reception extends ChannelInboundHandlerAdapter {
     this.metrics = metrics;
     long backlogBytes =
         Math.max(SessionFrames.REQUESTS_BYTES_MAX, heap.heapBytes() / BACKLOGS_PER_HEAP);
-    ofClients = new Backlog.Budget(backlogBytes);
-    ofStrangers = new Backlog.Budget(backlogBytes / 4);
+    ofClients = new InboundBacklog.Budget(backlogBytes);
+    ofStrangers = new InboundBacklog.Budget(backlogBytes / 4);
   }
 
   /** That of the lane which a client asks for, counted from 1. With 0, they take turns. */
@@ -109,7 +109,7 @@ final class Reception extends ChannelInboundHandlerAdapter {
   private void openSession(
       EpollSocketChannel channel, Connections.Connection connection, Future<?> timeout) {
     var opening =
-        new Opening(
+        new SessionHandshake(
             connection,
             (socket, first) -> {
               timeout.cancel(false);
@@ -138,7 +138,7 @@ final class Reception extends ChannelInboundHandlerAdapter {
         .pipeline()
         .addFirst(
             new GrpcConnection(connection, taken),
-            new Backlog(() -> connection.isAdmitted() ? ofClients : ofStrangers));
+            new InboundBacklog(() -> connection.isAdmitted() ? ofClients : ofStrangers));
     listener.fireChannelRead(channel);
   }
 

@@ -25,7 +25,7 @@ import org.branchgraph.core.query.index.IndexCommands;
 import org.branchgraph.core.query.index.IndexReader;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.parse.QueryParser;
-import org.branchgraph.core.query.plan.Planner;
+import org.branchgraph.core.query.plan.QueryPlanner;
 import org.branchgraph.core.query.push.RemoteSnapshot;
 import org.branchgraph.core.query.push.Sites;
 import org.branchgraph.core.query.run.Execution;
@@ -33,8 +33,8 @@ import org.branchgraph.core.query.run.Rows;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.IndexCommand;
 import org.branchgraph.core.query.syntax.Statement;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.route.Router;
@@ -53,7 +53,7 @@ final class OpenQuery {
 
   private record OnIndexes(IndexCommand command) implements Compiled {}
 
-  private record Page(QueryPage.Builder page, Memory memory) {}
+  private record Page(QueryPage.Builder page, QueryMemory memory) {}
 
   private final QueryEngine.Host host;
   private final Transaction transaction;
@@ -63,7 +63,7 @@ final class OpenQuery {
   private final Meter meter;
   private final EditedGraph graph;
   private final Environment environment;
-  private final Data data;
+  private final ApiValues data;
   private final IndexReader indexReader;
   private final RemoteSnapshot remote;
 
@@ -97,7 +97,7 @@ final class OpenQuery {
     StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
     graph = new EditedGraph(stored, meter, random);
     environment = new Environment(graph, meter, random, new Regexes());
-    data = new Data(graph, meter);
+    data = new ApiValues(graph, meter);
   }
 
   /**
@@ -187,7 +187,7 @@ final class OpenQuery {
 
   private static Plans.Checked plan(Statement statement, Plans.Key key) {
     new QueryChecker(key.parameters()).check(statement.query());
-    return new Plans.Checked(statement, Planner.plan(statement.query(), key.indexes()));
+    return new Plans.Checked(statement, QueryPlanner.plan(statement.query(), key.indexes()));
   }
 
   private Planned build(

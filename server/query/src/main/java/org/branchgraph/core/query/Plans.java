@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.branchgraph.core.query.index.Indexes;
-import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.syntax.Statement;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ final class Plans {
   /** All that checking and planning depend on. */
   record Key(String text, Set<String> parameters, Indexes indexes) {}
 
-  record Checked(Statement statement, Plan plan) {}
+  record Checked(Statement statement, QueryPlan plan) {}
 
   private final SequencedMap<Key, Checked> kept = new LinkedHashMap<>(16, 0.75f, true);
   private int chars;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * leader        -> follower       no majority answers or stores, its disk holds it up, or it was removed
  * </pre>
  */
-sealed interface Role permits Role.Follower, Role.Candidate, Leader {
+sealed interface Role permits Role.Follower, Role.Candidate, RaftLeader {
   record Follower(@Nullable Member leader) implements Role {}
 
   record Candidate(boolean preVote, Set<Member> granted) implements Role {}

@@ -82,7 +82,7 @@ public final class Wal implements Closeable {
   /** Reads the log back. Call it once, before anything else. */
   public void recover(Reader reader) throws IOException {
     segments.open();
-    Recovery recovery = new Recovery(reader);
+    LogRecovery recovery = new LogRecovery(reader);
     int last = 0;
     for (Map.Entry<Integer, Segment> segment : segments.inUse().entrySet()) {
       last = segment.getKey();
@@ -191,7 +191,7 @@ public final class Wal implements Closeable {
     Segment segment = Invariants.present(segments.inUse().get(number), "a segment");
     try {
       return segment.hasItsHeader()
-          && new Recovery((position, payload) -> {}).replay(number, segment, end) == end;
+          && new LogRecovery((position, payload) -> {}).replay(number, segment, end) == end;
     } catch (DamagedLogException corrupt) {
       return false;
     }

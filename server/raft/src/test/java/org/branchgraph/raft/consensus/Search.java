@@ -128,7 +128,7 @@ final class Search {
     if (!(input instanceof Happen(Event event, Member changed))) {
       return member.needsSync();
     }
-    Leader leader = member.leader();
+    RaftLeader leader = member.leader();
     return state.left().get(event.ordinal()) > 0
         && switch (event) {
           case ELECTION -> leader == null;

@@ -61,7 +61,7 @@ final class TestMember implements Outbox {
     raft = new Raft(0, self, log, this, 0, 0);
   }
 
-  Leader leader() {
+  RaftLeader leader() {
     return raft.leading();
   }
 

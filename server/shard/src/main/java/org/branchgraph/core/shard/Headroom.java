@@ -47,13 +47,16 @@ public final class Headroom {
    * Pruning, which puts only traces in place of what it removes, is what makes room, and is never
    * refused.
    */
-  void admit(ReplicatedLog log, Upkeep upkeep) {
-    Rewrite rewrite = upkeep.getRewrite();
+  void admit(ReplicatedLog log, AdminCommand adminCommand) {
+    Rewrite rewrite = adminCommand.getRewrite();
     if (!accounts.isEmpty()
         && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
             || !rewrite.getPackedPuts().isEmpty()
-            || upkeep.getStaging().getWritesCount() > 0)) {
-      admit(log, upkeep.getSerializedSize(), upkeep.hasRewrite() && rewrite.getPieceOf() == 0);
+            || adminCommand.getStaging().getWritesCount() > 0)) {
+      admit(
+          log,
+          adminCommand.getSerializedSize(),
+          adminCommand.hasRewrite() && rewrite.getPieceOf() == 0);
     }
   }
 

@@ -1,7 +1,7 @@
 package org.branchgraph.core.shard;
 
 import java.util.Arrays;
-import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 
 /** What a replica has been asked to do since it opened, for balancing and metrics. */
 public final class Load {
@@ -24,7 +24,7 @@ public final class Load {
     return Arrays.stream(recentPositions).filter(position -> position != 0).sorted().toArray();
   }
 
-  public void noteCommit(Footprint footprint) {
+  public void noteCommit(ReadWriteSet footprint) {
     if (footprint.size() > 0) {
       recentPositions[(int) (commits % SAMPLES)] =
           footprint.position((int) (commits % footprint.size()));

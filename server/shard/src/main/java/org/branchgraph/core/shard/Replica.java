@@ -31,19 +31,19 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.cache.AnswerCache;
 import org.branchgraph.core.shard.cache.RecentPast;
+import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.cache.RowCache;
-import org.branchgraph.core.shard.cache.Rows;
-import org.branchgraph.core.shard.leader.Leader;
 import org.branchgraph.core.shard.leader.Proposer;
+import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.TypeIndex;
 import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.read.Watches;
-import org.branchgraph.core.shard.state.Changes;
-import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.ChangedPositions;
 import org.branchgraph.core.shard.state.Journal;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.MetaKeys;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.shard.state.ShardState;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -63,7 +63,7 @@ public final class Replica implements StateMachine {
   public final Store store;
   public final Locks locks = new Locks();
   public final ShardState state;
-  public final Rows rows;
+  public final ReplicaRows rows;
   public final AnswerCache answers;
   public final Headroom headroom;
   public final LongConsumer tokenCheck;
@@ -83,7 +83,7 @@ public final class Replica implements StateMachine {
   private final ReplicaReads reads = new ReplicaReads(this);
   private final Load load = new Load();
   private @Nullable ReplicatedLog log;
-  private @Nullable Leader leader;
+  private @Nullable ShardLeader leader;
   private @Nullable String leadingNode;
 
   /** The term in which it is elected but does not lead yet; else 0. */
@@ -114,7 +114,7 @@ public final class Replica implements StateMachine {
     this.headroom = headroom;
     this.tokenCheck = tokenCheck;
     openedNanos = lane.nanos();
-    rows = new Rows(this, cache, past);
+    rows = new ReplicaRows(this, cache, past);
     answers = new AnswerCache(cache);
     types = new TypeIndex(this, typeLists);
     MetaKeys keys = new MetaKeys(id);
@@ -280,7 +280,7 @@ public final class Replica implements StateMachine {
    * Where the entries that closed above one stamp and up to another wrote, or the first of them if
    * that is over so many positions. The journal must reach back that far. Waits.
    */
-  public Changes changes(long after, long until, int positionsMax) {
+  public ChangedPositions changes(long after, long until, int positionsMax) {
     return lane.offload(() -> journal.changes(after, until, positionsMax)).await();
   }
 
@@ -363,7 +363,7 @@ public final class Replica implements StateMachine {
 
   @Override
   public void apply(long index, ByteString bytes) {
-    Leader leading = leader;
+    ShardLeader leading = leader;
     if (leading == null) {
       lane.pace().noteFollowed();
     }
@@ -403,13 +403,13 @@ public final class Replica implements StateMachine {
     }
     electedFor = 0;
     locks.forgetDecisions();
-    leader = new Leader(this, new Proposer(lane, clock, log(), state, term, ceiling));
+    leader = new ShardLeader(this, new Proposer(lane, clock, log(), state, term, ceiling));
     lane.execute(elected);
   }
 
   @Override
   public void follow(@Nullable String node) {
-    Leader former = leader;
+    ShardLeader former = leader;
     leader = null;
     electedFor = 0;
     leadingNode = node;
@@ -454,11 +454,11 @@ public final class Replica implements StateMachine {
     return leads.greatestFrom(stamp);
   }
 
-  public @Nullable Leader leader() {
+  public @Nullable ShardLeader leader() {
     return leader;
   }
 
-  public Leader requireLeader() {
+  public ShardLeader requireLeader() {
     if (leader == null) {
       throw WRONG_REPLICA.because("this replica of shard " + id + " does not lead");
     }
@@ -479,7 +479,7 @@ public final class Replica implements StateMachine {
     }
   }
 
-  public void requireHolds(Footprint footprint) {
+  public void requireHolds(ReadWriteSet footprint) {
     if (!footprint.liesWithin(shard().getFrom(), shard().getTo())) {
       throw misdirected();
     }

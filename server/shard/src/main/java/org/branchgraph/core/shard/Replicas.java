@@ -21,15 +21,15 @@ import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.shard.cache.RecentPast;
 import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.IdChecks;
-import org.branchgraph.core.shard.leader.Leader;
+import org.branchgraph.core.shard.leader.PrepareRecovery;
 import org.branchgraph.core.shard.leader.ReadLeases;
-import org.branchgraph.core.shard.leader.Recovery;
+import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.store.Store;
 
 /** The replicas on one lane, and the calls that they serve. */
@@ -52,7 +52,7 @@ public final class Replicas {
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Headroom headroom;
-  private final Recovery recovery;
+  private final PrepareRecovery recovery;
   private final IdChecks idChecks;
   private LongConsumer tokenCheck = token -> {};
 
@@ -76,11 +76,11 @@ public final class Replicas {
 
     router.findReplicasWith(replicas::get, () -> Replica.stored(store));
     Outcomes outcomes = new Outcomes(router);
-    recovery = new Recovery(rpc, clock, outcomes);
+    recovery = new PrepareRecovery(rpc, clock, outcomes);
     idChecks = new IdChecks(rpc.lane(), outcomes);
     serve();
     Bundles.serve(rpc);
-    rpc.lane().every(Recovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
+    rpc.lane().every(PrepareRecovery.PERIOD_MILLIS, () -> recovery.inspect(all()));
   }
 
   public TypeLists typeLists() {
@@ -110,7 +110,7 @@ public final class Replicas {
         ShardCalls.COMMIT,
         (shard, request) -> {
           Replica replica = get(shard);
-          Leader leader = replica.requireLeader();
+          ShardLeader leader = replica.requireLeader();
 
           headroom.admit(replica.log(), request);
           return request.hasIdPosition()
@@ -126,8 +126,8 @@ public final class Replicas {
     serveChange(
         ShardCalls.RELEASE,
         (shard, release) -> {
-          Footprint read =
-              Footprint.ofReads(release.getLayer(), Span.of(release.getReads().getSpansList()));
+          ReadWriteSet read =
+              ReadWriteSet.ofReads(release.getLayer(), Span.of(release.getReads().getSpansList()));
           get(shard).requireLeader().lockManager.endLeases(read, release.getClaim());
           return Empty.getDefaultInstance();
         });
@@ -142,11 +142,11 @@ public final class Replicas {
           return Empty.getDefaultInstance();
         });
     serveChange(
-        ShardCalls.UPKEEP,
-        (shard, upkeep) -> {
-          Leader leader = get(shard).requireLeader();
-          headroom.admit(get(shard).log(), upkeep);
-          leader.upkeep(upkeep);
+        ShardCalls.ADMIN_COMMAND,
+        (shard, adminCommand) -> {
+          ShardLeader leader = get(shard).requireLeader();
+          headroom.admit(get(shard).log(), adminCommand);
+          leader.adminCommand(adminCommand);
           leader.requireLeading();
           return status(shard, 0);
         });

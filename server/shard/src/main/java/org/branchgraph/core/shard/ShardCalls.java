@@ -46,8 +46,8 @@ public final class ShardCalls {
       new Method<>("shard.leader-status", StatusRequest.parser(), ReplicaStatus.parser());
 
   /** Answers once the change is applied. */
-  public static final Method<Upkeep, ReplicaStatus> UPKEEP =
-      new Method<>("shard.upkeep", Upkeep.parser(), ReplicaStatus.parser());
+  public static final Method<AdminCommand, ReplicaStatus> ADMIN_COMMAND =
+      new Method<>("shard.upkeep", AdminCommand.parser(), ReplicaStatus.parser());
 
   /** Waits for a lease, and for the writes before it. The stamp is above those. */
   public static final Method<TurnRequest, Stamped> QUEUE =

@@ -15,8 +15,8 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.shard.cache.CachedRow;
 import org.branchgraph.core.shard.cache.ChunkedRow;
-import org.branchgraph.core.shard.cache.Row;
 import org.junit.jupiter.api.Test;
 
 class ChunkedRowTest {
@@ -32,7 +32,7 @@ class ChunkedRowTest {
       Version version = version(1);
       model.put(version.getKey(), version);
     }
-    ChunkedRow row = new ChunkedRow(Row.of(Pages.of(model.values(), ByteString.EMPTY)));
+    ChunkedRow row = new ChunkedRow(CachedRow.of(Pages.of(model.values(), ByteString.EMPTY)));
     for (int step = 1; step <= 2 * STEPS; step++) {
       if (step == STEPS) {
         List.copyOf(model.values()).forEach(version -> remove(row, version));

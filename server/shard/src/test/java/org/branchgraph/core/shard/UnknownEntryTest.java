@@ -20,8 +20,9 @@ class UnknownEntryTest {
   }
 
   @Test
-  void soItDoesAtAnUpkeep() {
-    assertHalts(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setUnknownFields(NEW_KIND)));
+  void soItDoesAtAnAdminCommand() {
+    assertHalts(
+        Command.newBuilder().setAdminCommand(AdminCommand.newBuilder().setUnknownFields(NEW_KIND)));
   }
 
   private static void assertHalts(Command.Builder command) {

@@ -16,7 +16,7 @@ import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
-import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.junit.jupiter.api.Test;
 
 class WritesTest {
@@ -60,8 +60,8 @@ class WritesTest {
       assertThat(Writes.commitOf(prepared, STAMP, List.of())).isEqualTo(expected);
       Commit.Builder upgraded = Writes.upgraded(logged.build()).toBuilder();
       assertThat(upgraded.clearUnpackedId().clearUnpackedWrites().build()).isEqualTo(expected);
-      assertThat(Footprint.of(prepared).positions().toArray())
-          .isEqualTo(Footprint.of(request(versions)).positions().toArray());
+      assertThat(ReadWriteSet.of(prepared).positions().toArray())
+          .isEqualTo(ReadWriteSet.of(request(versions)).positions().toArray());
     }
   }
 
@@ -69,7 +69,7 @@ class WritesTest {
   void aFootprintClashesWithExactlyThePartsThatItWrites() {
     for (int seed = 0; seed < 200; seed++) {
       List<Version> versions = versions(new Random(seed));
-      Footprint written = Footprint.of(request(versions));
+      ReadWriteSet written = ReadWriteSet.of(request(versions));
       Map<Long, List<Part>> model = new TreeMap<>();
       for (Version each : versions) {
         model
@@ -84,8 +84,8 @@ class WritesTest {
         assertThat(written.propBytesAt(position) > 0).isEqualTo(parts.contains(Part.PROP));
         assertThat(written.has(position + Spans.HASHES)).isFalse();
         for (Part part : Part.values()) {
-          Footprint read =
-              Footprint.ofReads(LAYER, List.of(Spans.entity("e" + entity, part, part)));
+          ReadWriteSet read =
+              ReadWriteSet.ofReads(LAYER, List.of(Spans.entity("e" + entity, part, part)));
           assertThat(read.readsWritesOf(written, position)).isEqualTo(parts.contains(part));
         }
       }

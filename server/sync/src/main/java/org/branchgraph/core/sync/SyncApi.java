@@ -8,17 +8,17 @@ import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.branch.Names;
+import org.branchgraph.core.branch.BranchNames;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.sync.backup.Restorer;
 import org.branchgraph.core.sync.chunk.Retries;
-import org.branchgraph.core.sync.receive.Inbox;
+import org.branchgraph.core.sync.receive.ChunkInbox;
+import org.branchgraph.core.sync.receive.PartnerReports;
 import org.branchgraph.core.sync.receive.Pruning;
-import org.branchgraph.core.sync.receive.Reports;
 import org.branchgraph.core.sync.receive.Settler;
 import org.branchgraph.core.sync.receive.Spreader;
-import org.branchgraph.core.sync.send.Matching;
-import org.branchgraph.core.sync.send.Source;
+import org.branchgraph.core.sync.send.GlobMatching;
+import org.branchgraph.core.sync.send.SyncSource;
 import org.branchgraph.core.transaction.Gateway;
 
 /** Serves both ends of sync on one lane. */
@@ -32,14 +32,15 @@ public final class SyncApi {
    * for chunks. A backup does not count, or it would hide a sync that has stopped.
    */
   public static void register(Api api, Gateway gateway, Gate gate, Runnable sending) {
-    Source source = new Source(gateway);
+    SyncSource source = new SyncSource(gateway);
     // Pins hold disk space, so a reader may not set them.
     api.serve(SyncSourceGrpc.getPlanMethod(), Caller.Role.WRITER, source::plan);
     api.serve(SyncSourceGrpc.getReleaseMethod(), Caller.Role.WRITER, source::release);
     api.serve(
         SyncSourceGrpc.getListPartnersMethod(),
         Caller.Role.READER,
-        (caller, request, deadline) -> Reports.partners(gateway.catalog().refresh(deadline)));
+        (caller, request, deadline) ->
+            PartnerReports.partners(gateway.catalog().refresh(deadline)));
     api.serve(
         SyncSourceGrpc.getForgetPartnerMethod(),
         Caller.Role.ADMIN,
@@ -63,7 +64,7 @@ public final class SyncApi {
         SyncSourceGrpc.getMatchMethod(),
         Caller.Role.READER,
         (caller, request, deadline) ->
-            new Matching(gateway.catalog().refresh(deadline), deadline).of(request));
+            new GlobMatching(gateway.catalog().refresh(deadline), deadline).of(request));
     api.serve(
         SyncTargetGrpc.getPruneMethod(),
         Caller.Role.PARTNER,
@@ -94,14 +95,15 @@ public final class SyncApi {
         SyncTargetGrpc.getGetHoldingsMethod(),
         Caller.Role.PARTNER,
         (caller, asked, deadline) ->
-            Reports.holdings(gateway.catalog().refresh(deadline), origin(caller, asked.getName())));
+            PartnerReports.holdings(
+                gateway.catalog().refresh(deadline), origin(caller, asked.getName())));
     api.serve(
         SyncTargetGrpc.getApplyChunksMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
-              deadline, () -> new Inbox(gateway, caller).apply(origin, request, deadline));
+              deadline, () -> new ChunkInbox(gateway, caller).apply(origin, request, deadline));
         });
     api.serve(
         SyncTargetGrpc.getSpreadMethod(),
@@ -129,7 +131,7 @@ public final class SyncApi {
         SyncTargetGrpc.getGetSyncProgressMethod(),
         Caller.Role.READER,
         (caller, request, deadline) ->
-            Reports.progress(gateway.catalog().view(), gateway.clock().now()));
+            PartnerReports.progress(gateway.catalog().view(), gateway.clock().now()));
   }
 
   /** A partner's token is good for its own name only. */
@@ -141,7 +143,7 @@ public final class SyncApi {
       throw DENIED.because(
           "this token may write only the mirrors under '" + usual + "/'; leave out --as");
     }
-    Names.check("source", origin);
+    BranchNames.check("source", origin);
     if (origin.contains("/")) {
       throw INVALID_ARGUMENT.because("the name that mirrors go under may hold no '/'");
     }

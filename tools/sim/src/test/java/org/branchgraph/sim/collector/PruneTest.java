@@ -20,7 +20,7 @@ import org.branchgraph.api.PageRequest;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.api.Tag;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.runtime.Promise;
@@ -309,7 +309,8 @@ class PruneTest {
             scene.awaitStored("root, a, a link and a prop", 5, key -> true);
           }
           scene.world.sleep(6 * 60_000);
-          assertThat(scene.cluster.node(0).gateway().catalog().view().rows(Table.BRANCHES, ""))
+          assertThat(
+                  scene.cluster.node(0).gateway().catalog().view().rows(CatalogTable.BRANCHES, ""))
               .hasSize(1);
           assertThat(scene.cluster.node(0).gateway().catalog().view().shards()).hasSize(shards);
         });

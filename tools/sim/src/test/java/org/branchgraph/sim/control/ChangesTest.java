@@ -26,7 +26,7 @@ import org.branchgraph.api.Ticket;
 import org.branchgraph.api.TokenInfo;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.api.TokensGrpc;
-import org.branchgraph.core.catalog.Receipts;
+import org.branchgraph.core.catalog.ChangeReceipts;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -74,7 +74,8 @@ class ChangesTest {
               .isEqualTo(stamp);
           world.sleep(Duration.ofMinutes(7).toMillis());
 
-          assertThat(cluster.node(0).gateway().catalog().view().rows(Receipts.TABLE, "")).isEmpty();
+          assertThat(cluster.node(0).gateway().catalog().view().rows(ChangeReceipts.TABLE, ""))
+              .isEmpty();
           assertRefused(ErrorCode.EXPIRED, () -> client.call(BranchesGrpc.getForkMethod(), fork));
           assertRefused(
               ErrorCode.EXPIRED, () -> client.call(ChangesGrpc.getResolveChangeMethod(), question));

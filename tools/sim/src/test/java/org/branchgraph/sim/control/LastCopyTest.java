@@ -19,7 +19,7 @@ import org.branchgraph.api.SplitRequest;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
@@ -283,7 +283,8 @@ class LastCopyTest {
     }
     world.await("the spare", 120_000, spare::isReady);
     world.sleep(cluster.spec().rules().getAbsentAfterMillis() + 120_000);
-    assertThat(Roster.present(spare.gateway().catalog().view())).doesNotContain(witness.address());
+    assertThat(NodeRoster.present(spare.gateway().catalog().view()))
+        .doesNotContain(witness.address());
 
     onReturn.accept(cluster);
     cluster.replication().forgetHistory();

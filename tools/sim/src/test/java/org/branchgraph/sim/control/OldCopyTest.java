@@ -175,7 +175,7 @@ class OldCopyTest {
                   .network()
                   .tap(
                       (from, to, frame) ->
-                          Frames.calls(frame, ShardCalls.UPKEEP) ? SimNetwork.Tap.DROP : 0);
+                          Frames.calls(frame, ShardCalls.ADMIN_COMMAND) ? SimNetwork.Tap.DROP : 0);
           Promise<Done> fork =
               world.start(() -> client.call(BranchesGrpc.getForkMethod(), request));
           world.sleep(200);

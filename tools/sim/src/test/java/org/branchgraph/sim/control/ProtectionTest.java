@@ -107,7 +107,7 @@ class ProtectionTest {
                   .network()
                   .tap(
                       (from, to, frame) ->
-                          Frames.calls(frame, ShardCalls.UPKEEP) ? SimNetwork.Tap.DROP : 0);
+                          Frames.calls(frame, ShardCalls.ADMIN_COMMAND) ? SimNetwork.Tap.DROP : 0);
           Checks.assertRefused(OUTCOME_UNKNOWN, () -> admin.protect("main", "olga"));
           mend.run();
           assertThat(commit(admin.branch("main"), "late")).isEqualTo(DENIED);
@@ -141,7 +141,7 @@ class ProtectionTest {
                   .network()
                   .tap(
                       (from, to, frame) ->
-                          Frames.calls(frame, ShardCalls.UPKEEP) ? SimNetwork.Tap.DROP : 0);
+                          Frames.calls(frame, ShardCalls.ADMIN_COMMAND) ? SimNetwork.Tap.DROP : 0);
           Promise<Done> fork =
               cluster.world().start(() -> Checks.assertRefused(DENIED, () -> main.fork("late")));
           cluster.world().sleep(500);

@@ -18,7 +18,7 @@ import org.branchgraph.api.ReviveRequest;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.CatalogMachine;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
@@ -242,13 +242,15 @@ class RevivalOfShardsTest {
           assertThat(cluster.status().getHealthy()).isFalse();
           assertThat(cluster.status().getProblemsList())
               .anyMatch(each -> each.startsWith("A replica is missing"));
-          assertThat(Roster.holdsOnlyCopy(survivor.gateway().catalog().view(), survivor.address()))
+          assertThat(
+                  NodeRoster.holdsOnlyCopy(survivor.gateway().catalog().view(), survivor.address()))
               .isTrue();
 
           cluster.nodes().subList(1, 3).forEach(RevivalOfShardsTest::startEmpty);
 
           Checks.awaitSettled(cluster, status -> true);
-          assertThat(Roster.holdsOnlyCopy(survivor.gateway().catalog().view(), survivor.address()))
+          assertThat(
+                  NodeRoster.holdsOnlyCopy(survivor.gateway().catalog().view(), survivor.address()))
               .isFalse();
         });
   }

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Charter;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -134,7 +134,7 @@ final class Night {
             if (former != null
                 && !former.equals(leader)
                 && shard.getMembers(0).getNode().equals(former)
-                && Changes.of(scenarios.map(), shard.getId()) == null) {
+                && GroupChanges.of(scenarios.map(), shard.getId()) == null) {
               lost.add(shard.getId());
             }
           }

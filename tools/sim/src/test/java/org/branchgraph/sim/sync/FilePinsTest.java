@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Pin;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
@@ -109,7 +109,8 @@ class FilePinsTest {
           }
 
           var catalog = pair.source.cluster.node(0).gateway().catalog().view();
-          assertThat(catalog.rows(Table.PINS, pair.source.branch("main").id() + "/").values())
+          assertThat(
+                  catalog.rows(CatalogTable.PINS, pair.source.branch("main").id() + "/").values())
               .extracting(Pin::getStamp)
               .containsExactlyElementsOf(finished.subList(1, finished.size()));
         });
@@ -129,7 +130,7 @@ class FilePinsTest {
 
   /** A day takes too long to simulate. */
   private static void backdatePlans(Catalog.Update update) {
-    for (String key : update.rows(Table.PINS, "").keySet()) {
+    for (String key : update.rows(CatalogTable.PINS, "").keySet()) {
       int time = key.indexOf('_') + 1;
       if (time > 0) {
         long earlier = HexFormat.fromHexDigitsToLong(key.substring(time)) - DAY;

@@ -13,7 +13,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.PageRequest;
 import org.branchgraph.api.Snapshot;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -168,7 +168,7 @@ class JobMemoryTest {
   }
 
   private static int receipts(Site site) {
-    var receipts = new Table<>("chunk", ChunkReceipt.parser());
+    var receipts = new CatalogTable<>("chunk", ChunkReceipt.parser());
     return site.cluster.node(0).gateway().catalog().view().rows(receipts, "").size();
   }
 

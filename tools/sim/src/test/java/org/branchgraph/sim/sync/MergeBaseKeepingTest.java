@@ -7,7 +7,7 @@ import java.util.Map;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.lineage.Descents;
@@ -228,7 +228,7 @@ class MergeBaseKeepingTest {
 
   /** As if no sync had touched them for years. */
   private static void makeCopiesStale(Site site) {
-    Table<Copy> copies = new Table<>("copy", Copy.parser());
+    CatalogTable<Copy> copies = new CatalogTable<>("copy", Copy.parser());
     site.changeCatalog(
         update ->
             update

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.model.Graph;
@@ -54,7 +54,7 @@ class MergeHistoryTest {
           }
           history.others("main").forEach(history::delete);
           history.age();
-          assertThat(history.catalog().rows(Table.PINS, "")).isEmpty();
+          assertThat(history.catalog().rows(CatalogTable.PINS, "")).isEmpty();
           assertThat(history.storedBranches()).isOne();
         });
   }
@@ -130,7 +130,7 @@ class MergeHistoryTest {
             history.merge(ring.get(i % 3), ring.get((i + 1) % 3));
             if (i % 30 == 0) {
               history.age();
-              pins.add(history.catalog().rows(Table.PINS, "").size());
+              pins.add(history.catalog().rows(CatalogTable.PINS, "").size());
             }
           }
           assertThat(pins.getLast()).isEqualTo(pins.getFirst()).isLessThan(10);
@@ -225,7 +225,7 @@ class MergeHistoryTest {
             send(site, request("main", name));
             assertThat(send(site, request(name, "main")).getEntities()).isOne();
           }
-          assertThat(site.cluster.node(0).gateway().catalog().view().rows(Table.PINS, ""))
+          assertThat(site.cluster.node(0).gateway().catalog().view().rows(CatalogTable.PINS, ""))
               .hasSizeLessThanOrEqualTo(2 * names.size());
         });
   }

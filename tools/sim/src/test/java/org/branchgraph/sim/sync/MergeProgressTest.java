@@ -13,7 +13,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.merge.Ending;
 import org.branchgraph.core.merge.Job;
 import org.branchgraph.core.runtime.Promise;
@@ -77,7 +77,7 @@ class MergeProgressTest {
                           client.call(
                               MergesGrpc.getMergeMethod(),
                               merges.request("study", "main").build())));
-          while (doomed.gateway().catalog().view().rows(Table.PINS, "").isEmpty()) {
+          while (doomed.gateway().catalog().view().rows(CatalogTable.PINS, "").isEmpty()) {
             site.world.sleep(1);
           }
           doomed.crash();
@@ -156,7 +156,8 @@ class MergeProgressTest {
           assertThat(site.branch("main").at(stamp).number("r1", "flow")).isEqualTo(-1);
           // Without the catalog's row, the receipt in the target answers.
           String id = Long.toHexString(merge.request().getRequestId());
-          site.changeCatalog(update -> update.remove(new Table<>("merged", Ending.parser()), id));
+          site.changeCatalog(
+              update -> update.remove(new CatalogTable<>("merged", Ending.parser()), id));
           assertThat(new Merges(site).run(merge.request().setPieceRecords(0)))
               .isEqualTo(merge.result());
         });
@@ -185,7 +186,7 @@ class MergeProgressTest {
         .gateway()
         .catalog()
         .view()
-        .rows(new Table<>("merging", Job.parser()), "")
+        .rows(new CatalogTable<>("merging", Job.parser()), "")
         .values()
         .stream()
         .anyMatch(job -> job.getEpoch() != 0);

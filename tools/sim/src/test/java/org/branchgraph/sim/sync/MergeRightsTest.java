@@ -8,7 +8,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.TokenRole;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.merge.Job;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.pump.Merger;
@@ -80,13 +80,13 @@ class MergeRightsTest {
 
   /** Lets the job begin, and then keeps its node from freezing the target. */
   private static Runnable stall(Site site, SimNode driver) {
-    Table<Job> jobs = new Table<>("merging", Job.parser());
+    CatalogTable<Job> jobs = new CatalogTable<>("merging", Job.parser());
     return site.world
         .network()
         .tap(
             (from, to, frame) ->
                 from.equals(driver.address())
-                        && Frames.calls(frame, ShardCalls.UPKEEP)
+                        && Frames.calls(frame, ShardCalls.ADMIN_COMMAND)
                         && !driver.gateway().catalog().view().rows(jobs, "").isEmpty()
                     ? SimNetwork.Tap.DROP
                     : 0);

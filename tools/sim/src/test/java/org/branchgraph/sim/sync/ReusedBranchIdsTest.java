@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
@@ -67,10 +67,11 @@ class ReusedBranchIdsTest {
     home.changeCatalog(
         update ->
             update
-                .rows(Table.SHARDS, "")
+                .rows(CatalogTable.SHARDS, "")
                 .forEach(
                     (key, shard) ->
-                        update.put(Table.SHARDS, key, shard.toBuilder().setIdsFrom(1).build())));
+                        update.put(
+                            CatalogTable.SHARDS, key, shard.toBuilder().setIdsFrom(1).build())));
     return home.populate("main", "r", 1);
   }
 

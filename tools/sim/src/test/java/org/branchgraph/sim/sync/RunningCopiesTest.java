@@ -15,8 +15,8 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Timeline;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.OwnTimelines;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
@@ -32,8 +32,8 @@ class RunningCopiesTest {
   static final SimSpec SPREAD =
       SimSpec.of(2).withShards(4, 1).withRules(rules -> rules.setReplicas(1).setBalance(false));
 
-  private static final Table<OwnTimelines> TIMELINES =
-      new Table<>("timelines", OwnTimelines.parser());
+  private static final CatalogTable<OwnTimelines> TIMELINES =
+      new CatalogTable<>("timelines", OwnTimelines.parser());
 
   @Test
   void aCommitBetweenTheSnapshotsOfTwoNodesIsNotUndone() {

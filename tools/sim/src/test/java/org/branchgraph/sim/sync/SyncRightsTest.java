@@ -18,7 +18,7 @@ import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
@@ -159,8 +159,10 @@ class SyncRightsTest {
   private static void clearTaggers(Catalog.Update update) {
     update
         .unguarded()
-        .rows(Table.PINS, "")
-        .forEach((key, pin) -> update.put(Table.PINS, key, pin.toBuilder().clearTagger().build()));
+        .rows(CatalogTable.PINS, "")
+        .forEach(
+            (key, pin) ->
+                update.put(CatalogTable.PINS, key, pin.toBuilder().clearTagger().build()));
   }
 
   @Test

@@ -11,7 +11,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.SyncSourceGrpc;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.pump.Merger;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Remote;
@@ -73,7 +73,7 @@ class TrueReportsTest {
           site.world.network().setDelay(1, 20);
           site.world.start(
               () -> ClientError.codeOf(() -> first.callOnce(MergesGrpc.getMergeMethod(), request)));
-          while (frozen.gateway().catalog().view().rows(Table.PINS, "").isEmpty()) {
+          while (frozen.gateway().catalog().view().rows(CatalogTable.PINS, "").isEmpty()) {
             site.world.sleep(1);
           }
           frozen.pause();

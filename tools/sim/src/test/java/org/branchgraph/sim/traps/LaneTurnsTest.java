@@ -22,9 +22,9 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.transaction.Gateway;
@@ -205,7 +205,7 @@ class LaneTurnsTest {
   private static void store(Stage stage, SimBranch branch, List<Version> versions) {
     Rewrite.Builder rewrite = Rewrite.newBuilder().setLayer(branch.id()).addAllPuts(versions);
     int shard = stage.cluster.shardOf(branch, stage.left).getId();
-    stage.upkeep(shard, Upkeep.newBuilder().setRewrite(rewrite).build(), 5000).await();
+    stage.adminCommand(shard, AdminCommand.newBuilder().setRewrite(rewrite).build(), 5000).await();
   }
 
   private static Edit link(Stage stage, String key, boolean removes) {

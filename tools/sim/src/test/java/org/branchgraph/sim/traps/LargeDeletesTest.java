@@ -9,9 +9,9 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Split;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.junit.jupiter.api.Test;
@@ -50,9 +50,9 @@ class LargeDeletesTest {
               Shard.newBuilder()
                   .setId(99)
                   .setFrom(Keys.position(stage.main.id(), Keys.header(hub)));
-          stage.upkeep(
+          stage.adminCommand(
               stage.leftShard,
-              Upkeep.newBuilder().setSplit(Split.newBuilder().setChild(child)).build(),
+              AdminCommand.newBuilder().setSplit(Split.newBuilder().setChild(child)).build(),
               500);
           stage.world.sleep(400);
           SimTransaction linker = stage.via(0).weak();

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,10 @@ class RefusalsTest {
           viaOldLeader.weak().get(stage.left);
           // Its successor does not wait for a ceiling that is this far ahead.
           long ahead = stage.cluster.status().getNow() + 10 * Stamps.SECOND;
-          stage.upkeep(stage.leftShard, Upkeep.newBuilder().setClose(ahead).build(), 5000).await();
+          stage
+              .adminCommand(
+                  stage.leftShard, AdminCommand.newBuilder().setClose(ahead).build(), 5000)
+              .await();
           stage.deposeLeft();
           stage.cluster.isolate(List.of(stage.node(0)));
           stage.world.sleep(510);

@@ -8,7 +8,7 @@ import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimTransaction;
@@ -70,7 +70,7 @@ class ReusedIdTest {
           CommitId id = someId(stage);
           assertThat(commit(stage, 0, id, "a", stage.left).await()).isPositive();
 
-          stage.cluster.splitAt(Attempt.positionOf(id, stage.main.id()));
+          stage.cluster.splitAt(CommitAttempt.positionOf(id, stage.main.id()));
           stage.cluster.awaitHealthy();
           stage.cluster.nodes().forEach(SimNode::crash);
           stage.cluster.nodes().forEach(SimNode::start);

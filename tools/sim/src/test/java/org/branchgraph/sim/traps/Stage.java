@@ -11,8 +11,8 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -145,7 +145,10 @@ final class Stage {
 
   /** Sets a level in a commit above the stamp, which takes the entity's shard there too. */
   long commitAbove(long stamp, String id, long level) {
-    upkeep(cluster.shardOf(main, id).getId(), Upkeep.newBuilder().setClose(stamp).build(), 5000)
+    adminCommand(
+            cluster.shardOf(main, id).getId(),
+            AdminCommand.newBuilder().setClose(stamp).build(),
+            5000)
         .await();
     SimTransaction tx = via(2).weak();
     tx.set(id, Map.of("level", level));
@@ -154,12 +157,16 @@ final class Stage {
     return committed;
   }
 
-  Promise<?> upkeep(int shard, Upkeep upkeep, long millis) {
+  Promise<?> adminCommand(int shard, AdminCommand adminCommand, long millis) {
     Router router = node(2).gateway().router();
     Lane lane = router.lane();
     return world
         .lane()
-        .on(lane, () -> router.leaderCall(shard, ShardCalls.UPKEEP, upkeep, lane.deadline(millis)));
+        .on(
+            lane,
+            () ->
+                router.leaderCall(
+                    shard, ShardCalls.ADMIN_COMMAND, adminCommand, lane.deadline(millis)));
   }
 
   /** Starts a commit beside the script. Its result is the stamp, or 0 for any error. */

@@ -1,11 +1,11 @@
 package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.core.shard.ShardCalls.ADMIN_COMMAND;
 import static org.branchgraph.core.shard.ShardCalls.COMMIT;
 import static org.branchgraph.core.shard.ShardCalls.DECIDE;
 import static org.branchgraph.core.shard.ShardCalls.LEADER_STATUS;
 import static org.branchgraph.core.shard.ShardCalls.REFUSE;
-import static org.branchgraph.core.shard.ShardCalls.UPKEEP;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.ArrayList;
@@ -279,7 +279,7 @@ class WideCommitTest {
           stage.main.fork("first");
           world.sleep(300);
           IntSummaryStatistics clocks = sizesOf(world, LEADER_STATUS);
-          IntSummaryStatistics closings = sizesOf(world, UPKEEP);
+          IntSummaryStatistics closings = sizesOf(world, ADMIN_COMMAND);
           stage.main.fork("second");
 
           assertThat(clocks.getCount() + closings.getCount()).isBetween(1L, 2L * WideStage.HOLDERS);

@@ -1,7 +1,7 @@
 package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.branchgraph.core.shard.ShardCalls.UPKEEP;
+import static org.branchgraph.core.shard.ShardCalls.ADMIN_COMMAND;
 
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ class WideReadTest {
               .network()
               .tap(
                   (from, to, frame) -> {
-                    closings[0] += Frames.calls(frame, UPKEEP) ? 1 : 0;
+                    closings[0] += Frames.calls(frame, ADMIN_COMMAND) ? 1 : 0;
                     return 0;
                   });
 

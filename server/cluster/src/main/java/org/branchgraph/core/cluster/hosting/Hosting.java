@@ -17,18 +17,18 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
 import org.branchgraph.core.cluster.Charter;
-import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeParts;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.Tenancy;
 import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.cluster.recovery.SetAside.History;
@@ -102,7 +102,9 @@ public final class Hosting {
               flush(lane, store);
               return request;
             });
-    catalog.watch(List.of(Table.SHARDS, Table.CATALOG_GROUP, Changes.TABLE), this::reconcileSoon);
+    catalog.watch(
+        List.of(CatalogTable.SHARDS, CatalogTable.CATALOG_GROUP, GroupChanges.TABLE),
+        this::reconcileSoon);
   }
 
   public static void flush(Lane lane, Store store) {
@@ -118,7 +120,7 @@ public final class Hosting {
    * Writes the first state of this founder's replicas. Until its copy has it, it may do so again.
    */
   public void found(Delta charter) {
-    for (Shard group : Groups.all(Draft.viewOf(charter))) {
+    for (Shard group : PlacedGroups.all(Draft.viewOf(charter))) {
       Member member = mine(group.getMembersList().stream());
       if (member != null) {
         if (group.getId() == CatalogMachine.GROUP) {
@@ -205,12 +207,12 @@ public final class Hosting {
     CatalogView view = catalog.view();
     boolean current = catalogIsCurrent;
     // Until the catalog has this disk, its new members are meant for another.
-    boolean registered = Roster.hasDisk(view, self, disk);
+    boolean registered = NodeRoster.hasDisk(view, self, disk);
     boolean behind = !registered;
     List<Tenancy> kept = followHistory(view);
     List<Tenancy> unwanted = new ArrayList<>();
     for (Tenancy tenancy : tenancies.all()) {
-      Shard row = Groups.get(view, tenancy.getGroup());
+      Shard row = PlacedGroups.get(view, tenancy.getGroup());
       if (open.contains(tenancy.getGroup()) && row != null && isRevivedFrom(row, tenancy)) {
         revive(tenancy, row);
         behind = true;
@@ -270,11 +272,11 @@ public final class Hosting {
    * group has done without it.
    */
   private boolean isOutlived(CatalogView view, Tenancy tenancy, long known) {
-    Shard row = Groups.get(view, tenancy.getGroup());
+    Shard row = PlacedGroups.get(view, tenancy.getGroup());
     if (!isUnwanted(view, tenancy) || (row != null && isRevivedFrom(row, tenancy))) {
       return false;
     }
-    return Groups.require(view, CatalogMachine.GROUP).getRevival() > known
+    return PlacedGroups.require(view, CatalogMachine.GROUP).getRevival() > known
         || (row == null
             ? shardOver(view, tenancy) != null
             : row.getRevival() > known || isOfOtherRevival(row, tenancy));
@@ -290,7 +292,9 @@ public final class Hosting {
     String reason =
         why
             + ": "
-            + replicas.stream().map(each -> Groups.name(each.getGroup())).collect(joining(", "));
+            + replicas.stream()
+                .map(each -> PlacedGroups.name(each.getGroup()))
+                .collect(joining(", "));
     // The child of a split that may never have been committed must not start.
     List<Tenancy> unborn =
         tenancies.all().stream()
@@ -308,7 +312,7 @@ public final class Hosting {
   }
 
   private static boolean isSplitting(CatalogView view, int group) {
-    Change change = Changes.of(view, group);
+    Change change = GroupChanges.of(view, group);
     return change != null && change.getChild() != 0;
   }
 
@@ -354,7 +358,7 @@ public final class Hosting {
     sites.apply(group.getId()).refound(group);
     tenancies.handTo(tenancy, group);
     births++;
-    LOG.warn("Revived {} from this node's replica alone", Groups.name(group.getId()));
+    LOG.warn("Revived {} from this node's replica alone", PlacedGroups.name(group.getId()));
   }
 
   private void applyWholeLog(int group) {
@@ -376,7 +380,7 @@ public final class Hosting {
     List<Tenancy> waiting = new ArrayList<>();
     boolean urgent = false;
     for (Tenancy tenancy : unwanted) {
-      Shard row = Groups.get(view, tenancy.getGroup());
+      Shard row = PlacedGroups.get(view, tenancy.getGroup());
       List<Member> silent = farewells.silentVoters(tenancy.getGroup());
       if (silent == null) {
         waiting.add(tenancy);
@@ -404,7 +408,7 @@ public final class Hosting {
   private void destroy(Tenancy tenancy) {
     close(tenancy.getGroup());
     tenancies.remove(tenancy);
-    LOG.info("Removed this node's replica of {}", Groups.name(tenancy.getGroup()));
+    LOG.info("Removed this node's replica of {}", PlacedGroups.name(tenancy.getGroup()));
   }
 
   /** Erases the replica's log, and leaves its state in the store. */
@@ -424,7 +428,7 @@ public final class Hosting {
 
   /** Returns whether the replica has come as far with splits as the catalog. */
   private boolean followSplits(CatalogView view, Tenancy tenancy) {
-    Shard row = Groups.get(view, tenancy.getGroup());
+    Shard row = PlacedGroups.get(view, tenancy.getGroup());
     if (row == null || row.getTo() >= tenancy.getTo()) {
       return true;
     }
@@ -445,7 +449,7 @@ public final class Hosting {
 
   private static boolean isUnwanted(CatalogView view, Tenancy tenancy) {
     Member member = tenancy.getMember();
-    Shard group = Groups.get(view, tenancy.getGroup());
+    Shard group = PlacedGroups.get(view, tenancy.getGroup());
     if (group != null) {
       return !isRunning(view, group, member) && !group.getUnconfirmed();
     }
@@ -462,7 +466,7 @@ public final class Hosting {
 
   /** The catalog lists a member until its group has committed its removal, lost or not. */
   private static boolean isRunning(CatalogView view, Shard group, Member member) {
-    return Changes.running(group, Changes.of(view, group.getId())).contains(member);
+    return GroupChanges.running(group, GroupChanges.of(view, group.getId())).contains(member);
   }
 
   /** The one that has the replica's first position. No shard takes over those of a dropped one. */
@@ -475,14 +479,14 @@ public final class Hosting {
   }
 
   private static boolean isDropped(CatalogView view, int id) {
-    return id <= Figure.LAST_SHARD_ID.in(view) && !Changes.makes(view, id);
+    return id <= Figure.LAST_SHARD_ID.in(view) && !GroupChanges.makes(view, id);
   }
 
   /** The groups that may want a replica here. Every node asks at every change of any shard. */
   private List<Shard> candidates(CatalogView view) {
     BitSet changing = new BitSet();
-    view.rows(Changes.TABLE, "").values().forEach(change -> changing.set(change.getGroup()));
-    List<Shard> groups = Groups.all(view);
+    view.rows(GroupChanges.TABLE, "").values().forEach(change -> changing.set(change.getGroup()));
+    List<Shard> groups = PlacedGroups.all(view);
     groups.removeIf(
         group ->
             !changing.get(group.getId())
@@ -492,8 +496,8 @@ public final class Hosting {
 
   private @Nullable Member wanted(CatalogView view, Shard group) {
     return mine(
-        Changes.running(group, Changes.of(view, group.getId())).stream()
-            .filter(member -> !Roster.isLost(view, member)));
+        GroupChanges.running(group, GroupChanges.of(view, group.getId())).stream()
+            .filter(member -> !NodeRoster.isLost(view, member)));
   }
 
   private @Nullable Member mine(Stream<Member> members) {

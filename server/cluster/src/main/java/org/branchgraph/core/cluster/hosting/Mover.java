@@ -14,13 +14,13 @@ import java.util.Optional;
 import java.util.Set;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Groups;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.Willingness;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.ReplicatedLog;
@@ -32,9 +32,9 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Split;
-import org.branchgraph.core.shard.Upkeep;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +79,7 @@ public final class Mover {
     lane = site.lane();
     catalog = service.on(lane);
     service.watch(
-        List.of(Changes.TABLE, Table.SHARDS, Table.CATALOG_GROUP),
+        List.of(GroupChanges.TABLE, CatalogTable.SHARDS, CatalogTable.CATALOG_GROUP),
         () -> lane.execute(this::inspectAll));
   }
 
@@ -137,13 +137,13 @@ public final class Mover {
   }
 
   private Optional<Change> changeOf(int group) {
-    return Optional.ofNullable(Changes.of(catalog.view(), group));
+    return Optional.ofNullable(GroupChanges.of(catalog.view(), group));
   }
 
   private void tend(int id) {
     while (site.led().contains(id)) {
-      Shard group = Groups.get(catalog.view(), id);
-      Change change = Changes.of(catalog.view(), id);
+      Shard group = PlacedGroups.get(catalog.view(), id);
+      Change change = GroupChanges.of(catalog.view(), id);
       stepsUnder.put(id, Optional.ofNullable(change));
       if (group == null) {
         return;
@@ -175,7 +175,7 @@ public final class Mover {
           lane.deadline(STEP_MILLIS),
           update -> {
             if (Objects.equals(group, update.shard(group.getId()))) {
-              Groups.put(update, group.toBuilder().clearUnconfirmed());
+              PlacedGroups.put(update, group.toBuilder().clearUnconfirmed());
             }
           });
     }
@@ -184,7 +184,8 @@ public final class Mover {
   /** A voter that the catalog does not list: one whose joining was cancelled too late. */
   private @Nullable Member stray(int id) {
     CatalogView view = catalog.view();
-    List<Member> listed = Changes.running(Groups.require(view, id), Changes.of(view, id));
+    List<Member> listed =
+        GroupChanges.running(PlacedGroups.require(view, id), GroupChanges.of(view, id));
     return site.log(id).members().stream()
         .filter(member -> !listed.contains(member))
         .findFirst()
@@ -195,7 +196,7 @@ public final class Mover {
     Member suspect = stray(id);
     catalog.refresh(lane.deadline(STEP_MILLIS));
     if (suspect != null && Objects.equals(suspect, stray(id))) {
-      remove(Groups.require(catalog.view(), id), suspect);
+      remove(PlacedGroups.require(catalog.view(), id), suspect);
     }
   }
 
@@ -203,8 +204,8 @@ public final class Mover {
   private @Nullable Member missing(int id) {
     CatalogView view = catalog.view();
     List<Member> voters = site.log(id).members();
-    return Groups.require(view, id).getMembersList().stream()
-        .filter(member -> !voters.contains(member) && !Roster.isLost(view, member))
+    return PlacedGroups.require(view, id).getMembersList().stream()
+        .filter(member -> !voters.contains(member) && !NodeRoster.isLost(view, member))
         .findFirst()
         .orElse(null);
   }
@@ -212,7 +213,7 @@ public final class Mover {
   private void readmit(int id) {
     catalog.refresh(lane.deadline(STEP_MILLIS));
     Member member = missing(id);
-    if (member != null && Changes.of(catalog.view(), id) == null) {
+    if (member != null && GroupChanges.of(catalog.view(), id) == null) {
       site.log(id).add(member).await();
     }
   }
@@ -228,19 +229,21 @@ public final class Mover {
       remove(group, change.getLeaving());
     }
     catalog.change(
-        lane.deadline(STEP_MILLIS), update -> Changes.advance(update, change, clock.now()));
+        lane.deadline(STEP_MILLIS), update -> GroupChanges.advance(update, change, clock.now()));
   }
 
   private void split(Shard group, Change change) {
     flushAhead(group);
     // The child cannot be reached until the catalog has its row, so make sure that it is up.
     Deadline deadline = lane.deadline(STEP_MILLIS);
-    if (!Objects.equals(change, Changes.of(catalog.refresh(deadline), group.getId()))) {
+    if (!Objects.equals(change, GroupChanges.of(catalog.refresh(deadline), group.getId()))) {
       throw UNAVAILABLE.because("the split is done, or a revival has called it off");
     }
-    Split.Builder split = Split.newBuilder().setChild(Changes.childOf(group, change));
-    Upkeep upkeep = Upkeep.newBuilder().setSplit(split).build();
-    site.rpc().call(site.rpc().self(), group.getId(), ShardCalls.UPKEEP, upkeep, deadline).await();
+    Split.Builder split = Split.newBuilder().setChild(GroupChanges.childOf(group, change));
+    AdminCommand adminCommand = AdminCommand.newBuilder().setSplit(split).build();
+    site.rpc()
+        .call(site.rpc().self(), group.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
+        .await();
     LOG.info("Split shard {} off shard {}", change.getChild(), group.getId());
   }
 
@@ -303,7 +306,7 @@ public final class Mover {
     if (successor != null) {
       site.handOver(group, successor);
     } else if (!others.isEmpty()) {
-      throw UNAVAILABLE.because("no other member can lead " + Groups.name(group));
+      throw UNAVAILABLE.because("no other member can lead " + PlacedGroups.name(group));
     }
   }
 

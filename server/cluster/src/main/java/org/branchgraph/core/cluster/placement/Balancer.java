@@ -129,7 +129,7 @@ final class Balancer {
     boolean lastOpen = from.openShards().size() == 1;
     return from.shards.stream()
         .filter(each -> isWorthMoving(heavy, light, (from.weightOf(each) + to.weightOf(each)) / 2))
-        .filter(each -> isMovable(each) && !(lastOpen && Ranges.isOpen(each.row)))
+        .filter(each -> isMovable(each) && !(lastOpen && RangePlanner.isOpen(each.row)))
         .filter(
             each ->
                 to.canTake(each.bytes()) && to.seats.stream().allMatch(seat -> hasTime(seat, each)))

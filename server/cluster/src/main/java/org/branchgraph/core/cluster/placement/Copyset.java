@@ -33,7 +33,7 @@ final class Copyset {
 
   /** Those that take new forks. */
   List<Census.Group> openShards() {
-    return shards.stream().filter(shard -> Ranges.isOpen(shard.row)).toList();
+    return shards.stream().filter(shard -> RangePlanner.isOpen(shard.row)).toList();
   }
 
   /** Whether all its nodes may be given more, and have the disk for this much. */

@@ -18,11 +18,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.log.Member;
 
 /**
@@ -38,7 +38,8 @@ import org.branchgraph.core.log.Member;
  */
 public final class Copysets {
   /** The number of each node's set, by peer address. */
-  private static final Table<UInt32Value> TABLE = new Table<>("copyset", UInt32Value.parser());
+  private static final CatalogTable<UInt32Value> TABLE =
+      new CatalogTable<>("copyset", UInt32Value.parser());
 
   private final int replicas;
   private final Spread spread;
@@ -70,7 +71,7 @@ public final class Copysets {
 
   /** The recorded sets, mended for the nodes that have come and gone. */
   public static List<List<NodeRow>> of(CatalogView view) {
-    List<NodeRow> staying = Roster.staying(view);
+    List<NodeRow> staying = NodeRoster.staying(view);
     Map<Integer, List<NodeRow>> recorded = new TreeMap<>();
     List<NodeRow> loose = new ArrayList<>();
     for (NodeRow node : staying.stream().filter(each -> !each.getAbsent()).toList()) {
@@ -80,7 +81,7 @@ public final class Copysets {
               : recorded.computeIfAbsent(number.getValue(), unused -> new ArrayList<>()))
           .add(node);
     }
-    Copysets copysets = new Copysets(staying, Roster.rules(view).getReplicas(), view.shards());
+    Copysets copysets = new Copysets(staying, NodeRoster.rules(view).getReplicas(), view.shards());
     copysets.sets.addAll(recorded.values());
     return copysets.arrange(loose);
   }

@@ -11,7 +11,7 @@ import org.branchgraph.core.catalog.Timelines;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.status.Census;
-import org.branchgraph.core.cluster.status.Survey;
+import org.branchgraph.core.cluster.status.NodeSurvey;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -20,12 +20,12 @@ import org.branchgraph.core.runtime.Promise;
 final class Eras {
   private final Lane lane;
   private final Clock clock;
-  private final Survey survey;
+  private final NodeSurvey survey;
 
   /** From nodes behind a broken link. It is used a round later, so that no round waits for it. */
   private Promise<List<NodeReport>> hearsay = Promise.of(List.of());
 
-  Eras(Lane lane, Clock clock, Survey survey) {
+  Eras(Lane lane, Clock clock, NodeSurvey survey) {
     this.lane = lane;
     this.clock = clock;
     this.survey = survey;

@@ -18,9 +18,9 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Groups;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ShardIds;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
@@ -58,7 +58,7 @@ public final class Plan {
     this.cooldowns = cooldowns;
     busy = census.isBusy();
     shardIds = new ShardIds(census.view);
-    staying = Roster.staying(census.view);
+    staying = NodeRoster.staying(census.view);
     for (NodeRow node : census.nodes()) {
       String address = node.getAddress();
       Machine machine = machines.computeIfAbsent(node.getHost(), unused -> new Machine());
@@ -214,7 +214,7 @@ public final class Plan {
 
   /** Whether the node may hold a replica of the group, in place of this member if one is given. */
   Predicate<Seat> suits(Census.Group group, @Nullable Member leaving) {
-    List<NodeRow> others = Roster.nodesOf(census.view, group.row, leaving);
+    List<NodeRow> others = NodeRoster.nodesOf(census.view, group.row, leaving);
     Spread spread = spreads.computeIfAbsent(others.size() + 1, size -> Spread.of(staying, size));
     return seat ->
         spread.allows(seat.node, others) && !census.lacksRoom(seat.node.getAddress(), group);
@@ -275,8 +275,8 @@ public final class Plan {
     decide(
         group,
         "Copying %s%s to %s: %s"
-            .formatted(Groups.name(group.id()), from, to.node.getName(), reason),
-        update -> Changes.beginMove(update, group.id(), leaving, to.node.getAddress()));
+            .formatted(PlacedGroups.name(group.id()), from, to.node.getName(), reason),
+        update -> GroupChanges.beginMove(update, group.id(), leaving, to.node.getAddress()));
   }
 
   private void noteCopy(Census.Group group, @Nullable Member leaving, Seat to) {
@@ -323,8 +323,9 @@ public final class Plan {
     seat(leader).leaders++;
     decide(
         group,
-        "Asking %s to lead %s".formatted(seat(leader).node.getName(), Groups.name(group.id())),
-        update -> Groups.put(update, Groups.preferring(group.row, leader)));
+        "Asking %s to lead %s"
+            .formatted(seat(leader).node.getName(), PlacedGroups.name(group.id())),
+        update -> PlacedGroups.put(update, PlacedGroups.preferring(group.row, leader)));
   }
 
   private void noteNewLeader(Census.Group group) {
@@ -371,9 +372,9 @@ public final class Plan {
         group,
         "Splitting shard " + group.id() + ": " + reason,
         update -> {
-          Changes.beginSplit(update, group.id(), position, child, above.memberOf(group));
+          GroupChanges.beginSplit(update, group.id(), position, child, above.memberOf(group));
           if (!below.isPreferredBy(group)) {
-            Groups.put(update, Groups.preferring(group.row, below.memberOf(group)));
+            PlacedGroups.put(update, PlacedGroups.preferring(group.row, below.memberOf(group)));
           }
         });
   }
@@ -403,8 +404,8 @@ public final class Plan {
     steps.add(
         new Step(
             description,
-            view -> node.equals(Roster.row(view, node.getAddress())),
-            update -> Roster.put(update, next)));
+            view -> node.equals(NodeRoster.row(view, node.getAddress())),
+            update -> NodeRoster.put(update, next)));
   }
 
   void decide(Census.Group group, String description, Consumer<Catalog.Update> action) {
@@ -413,8 +414,8 @@ public final class Plan {
         new Step(
             description,
             view ->
-                Objects.equals(group.row, Groups.get(view, group.id()))
-                    && Objects.equals(group.change, Changes.of(view, group.id())),
+                Objects.equals(group.row, PlacedGroups.get(view, group.id()))
+                    && Objects.equals(group.change, GroupChanges.of(view, group.id())),
             action));
   }
 

@@ -3,7 +3,7 @@ package org.branchgraph.core.cluster.placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Lane;
@@ -82,7 +82,7 @@ final class Repacking {
   }
 
   private static void markIfCrowded(Plan plan, Census.Group group) {
-    if (!Ranges.isOpen(group.row) || !plan.isFree(group)) {
+    if (!RangePlanner.isOpen(group.row) || !plan.isFree(group)) {
       return;
     }
     Seat leader = plan.sender(group);
@@ -100,7 +100,7 @@ final class Repacking {
       plan.decide(
           group,
           "New forks " + (crowded ? "avoid" : "may again start on") + " shard " + group.id(),
-          update -> Groups.put(update, group.row.toBuilder().setCrowded(crowded)));
+          update -> PlacedGroups.put(update, group.row.toBuilder().setCrowded(crowded)));
     }
   }
 }

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Groups;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Invariants;
@@ -29,8 +29,8 @@ final class Repairs {
             || attendance.silentMillis(joiner.getNode()) > JOINER_SILENCE_MILLIS) {
           plan.decide(
               group,
-              "Giving up the copy of " + Groups.name(group.id()),
-              update -> Changes.cancel(update, change));
+              "Giving up the copy of " + PlacedGroups.name(group.id()),
+              update -> GroupChanges.cancel(update, change));
         }
       } else if (plan.isFree(group)) {
         repair(census, plan, group);
@@ -42,12 +42,12 @@ final class Repairs {
   private static boolean replacesReturned(Census census, Change change) {
     Member leaving = change.getLeaving();
     return leaving.getNode().equals(change.getJoining().getNode())
-        && !Roster.isLost(census.view, leaving);
+        && !NodeRoster.isLost(census.view, leaving);
   }
 
   private static void repair(Census census, Plan plan, Census.Group group) {
     List<Member> members = group.row.getMembersList();
-    int wanted = Groups.wantedMembers(group.id(), census.rules, plan.size());
+    int wanted = PlacedGroups.wantedMembers(group.id(), census.rules, plan.size());
     // Those that are down come first, so that a retirement never weakens a group further.
     Member troubled =
         Stream.concat(group.behind().stream(), members.stream())
@@ -59,14 +59,14 @@ final class Repairs {
     if (erased != null) {
       plan.decide(
           group,
-          "Taking an erased member off " + Groups.name(group.id()),
-          update -> Changes.beginRemoval(update, group.row, erased));
+          "Taking an erased member off " + PlacedGroups.name(group.id()),
+          update -> GroupChanges.beginRemoval(update, group.row, erased));
     } else if (members.size() > wanted && spare) {
       Member surplus = troubled == null ? members.getLast() : troubled;
       plan.decide(
           group,
-          "Shrinking " + Groups.name(group.id()),
-          update -> Changes.beginRemoval(update, group.row, surplus));
+          "Shrinking " + PlacedGroups.name(group.id()),
+          update -> GroupChanges.beginRemoval(update, group.row, surplus));
     } else if (troubled != null) {
       replace(census, plan, group, troubled);
     } else if (members.size() < wanted) {
@@ -100,8 +100,8 @@ final class Repairs {
 
   /** Why the member must go; null if it may stay. */
   private static @Nullable String trouble(Census census, Member member) {
-    NodeRow node = Roster.row(census.view, member.getNode());
-    if (Roster.isLost(census.view, member)) {
+    NodeRow node = NodeRoster.row(census.view, member.getNode());
+    if (NodeRoster.isLost(census.view, member)) {
       return "its node lost its data";
     } else if (node.getAbsent() && census.report(node.getAddress()) == null) {
       return "its node is gone";

@@ -3,7 +3,7 @@ package org.branchgraph.core.cluster.placement;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.status.Census;
-import org.branchgraph.core.cluster.status.Survey;
+import org.branchgraph.core.cluster.status.NodeSurvey;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Lane;
 
@@ -18,7 +18,7 @@ public final class Steward {
   private final Lane lane;
   private final Catalog catalog;
   private final Clock clock;
-  private final Survey survey;
+  private final NodeSurvey survey;
   private final Attendance attendance;
   private final Relief relief;
   private final Cooldowns cooldowns = new Cooldowns();
@@ -26,7 +26,7 @@ public final class Steward {
   private final Repacking repacking;
   private final Eras eras;
 
-  public Steward(Lane lane, Catalog catalog, Clock clock, Survey survey) {
+  public Steward(Lane lane, Catalog catalog, Clock clock, NodeSurvey survey) {
     this.lane = lane;
     this.catalog = catalog;
     this.clock = clock;
@@ -47,12 +47,12 @@ public final class Steward {
     cooldowns.beginRound(census, lane.nanos());
     Plan plan = new Plan(census, cooldowns);
     attendance.take(census, plan);
-    Absences.plan(census, attendance, plan, clock.now());
+    NodeAbsences.plan(census, attendance, plan, clock.now());
     eras.plan(census, plan);
     Repairs.plan(census, attendance, plan);
     stragglers.plan(census, plan);
     if (census.rules.getBalance()) {
-      Ranges.plan(census, plan, clock.now());
+      RangePlanner.plan(census, plan, clock.now());
       relief.plan(census, plan);
       repacking.plan(census, plan, relief.isStrained());
       Balancer.plan(census, plan, relief.isStrained());

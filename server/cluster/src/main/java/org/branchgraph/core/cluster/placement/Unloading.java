@@ -76,7 +76,7 @@ final class Unloading {
             // What forks inherit is read from the same replica, whoever leads.
             .filter(
                 group ->
-                    Ranges.holdsForks(group.row)
+                    RangePlanner.holdsForks(group.row)
                         || BusyLane.requestsOf(group) >= SHARE_MIN * lane.requests())
             .toList();
   }

@@ -6,11 +6,11 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.cluster.NodeReport;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +28,23 @@ record Casualties(CatalogView view, List<String> answering, Set<String> lost) {
   static Casualties of(CatalogView view, Census census, List<String> named, Set<String> unlisted) {
     List<String> answering =
         Inventories.reports(census).stream()
-            .filter(report -> Roster.hasDisk(view, report.getAddress(), report.getDisk()))
+            .filter(report -> NodeRoster.hasDisk(view, report.getAddress(), report.getDisk()))
             .map(NodeReport::getAddress)
             .toList();
     Set<String> lost = new TreeSet<>();
     named.forEach(
-        name -> lost.add(unlisted.contains(name) ? name : Roster.find(view, name).getAddress()));
+        name ->
+            lost.add(unlisted.contains(name) ? name : NodeRoster.find(view, name).getAddress()));
     answering.forEach(lost::remove);
     return new Casualties(view, answering, lost);
   }
 
   boolean isListed(Member member) {
-    return view.get(Table.NODES, member.getNode()) != null;
+    return view.get(CatalogTable.NODES, member.getNode()) != null;
   }
 
   boolean isGone(Member member) {
-    return lost.contains(member.getNode()) || (isListed(member) && Roster.isLost(view, member));
+    return lost.contains(member.getNode()) || (isListed(member) && NodeRoster.isLost(view, member));
   }
 
   boolean takeMajorityOf(List<Member> members) {
@@ -68,14 +69,14 @@ record Casualties(CatalogView view, List<String> answering, Set<String> lost) {
   }
 
   String name(String node) {
-    return view.get(Table.NODES, node) instanceof NodeRow row ? row.getName() : node;
+    return view.get(CatalogTable.NODES, node) instanceof NodeRow row ? row.getName() : node;
   }
 
   /** Clocks that start while these count as present would wait for them. */
   void markAbsent(Catalog.Update update) {
     for (String node : lost) {
-      if (update.get(Table.NODES, node) instanceof NodeRow row) {
-        Roster.put(update, row.toBuilder().setAbsent(true));
+      if (update.get(CatalogTable.NODES, node) instanceof NodeRow row) {
+        NodeRoster.put(update, row.toBuilder().setAbsent(true));
       }
     }
   }

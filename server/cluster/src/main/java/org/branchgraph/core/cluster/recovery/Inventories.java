@@ -15,7 +15,7 @@ import org.branchgraph.core.cluster.Tenancy;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.cluster.hosting.Site;
 import org.branchgraph.core.cluster.status.Census;
-import org.branchgraph.core.cluster.status.Survey;
+import org.branchgraph.core.cluster.status.NodeSurvey;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.log.StateMachine;
 import org.branchgraph.core.net.Exchange;
@@ -26,10 +26,10 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Replica;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.state.LayerHolds;
 
 /** Collects what the nodes have left, for a revival to plan from. It changes no replica. */
@@ -48,11 +48,11 @@ public final class Inventories {
   private final Lane lane;
   private final CatalogService catalog;
   private final Replication replication;
-  private final Survey survey;
+  private final NodeSurvey survey;
   private final Hosting hosting;
   private final IntFunction<Site> sites;
 
-  public Inventories(NodeParts parts, Survey survey, Hosting hosting, IntFunction<Site> sites) {
+  public Inventories(NodeParts parts, NodeSurvey survey, Hosting hosting, IntFunction<Site> sites) {
     rpc = parts.rpc();
     lane = rpc.lane();
     catalog = parts.catalog();
@@ -168,7 +168,7 @@ public final class Inventories {
           if (machine instanceof Replica) {
             Protos.parse(Entry.parser(), entry)
                 .getCommandsList()
-                .forEach(command -> foresee(found, command.getUpkeep()));
+                .forEach(command -> foresee(found, command.getAdminCommand()));
           }
         });
     return found.build();
@@ -185,14 +185,14 @@ public final class Inventories {
     }
   }
 
-  private static void foresee(ReplicaInventory.Builder replica, Upkeep upkeep) {
-    if (upkeep.hasSplit()) {
-      replica.addUnborn(upkeep.getSplit().getChild());
-      replica.setTo(upkeep.getSplit().getChild().getFrom());
+  private static void foresee(ReplicaInventory.Builder replica, AdminCommand adminCommand) {
+    if (adminCommand.hasSplit()) {
+      replica.addUnborn(adminCommand.getSplit().getChild());
+      replica.setTo(adminCommand.getSplit().getChild().getFrom());
     }
-    noteCatalog(replica, upkeep.getHorizon().getCatalogVersion());
-    noteCatalog(replica, upkeep.getLayer().getKnownIn());
-    noteLayer(replica, upkeep.getLayer());
+    noteCatalog(replica, adminCommand.getHorizon().getCatalogVersion());
+    noteCatalog(replica, adminCommand.getLayer().getKnownIn());
+    noteLayer(replica, adminCommand.getLayer());
   }
 
   private static void noteLayer(ReplicaInventory.Builder replica, LayerState layer) {

@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,8 @@ final class ShardPlanner {
     List<ReplicaInventory> usable =
         replicas.stream().filter(each -> !casualties.isGone(each.getMember())).toList();
     byGroup = Multimaps.index(usable, ReplicaInventory::getGroup);
-    withoutRow = usable.stream().filter(each -> Groups.get(view, each.getGroup()) == null).toList();
+    withoutRow =
+        usable.stream().filter(each -> PlacedGroups.get(view, each.getGroup()) == null).toList();
   }
 
   /** Leaves out those that the group has removed. */
@@ -74,7 +75,7 @@ final class ShardPlanner {
       return Plan.refusing(
           row,
           "no replica with its data is left; start one of %s, or restore a backup"
-              .formatted(casualties.names(Changes.hosts(view, row))));
+              .formatted(casualties.names(GroupChanges.hosts(view, row))));
     }
     List<Part> parts = new ArrayList<>();
     List<ReplicaInventory> children = new ArrayList<>(childrenOf(row));
@@ -106,7 +107,7 @@ final class ShardPlanner {
   }
 
   private List<Member> running(Shard row) {
-    return Changes.running(row, Changes.of(view, row.getId()));
+    return GroupChanges.running(row, GroupChanges.of(view, row.getId()));
   }
 
   private List<ReplicaInventory> childrenOf(Shard row) {

@@ -20,8 +20,8 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.StrayHolds;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
 import org.branchgraph.core.graph.Keys;
@@ -132,25 +132,25 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
   private static void write(Catalog.Update update, Plan plan, long revival, long now) {
     int id = plan.row().getId();
     if (!Objects.equals(plan.row(), update.shard(id))) {
-      throw UNAVAILABLE.because(Groups.name(id) + " has changed meanwhile; try again");
+      throw UNAVAILABLE.because(PlacedGroups.name(id) + " has changed meanwhile; try again");
     }
     // A split has either happened, and its child is among the parts, or is called off.
-    if (Changes.of(update, id) instanceof Change change
+    if (GroupChanges.of(update, id) instanceof Change change
         && (change.getChild() != 0
             || !plan.parts()
                 .getFirst()
                 .row()
                 .getMembersList()
                 .equals(plan.row().getMembersList()))) {
-      Changes.drop(update, id);
+      GroupChanges.drop(update, id);
     }
     for (Part part : plan.parts()) {
       Shard row =
           part.row().getId() == id ? part.row() : part.row().toBuilder().setBornAt(now).build();
       if (part.survivor() instanceof ReplicaInventory survivor) {
-        Changes.revive(update, row, survivor.getMember(), revival);
+        GroupChanges.revive(update, row, survivor.getMember(), revival);
       } else {
-        Groups.put(update, row.toBuilder());
+        PlacedGroups.put(update, row.toBuilder());
       }
     }
   }

@@ -10,8 +10,8 @@
  *   <li>Collect. {@code Inventories} asks the nodes for the newest catalog and for what each
  *       replica holds. That changes no replica, so a dry run does the same.
  *   <li>Plan. {@code ShardPlanner} finds, for each row, the replicas that cover its positions, and
- *       which of them must found their group again. {@code Reviver} refuses to revive the catalog
- *       unless every node has answered or is named as lost, and every row has a plan.
+ *       which of them must found their group again. {@code UnsafeRecovery} refuses to revive the
+ *       catalog unless every node has answered or is named as lost, and every row has a plan.
  *   <li>Apply. All rows are corrected in one version of the catalog, on which each node's {@code
  *       Hosting} acts. The branches that may have lost commits are quarantined until an admin
  *       accepts them.

@@ -12,14 +12,14 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.NodeReportOrBuilder;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ReplicaReport;
-import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.cluster.Rules;
-import org.branchgraph.core.cluster.placement.Ranges;
+import org.branchgraph.core.cluster.placement.RangePlanner;
 import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +100,7 @@ public final class Census {
 
     /** Whether it is a shard of forks at work, which is cheapest where it has been packed. */
     public boolean isPacked() {
-      return Ranges.holdsForks(row) && commitsPerSecond() >= IDLE_REQUESTS;
+      return RangePlanner.holdsForks(row) && commitsPerSecond() >= IDLE_REQUESTS;
     }
 
     public long bytes() {
@@ -132,11 +132,12 @@ public final class Census {
   public Census(CatalogView view, List<NodeReport> answers) {
     this.view = view;
     this.answers = answers;
-    rules = Roster.rules(view);
-    for (Shard row : Groups.all(view)) {
-      Group group = new Group(row, Changes.of(view, row.getId()));
+    rules = NodeRoster.rules(view);
+    for (Shard row : PlacedGroups.all(view)) {
+      Group group = new Group(row, GroupChanges.of(view, row.getId()));
       groups.put(row.getId(), group);
-      Changes.running(row, group.change).forEach(member -> hosted.put(member.getNode(), group));
+      GroupChanges.running(row, group.change)
+          .forEach(member -> hosted.put(member.getNode(), group));
     }
     answers.forEach(this::add);
   }
@@ -154,7 +155,7 @@ public final class Census {
   }
 
   private void add(NodeReport node) {
-    if (node.getDisk() != Roster.row(view, node.getAddress()).getDisk()) {
+    if (node.getDisk() != NodeRoster.row(view, node.getAddress()).getDisk()) {
       return;
     }
     reports.put(node.getAddress(), node);
@@ -212,7 +213,7 @@ public final class Census {
   }
 
   public Collection<NodeRow> nodes() {
-    return Roster.all(view);
+    return NodeRoster.all(view);
   }
 
   /** Null if the node did not answer. */

@@ -22,14 +22,14 @@ import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.cluster.AwaitedVoter;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Groups;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ReplicaReport;
-import org.branchgraph.core.cluster.Roster;
 import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.cluster.Upgrades;
-import org.branchgraph.core.cluster.placement.Absences;
+import org.branchgraph.core.cluster.placement.NodeAbsences;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Stamps;
@@ -77,13 +77,13 @@ public final class StatusReport {
     boolean doubted = reports().values().stream().anyMatch(each -> each.getDoubtedCount() > 0);
     return status
         .setHealthy(!doubted && shards.stream().allMatch(ShardStatus::getHealthy))
-        .setClusterId(Roster.clusterId(census.view))
+        .setClusterId(NodeRoster.clusterId(census.view))
         .setReplicas(census.rules.getReplicas())
         .setRetentionMillis(census.view.retention() / Stamps.MILLISECOND)
         .setBranches(census.view.countNames())
         .setVersion(ClusterVersion.of(census.view))
         .setLagMillis(shards.stream().mapToLong(ShardStatus::getLagMillis).max().orElse(0))
-        .setChanges(census.view.rows(Changes.TABLE, "").size())
+        .setChanges(census.view.rows(GroupChanges.TABLE, "").size())
         .setNow(now)
         .setCommitLatency(Percentiles.of(timings.getCommitsList()))
         .setReadLatency(Percentiles.of(timings.getReadsList()))
@@ -197,10 +197,10 @@ public final class StatusReport {
             .toList());
     addProblem(
         "A copy was given up, since the disk has no room for it twice over",
-        onNodes(NodeReport::getWithoutRoomList, Groups::name));
+        onNodes(NodeReport::getWithoutRoomList, PlacedGroups::name));
     addProblem(
         "A replica was damaged, and is fetching its state again",
-        onNodes(NodeReport::getUnderRepairList, Groups::name));
+        onNodes(NodeReport::getUnderRepairList, PlacedGroups::name));
     nodeProblem(
         "The disk will soon be full",
         node -> node.getDiskUse().getLow() && !node.getDiskUse().getFull());
@@ -214,13 +214,13 @@ public final class StatusReport {
         census.answers().stream()
             .flatMap(report -> report.getReplicasList().stream())
             .filter(replica -> replica.getUndecidedMillis() > LAG_WARNING_MILLIS)
-            .map(replica -> Groups.name(replica.getGroup()))
+            .map(replica -> PlacedGroups.name(replica.getGroup()))
             .toList());
     nodeProblem(
         "Its messages are late or lost, or its processor time is stolen, so others lead for it",
         node ->
             node.getState() == NodeStatus.State.UP
-                && Roster.row(census.view, node.getPeerAddress()).getSlow());
+                && NodeRoster.row(census.view, node.getPeerAddress()).getSlow());
     addProblem(
         "A background job keeps failing", onNodes(NodeReport::getFailingJobsList, job -> job));
     addProblem("A move or split is overdue", overdueChanges());
@@ -236,7 +236,7 @@ public final class StatusReport {
       for (AwaitedVoter awaited : report.getAwaitedList()) {
         waiting
             .computeIfAbsent(nameOf(awaited.getVoter().getNode()), unused -> new ArrayList<>())
-            .add(Groups.name(awaited.getGroup()) + " on " + nameOf(report.getAddress()));
+            .add(PlacedGroups.name(awaited.getGroup()) + " on " + nameOf(report.getAddress()));
       }
     }
     waiting.forEach(
@@ -270,7 +270,7 @@ public final class StatusReport {
                     node.getName() + " (" + (report.getOverloaded() ? "now" : last) + ")");
               }
             });
-    sentence("Stopped answering", Absences.describe(census.view)).ifPresent(status::addRecent);
+    sentence("Stopped answering", NodeAbsences.describe(census.view)).ifPresent(status::addRecent);
     sentence("Refused requests as unavailable", refusing).ifPresent(status::addRecent);
     sentence("Overloaded", overloaded).ifPresent(status::addRecent);
   }
@@ -312,7 +312,7 @@ public final class StatusReport {
       if (group.change != null && minutes > 0) {
         overdue.add(
             "%s (%s for %s min)"
-                .formatted(Groups.name(group.id()), describe(group.change), minutes));
+                .formatted(PlacedGroups.name(group.id()), describe(group.change), minutes));
       }
     }
     return overdue;
@@ -331,7 +331,7 @@ public final class StatusReport {
 
   private void shardProblem(String problem, Predicate<ShardStatus> has) {
     Stream<ShardStatus> shards = status.getShardsList().stream().filter(has);
-    addProblem(problem, shards.map(shard -> Groups.name(shard.getId())).toList());
+    addProblem(problem, shards.map(shard -> PlacedGroups.name(shard.getId())).toList());
   }
 
   private void nodeProblem(String problem, Predicate<NodeStatus> has) {

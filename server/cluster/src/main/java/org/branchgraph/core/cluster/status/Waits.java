@@ -11,8 +11,8 @@ import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.Change;
-import org.branchgraph.core.cluster.Changes;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.runtime.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -62,14 +62,14 @@ public final class Waits {
   private void observe(CatalogView view) {
     if (view.version() != version) {
       version = view.version();
-      note(changesSince, Set.copyOf(view.rows(Changes.TABLE, "").values()));
+      note(changesSince, Set.copyOf(view.rows(GroupChanges.TABLE, "").values()));
       note(retirementsSince, retirements(view));
     }
   }
 
   private static Set<Retirement> retirements(CatalogView view) {
     Supplier<Census> census = Suppliers.memoize(() -> new Census(view, List.of()));
-    return Roster.all(view).stream()
+    return NodeRoster.all(view).stream()
         .filter(node -> node.getRetiring() && !census.get().isRetired(node))
         .map(node -> new Retirement(node.getAddress(), census.get().groupsOn(node).size()))
         .collect(Collectors.toSet());

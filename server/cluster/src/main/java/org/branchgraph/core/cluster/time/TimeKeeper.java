@@ -16,10 +16,10 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.cluster.ClockReading;
-import org.branchgraph.core.cluster.Groups;
 import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.NodeState;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
@@ -113,7 +113,7 @@ public final class TimeKeeper {
    * its last time.
    */
   public void start(Runnable openReplicas) {
-    boolean resumesAlone = state.time() != 0 && Roster.present(catalog.view()).size() == 1;
+    boolean resumesAlone = state.time() != 0 && NodeRoster.present(catalog.view()).size() == 1;
     if (resumesAlone) {
       openReplicas.run();
     }
@@ -138,7 +138,7 @@ public final class TimeKeeper {
   private void awaitRoster() {
     Catalog access = catalog.on(lane);
     while (lane.spawn(() -> access.refresh(lane.deadline(ANSWER_MILLIS))).settle() != null
-        && Roster.present(catalog.view()).size() == 1) {
+        && NodeRoster.present(catalog.view()).size() == 1) {
       lane.sleep(UNSETTLED_PAUSE_MILLIS);
     }
   }
@@ -146,7 +146,7 @@ public final class TimeKeeper {
   private void keepTime() {
     boolean unset = false;
     for (int tries = 1; ; tries++) {
-      List<String> nodes = Roster.present(catalog.view());
+      List<String> nodes = NodeRoster.present(catalog.view());
       List<String> panel = panel(nodes, unset);
       consult(panel, tries == 1);
       unset = !settled.isDone() || clock.mayHaveStood(clock.wallLead());
@@ -176,7 +176,7 @@ public final class TimeKeeper {
     Stream<String> first =
         any
             ? Stream.of(rpc.self())
-            : Groups.require(catalog.view(), CatalogMachine.GROUP).getMembersList().stream()
+            : PlacedGroups.require(catalog.view(), CatalogMachine.GROUP).getMembersList().stream()
                 .map(Member::getNode);
     return Stream.concat(first, others.stream()).distinct().limit(PANEL).toList();
   }

@@ -10,8 +10,8 @@ import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Groups;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Part;
 import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
 import org.branchgraph.core.graph.Keys;
@@ -60,8 +60,8 @@ class ShardPlannerTest {
         Draft.first(
             update -> {
               MEMBERS.forEach(
-                  each -> Roster.put(update, NodeRow.newBuilder().setAddress(each.getNode())));
-              Groups.put(update, ROW.toBuilder());
+                  each -> NodeRoster.put(update, NodeRow.newBuilder().setAddress(each.getNode())));
+              PlacedGroups.put(update, ROW.toBuilder());
               update.put(Branch.newBuilder().setId(branch).setName("study"));
             });
     Casualties casualties = new Casualties(Draft.viewOf(catalog), List.of("a"), Set.of("b", "c"));

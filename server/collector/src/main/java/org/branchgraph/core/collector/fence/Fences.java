@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.NodeRow;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -138,7 +138,7 @@ public final class Fences {
         reports.add(each.getValue().await());
       } else {
         // A node that is cut off cannot be told from a dead one, and its clients may still read.
-        NodeRow row = gateway.catalog().view().get(Table.NODES, each.getKey());
+        NodeRow row = gateway.catalog().view().get(CatalogTable.NODES, each.getKey());
         boolean givenUp =
             silentMillis(each.getKey(), began) > RETIRED_SILENCE_MILLIS
                 && (row == null || row.getRetiring());
@@ -167,7 +167,7 @@ public final class Fences {
 
   /** A node that joins or comes back says so first, and then begins no transaction in the past. */
   private Collection<String> nodesWithClients() {
-    Map<String, NodeRow> nodes = gateway.catalog().view().rows(Table.NODES, "");
+    Map<String, NodeRow> nodes = gateway.catalog().view().rows(CatalogTable.NODES, "");
     return Maps.filterValues(nodes, node -> !node.getStopped()).keySet();
   }
 

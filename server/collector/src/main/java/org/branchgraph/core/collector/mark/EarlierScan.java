@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param changed sorted positions
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record EarlierScan(NavigableMap<Long, Segment> segments, long[] changed) {
+record EarlierScan(NavigableMap<Long, LayerSegment> segments, long[] changed) {
   static final EarlierScan NONE = new EarlierScan(Collections.emptyNavigableMap(), new long[0]);
 
   /** The segment that covers the position, if it is of that branch. */
-  @Nullable Segment at(long position, long createdIn) {
-    Map.Entry<Long, Segment> entry = segments.floorEntry(position);
-    Segment segment = entry == null ? null : entry.getValue();
+  @Nullable LayerSegment at(long position, long createdIn) {
+    Map.Entry<Long, LayerSegment> entry = segments.floorEntry(position);
+    LayerSegment segment = entry == null ? null : entry.getValue();
     return segment != null && position < segment.to && segment.createdIn == createdIn
         ? segment
         : null;
@@ -30,7 +30,7 @@ record EarlierScan(NavigableMap<Long, Segment> segments, long[] changed) {
     return start == null ? Long.MAX_VALUE : start;
   }
 
-  long[] changedIn(Segment segment) {
+  long[] changedIn(LayerSegment segment) {
     return Arrays.copyOfRange(changed, firstFrom(segment.from), firstFrom(segment.to));
   }
 

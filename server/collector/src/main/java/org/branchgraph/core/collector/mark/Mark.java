@@ -124,7 +124,7 @@ public final class Mark implements AutoCloseable {
     return plan.getWorkersCount();
   }
 
-  /** With it, any node can ask the {@link Workers}. */
+  /** With it, any node can ask the {@link MarkWorkers}. */
   public MarkPlan finishedPlan() {
     return finished;
   }
@@ -137,7 +137,7 @@ public final class Mark implements AutoCloseable {
     Consumer<LayerSummary> count =
         scan -> {
           graph.addAndGet(SAMPLE_SLICES * MarkGraph.bytesFor(scan));
-          shortcuts.addAndGet(SAMPLE_SLICES * Shortcuts.bytesFor(scan));
+          shortcuts.addAndGet(SAMPLE_SLICES * SkipLinks.bytesFor(scan));
         };
     new SliceLoader(gateway, sample, page -> page.getLayersList().forEach(count)).load(catalog);
     return staffing.choose(graph.get(), graph.get() + shortcuts.get());
@@ -295,7 +295,7 @@ public final class Mark implements AutoCloseable {
   }
 
   /** A replacement numbers its vertices otherwise, so its list is taken from the start. */
-  private SuspectsPage nextPage(Workers workers) {
+  private SuspectsPage nextPage(MarkWorkers workers) {
     listedVertices = listedRevision == workers.plan().getRevision() ? listedVertices : 0;
     listedRevision = workers.plan().getRevision();
     SuspectsRequest request =
@@ -306,14 +306,14 @@ public final class Mark implements AutoCloseable {
     return workers.call(listedWorkers, MarkCalls.SUSPECTS, request).await();
   }
 
-  /** See {@link Workers#unmarked}. */
+  /** See {@link MarkWorkers#unmarked}. */
   public List<String> unmarked(int layer, List<String> ids) {
     return ask(workers -> workers.unmarked(layer, ids));
   }
 
-  private <T> T ask(Function<Workers, T> question) {
+  private <T> T ask(Function<MarkWorkers, T> question) {
     while (true) {
-      Workers asked = new Workers(gateway, finished);
+      MarkWorkers asked = new MarkWorkers(gateway, finished);
       Promise<T> answer = lane.spawn(() -> question.apply(asked));
       if (!(answer.settle() instanceof Failure failure)) {
         return answer.await();
@@ -346,7 +346,7 @@ public final class Mark implements AutoCloseable {
     workers().callAll(MarkCalls.END, share -> share);
   }
 
-  private Workers workers() {
-    return new Workers(gateway, plan);
+  private MarkWorkers workers() {
+    return new MarkWorkers(gateway, plan);
   }
 }

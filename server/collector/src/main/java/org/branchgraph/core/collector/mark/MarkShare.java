@@ -17,7 +17,7 @@ import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
@@ -50,11 +50,11 @@ final class MarkShare {
   private static final long SILENCE_MILLIS_MAX = 45_000;
 
   /** What only one thread at a time may use. */
-  private record Parts(MarkGraph graph, Shortcuts shortcuts, Trace trace) {}
+  private record Parts(MarkGraph graph, SkipLinks shortcuts, Trace trace) {}
 
   private final Gateway gateway;
   private final Lane lane;
-  private final Pace pace;
+  private final BackgroundThrottle pace;
   private final int index;
   private final int firstRevision;
   private final boolean shared;
@@ -70,7 +70,8 @@ final class MarkShare {
   private boolean reachedMore;
   private boolean ended;
 
-  MarkShare(Gateway gateway, Pace pace, MarkPlan plan, CatalogView catalog, long bytesMax) {
+  MarkShare(
+      Gateway gateway, BackgroundThrottle pace, MarkPlan plan, CatalogView catalog, long bytesMax) {
     this.pace = pace;
     this.gateway = gateway;
     this.lane = gateway.lane();
@@ -86,7 +87,7 @@ final class MarkShare {
             () -> {
               MarkGraph graph = new MarkGraph(Lineage.of(catalog, plan));
               return new Parts(
-                  graph, new Shortcuts(graph, workers), new Trace(graph, index, workers));
+                  graph, new SkipLinks(graph, workers), new Trace(graph, index, workers));
             });
     working = lane.start(() -> work(catalog));
   }
@@ -235,7 +236,7 @@ final class MarkShare {
     if (shared) {
       mine.shortcuts.add(firstVertex, scan);
     }
-    return MarkGraph.bytesFor(scan) + (shared ? Shortcuts.bytesFor(scan) : 0);
+    return MarkGraph.bytesFor(scan) + (shared ? SkipLinks.bytesFor(scan) : 0);
   }
 
   private List<IntList> index(Homes homes) {
@@ -244,7 +245,7 @@ final class MarkShare {
   }
 
   private void findShortcuts() {
-    Shortcuts shortcuts = parts.await().shortcuts;
+    SkipLinks shortcuts = parts.await().shortcuts;
     for (int round = 0; round < CLIMBS_MAX; round++) {
       for (PrimitiveIterator.OfInt left = shortcuts.climbing(); left.hasNext(); ) {
         climb(left);
@@ -252,14 +253,14 @@ final class MarkShare {
     }
     for (PrimitiveIterator.OfInt ends = shortcuts.worthALink(); ends.hasNext(); ) {
       var links = inTurn(true, mine -> shortcuts.toAncestors(ends, STEPS_OFFLOADED, true));
-      sendAll(MarkCalls.SHORTCUTS, Maps.transformValues(links, Shortcuts.Batch::sightings));
+      sendAll(MarkCalls.SHORTCUTS, Maps.transformValues(links, SkipLinks.Batch::sightings));
     }
   }
 
   private void climb(PrimitiveIterator.OfInt vertices) {
     var asked = inTurn(true, mine -> mine.shortcuts.toAncestors(vertices, STEPS_OFFLOADED, false));
     Iterator<Sightings> answers =
-        sendAll(MarkCalls.ANCESTORS, Maps.transformValues(asked, Shortcuts.Batch::sightings))
+        sendAll(MarkCalls.ANCESTORS, Maps.transformValues(asked, SkipLinks.Batch::sightings))
             .iterator();
     inTurn(
         true,
@@ -274,7 +275,7 @@ final class MarkShare {
     while (page.hasResume()) {
       CatchUpRequest request =
           CatchUpRequest.newBuilder()
-              .setMark(new Workers(gateway, plan).share(other))
+              .setMark(new MarkWorkers(gateway, plan).share(other))
               .setWorker(index)
               .setFrom(page.getResume())
               .build();

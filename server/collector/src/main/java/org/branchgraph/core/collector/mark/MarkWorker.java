@@ -5,7 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.protobuf.Empty;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -18,12 +18,12 @@ public final class MarkWorker {
   static final long ABANDONED_MILLIS = 60_000;
 
   private final Gateway gateway;
-  private final Pace pace;
+  private final BackgroundThrottle pace;
   private final LongSupplier bytesMax;
   private @Nullable MarkShare share;
   private Deadline abandoned;
 
-  public MarkWorker(Gateway gateway, Pace pace, LongSupplier bytesMax) {
+  public MarkWorker(Gateway gateway, BackgroundThrottle pace, LongSupplier bytesMax) {
     this.pace = pace;
     this.gateway = gateway;
     this.bytesMax = bytesMax;

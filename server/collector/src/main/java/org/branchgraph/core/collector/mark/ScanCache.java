@@ -7,7 +7,7 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ReplicaStatus;
-import org.branchgraph.core.shard.state.Changes;
+import org.branchgraph.core.shard.state.ChangedPositions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ final class ScanCache {
   private final ReplicaStatus began;
   private final Allowance memory;
   private final int marks;
-  private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+  private final NavigableMap<Long, LayerSegment> segments = new TreeMap<>();
   private Promise<EarlierScan> earlier;
   private long bytes;
   private boolean closed;
@@ -61,7 +61,7 @@ final class ScanCache {
       return EarlierScan.NONE;
     }
     long since = began.getSafe() - 1;
-    Changes changes = replica.changes(since, END_OF_TIME, CHANGES_MAX);
+    ChangedPositions changes = replica.changes(since, END_OF_TIME, CHANGES_MAX);
     boolean complete = changes.until() == END_OF_TIME && replica.horizon().getJournal() <= since;
     return complete && isCurrent()
         ? new EarlierScan(segments, changes.positions())
@@ -87,8 +87,8 @@ final class ScanCache {
   }
 
   /** A full cache takes no more: every mark reads everything, so eviction would gain nothing. */
-  void keep(List<Segment> read) {
-    long size = read.stream().mapToLong(Segment::bytes).sum();
+  void keep(List<LayerSegment> read) {
+    long size = read.stream().mapToLong(LayerSegment::bytes).sum();
     if (!closed && isCurrent() && memory.tryTake(size)) {
       bytes += size;
       read.forEach(segment -> segments.put(segment.from, segment));

@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.graph.Keys;
 
 /** Cuts scans at positions, so that a few large shards can still use many cores. */
@@ -16,7 +16,7 @@ final class ScanRanges {
   }
 
   static long start(ScanRequest scan) {
-    return Walk.position(scan.getFrom().toByteArray());
+    return VersionCursor.position(scan.getFrom().toByteArray());
   }
 
   static int firstLayer(ScanRequest scan) {

@@ -1,7 +1,7 @@
 package org.branchgraph.core.collector.mark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.branchgraph.core.collector.scan.Walk.ID_OFFSET;
+import static org.branchgraph.core.collector.scan.VersionCursor.ID_OFFSET;
 
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.Pace;
-import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.collector.scan.BackgroundThrottle;
+import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
@@ -31,7 +31,7 @@ public final class ScanService {
   private final Gateway gateway;
   private final Replicas replicas;
   private final Store store;
-  private final Pace pace;
+  private final BackgroundThrottle pace;
   private final Allowance memory;
   private final Map<Integer, ScanCache> caches = new HashMap<>();
   private @Nullable Promise<Lineage> lineage;
@@ -39,7 +39,8 @@ public final class ScanService {
   private int scans;
   private Deadline idle;
 
-  public ScanService(Gateway gateway, Replicas replicas, Store store, Pace pace, Allowance memory) {
+  public ScanService(
+      Gateway gateway, Replicas replicas, Store store, BackgroundThrottle pace, Allowance memory) {
     this.gateway = gateway;
     this.replicas = replicas;
     this.store = store;
@@ -134,14 +135,14 @@ public final class ScanService {
     long[] positions =
         wanted.longStream().map(entity -> Fingerprints.position(layer, entity)).sorted().toArray();
     KeyRange range =
-        Walk.range(Longs.toByteArray(positions[0]), positions[positions.length - 1] + 1);
+        VersionCursor.range(Longs.toByteArray(positions[0]), positions[positions.length - 1] + 1);
     Names.Builder names = Names.newBuilder();
-    try (Walk walk = new Walk(store.scan(range))) {
+    try (VersionCursor walk = new VersionCursor(store.scan(range))) {
       for (long position : positions) {
         for (walk.skipTo(position);
             walk.valid() && walk.position() == position;
             walk.skipEntity()) {
-          int length = Walk.textLength(walk.key(), ID_OFFSET);
+          int length = VersionCursor.textLength(walk.key(), ID_OFFSET);
           if (wanted.remove(Fingerprints.of(walk.key(), ID_OFFSET, length))) {
             names.addIds(new String(walk.key(), ID_OFFSET, length, UTF_8));
           }

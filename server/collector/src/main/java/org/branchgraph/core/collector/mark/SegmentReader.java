@@ -1,18 +1,18 @@
 package org.branchgraph.core.collector.mark;
 
-import static org.branchgraph.core.collector.scan.Walk.ID_OFFSET;
+import static org.branchgraph.core.collector.scan.VersionCursor.ID_OFFSET;
 
-import org.branchgraph.core.collector.mark.Segment.Past;
-import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.collector.mark.LayerSegment.Past;
+import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.shard.StoredValues;
 
 /**
- * Reads one {@link Segment} from the store. It looks at a record's newest version only, unless that
- * is a tombstone. Incoming links have their twins at the sources, so it notes only the oldest, for
- * {@link Shortcuts}.
+ * Reads one {@link LayerSegment} from the store. It looks at a record's newest version only, unless
+ * that is a tombstone. Incoming links have their twins at the sources, so it notes only the oldest,
+ * for {@link SkipLinks}.
  */
 final class SegmentReader {
   static final int STEPS_MAX = 30_000;
@@ -23,11 +23,11 @@ final class SegmentReader {
   /** Of a hub's incoming links, the others are passed over. */
   private static final int SOURCES_MAX = 512;
 
-  private final Walk walk;
+  private final VersionCursor walk;
   private final Lineage lineage;
   private final int layer;
   private final int stepsBefore;
-  private final Segment.Builder segment = new Segment.Builder();
+  private final LayerSegment.Builder segment = new LayerSegment.Builder();
   private final boolean layerIsLive;
   private boolean reusable;
   private boolean endsInEntity;
@@ -40,7 +40,7 @@ final class SegmentReader {
   private long sweptAt;
   private long oldestSource;
 
-  SegmentReader(Walk walk, Lineage lineage, int layer) {
+  SegmentReader(VersionCursor walk, Lineage lineage, int layer) {
     this.walk = walk;
     this.lineage = lineage;
     this.layer = layer;
@@ -61,12 +61,12 @@ final class SegmentReader {
   }
 
   /** The range, or as much of it as is a page's work. */
-  Segment read(long from, long to) {
+  LayerSegment read(long from, long to) {
     return segment.build(from, readRange(from, to), lineage.createdIn(layer));
   }
 
   /** As the other, for an earlier segment's range, of which only these positions have changed. */
-  Segment update(Segment earlier, long[] changed) {
+  LayerSegment update(LayerSegment earlier, long[] changed) {
     int copied = 0;
     for (long position : changed) {
       int offset = earlier.find(copied, position);
@@ -103,7 +103,7 @@ final class SegmentReader {
 
   private void readEntity() {
     byte[] first = walk.key();
-    entity = Fingerprints.of(first, ID_OFFSET, Walk.textLength(first, ID_OFFSET));
+    entity = Fingerprints.of(first, ID_OFFSET, VersionCursor.textLength(first, ID_OFFSET));
     traits = 0;
     newest = 0;
     born = 0;
@@ -116,7 +116,7 @@ final class SegmentReader {
     if (traits != 0) {
       // The commit that swept the entity is the one commit that is no user's.
       segment.endEntity(
-          entity, newest == sweptAt ? Segment.NEVER : newest, born, traits, oldestSource);
+          entity, newest == sweptAt ? LayerSegment.NEVER : newest, born, traits, oldestSource);
     }
   }
 
@@ -161,9 +161,9 @@ final class SegmentReader {
   /** Of the link under the cursor. */
   private long farEnd() {
     byte[] key = walk.key();
-    int type = Walk.partOffset(key) + 3;
-    int id = type + Walk.textLength(key, type) + 2;
-    return Fingerprints.of(key, id, Walk.textLength(key, id));
+    int type = VersionCursor.partOffset(key) + 3;
+    int id = type + VersionCursor.textLength(key, type) + 2;
+    return Fingerprints.of(key, id, VersionCursor.textLength(key, id));
   }
 
   private void readFlag(Part part) {
@@ -201,7 +201,7 @@ final class SegmentReader {
   /** Forks inherit an entity's being kept, and give it up, as they would a link from nowhere. */
   private void readProp() {
     byte[] key = walk.key();
-    if (Walk.textLength(key, Walk.partOffset(key) + 3) > 0) {
+    if (VersionCursor.textLength(key, VersionCursor.partOffset(key) + 3) > 0) {
       walk.skipRecord();
     } else if (layerIsLive && StoredValues.isLive(walk.value())) {
       traits |= Traits.KEPT;

@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.shard.Skips;
 import org.branchgraph.core.store.Store;
@@ -22,9 +22,9 @@ final class ShardScan implements AutoCloseable {
   private final EarlierScan earlier;
   private final ScanRequest request;
   private final long end;
-  private final List<Segment> reusable = new ArrayList<>();
+  private final List<LayerSegment> reusable = new ArrayList<>();
   private final ScanPage.Builder page = ScanPage.newBuilder();
-  private @Nullable Walk walk;
+  private @Nullable VersionCursor walk;
   private byte[] resume;
   private int words;
 
@@ -39,14 +39,14 @@ final class ShardScan implements AutoCloseable {
   }
 
   /** What the page leaves for the next mark. */
-  List<Segment> reusable() {
+  List<LayerSegment> reusable() {
     return reusable;
   }
 
   ScanPage page() {
     long firstHash = Fingerprints.firstHash(request.getSlice(), request.getSlices());
     long endHash = Fingerprints.firstHash(request.getSlice() + 1, request.getSlices());
-    for (long position = Walk.position(resume); position < end && !isFull(); ) {
+    for (long position = VersionCursor.position(resume); position < end && !isFull(); ) {
       int layer = lineage.firstLayerFrom(Keys.layerAt(position));
       long from = Math.max(position, Keys.firstPosition(layer) + firstHash);
       long to = Math.min(end, Keys.firstPosition(layer) + endHash);
@@ -57,7 +57,7 @@ final class ShardScan implements AutoCloseable {
       } else {
         add(layer, from, to);
       }
-      position = Walk.position(resume);
+      position = VersionCursor.position(resume);
     }
     return page.setResume(ByteString.copyFrom(resume)).build();
   }
@@ -72,7 +72,7 @@ final class ShardScan implements AutoCloseable {
 
   /** Adds the first segment of the range. */
   private void add(int layer, long from, long to) {
-    Segment segment;
+    LayerSegment segment;
     if (resume.length > Long.BYTES) {
       SegmentReader reader = reader(layer, resume);
       segment = reader.read(from, from + 1);
@@ -86,8 +86,8 @@ final class ShardScan implements AutoCloseable {
     }
   }
 
-  private Segment segment(int layer, long from, long to) {
-    Segment known = lineage.isSwept(layer) ? earlier.at(from, lineage.createdIn(layer)) : null;
+  private LayerSegment segment(int layer, long from, long to) {
+    LayerSegment known = lineage.isSwept(layer) ? earlier.at(from, lineage.createdIn(layer)) : null;
     known = known == null ? null : known.within(from, to);
     long[] changed = known == null ? new long[0] : earlier.changedIn(known);
     if (known != null && changed.length == 0) {
@@ -96,7 +96,7 @@ final class ShardScan implements AutoCloseable {
       return known;
     }
     SegmentReader reader = reader(layer, Longs.toByteArray(from));
-    Segment segment =
+    LayerSegment segment =
         known != null && isWorthUpdating(known, changed.length)
             ? reader.update(known, changed)
             : reader.read(from, Math.min(to, earlier.nextStart(from)));
@@ -108,7 +108,7 @@ final class ShardScan implements AutoCloseable {
   }
 
   /** A scan takes about a step for each word. It also cuts up a segment that has grown. */
-  private static boolean isWorthUpdating(Segment segment, int changes) {
+  private static boolean isWorthUpdating(LayerSegment segment, int changes) {
     return (long) changes * Skips.STEPS_PER_SEEK < segment.size()
         && segment.size() < 2 * WORDS_PER_PAGE;
   }
@@ -117,14 +117,14 @@ final class ShardScan implements AutoCloseable {
     return new SegmentReader(walk(from), lineage, layer);
   }
 
-  private Walk walk(byte[] from) {
+  private VersionCursor walk(byte[] from) {
     if (walk == null) {
-      walk = new Walk(store.scanOnce(Walk.range(from, end)));
+      walk = new VersionCursor(store.scanOnce(VersionCursor.range(from, end)));
     }
     return walk;
   }
 
-  private void moveOn(Segment read, SegmentReader reader) {
+  private void moveOn(LayerSegment read, SegmentReader reader) {
     if (reader.endsInEntity()) {
       resume = walk(resume).recordStart();
     } else {

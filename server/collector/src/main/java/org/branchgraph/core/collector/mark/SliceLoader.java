@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -41,7 +41,8 @@ final class SliceLoader {
   }
 
   void load(CatalogView catalog) {
-    int atOnce = Math.clamp(catalog.rows(Table.NODES, "").size() / 4, AT_ONCE_MIN, AT_ONCE_MAX);
+    int atOnce =
+        Math.clamp(catalog.rows(CatalogTable.NODES, "").size() / 4, AT_ONCE_MIN, AT_ONCE_MAX);
     List<ScanRequest> left = catalog.shards().stream().map(this::request).toList();
     while (!left.isEmpty()) {
       left = load(left, atOnce);

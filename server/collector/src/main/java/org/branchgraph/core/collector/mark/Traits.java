@@ -11,7 +11,7 @@ final class Traits {
   /** An earlier sweep left a flag on it. */
   static final int FLAGGED = 4;
 
-  /** This and the next stay in a {@link Segment}, and are not sent. */
+  /** This and the next stay in a {@link LayerSegment}, and are not sent. */
   static final int DELETED = 8;
 
   static final int KEPT = 16;

@@ -3,7 +3,7 @@
  *
  * <p>The coordinator's {@link Mark} samples the graph's size, and gives each worker a range of
  * hashes. A worker's {@link MarkShare} loads that range of every layer from the shards' leaders
- * ({@link ScanService}), adds {@link Shortcuts}, and follows the links ({@link Trace}). A link to
+ * ({@link ScanService}), adds {@link SkipLinks}, and follows the links ({@link Trace}). A link to
  * another range goes to that worker, in a batch. Calls are served on the control lane, and anything
  * long runs on a worker thread, one piece at a time.
  *

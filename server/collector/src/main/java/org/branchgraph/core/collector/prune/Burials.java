@@ -10,10 +10,10 @@ import java.util.function.BiConsumer;
 import org.branchgraph.core.branch.Layers;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Retention;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
@@ -29,7 +29,8 @@ import org.branchgraph.core.transaction.Gateway;
  */
 public final class Burials {
   /** Keyed by decimal branch id: when the layer was erased. */
-  private static final Table<Milestone> ERASED = new Table<>("erased", Milestone.parser());
+  private static final CatalogTable<Milestone> ERASED =
+      new CatalogTable<>("erased", Milestone.parser());
 
   private static final long MOURNING = 5 * 60 * Stamps.SECOND;
   private static final int PER_UPDATE = 128;
@@ -65,7 +66,7 @@ public final class Burials {
             if (Pins.forgottenUntil(update, layer) != 0) {
               update.remove(Pins.FORGOTTEN, Integer.toString(layer));
             }
-            Pins.on(update, layer).keySet().forEach(pin -> update.remove(Table.PINS, pin));
+            Pins.on(update, layer).keySet().forEach(pin -> update.remove(CatalogTable.PINS, pin));
             update
                 .rows(Pins.ABROAD, layer + "/")
                 .keySet()
@@ -78,7 +79,7 @@ public final class Burials {
         (update, layers) -> {
           for (int layer : layers) {
             update.remove(ERASED, key(layer));
-            update.remove(Table.BRANCHES, key(layer));
+            update.remove(CatalogTable.BRANCHES, key(layer));
           }
           Layers.passOver(update, layers);
         });
@@ -104,7 +105,7 @@ public final class Burials {
 
   private static boolean isUnneeded(Branch branch, CatalogView catalog) {
     return isPast(branch, catalog)
-        && catalog.rows(Table.PINS, branch.getId() + Pins.MERGE).isEmpty();
+        && catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty();
   }
 
   private static boolean isPast(Branch branch, CatalogView catalog) {

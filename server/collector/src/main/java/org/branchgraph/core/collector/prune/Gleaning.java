@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.ContentRef;
 import org.branchgraph.core.graph.Keys;
@@ -66,14 +66,14 @@ final class Gleaning {
   }
 
   /** The page starts in the middle of an entity, perhaps past its flag. */
-  void resume(Walk walk) {
+  void resume(VersionCursor walk) {
     if (walk.valid() && walk.part().compareTo(Part.CONDEMNED) > 0) {
       flagged = walk.key();
     }
   }
 
   /** Takes whole records up to that position; false if the page was full before. */
-  boolean glean(Walk walk, long until) {
+  boolean glean(VersionCursor walk, long until) {
     while (walk.valid() && walk.position() < until) {
       if (found >= FOUND_MAX || walk.steps() >= STEPS_MAX) {
         return false;
@@ -91,7 +91,7 @@ final class Gleaning {
    * Versions come newest first. A tombstone can go only if no older version stays, or that one
    * would show through.
    */
-  private void gleanRecord(Walk walk) {
+  private void gleanRecord(VersionCursor walk) {
     byte[] first = walk.key();
     Part part = walk.part();
     if (part == Part.CONDEMNED && isFlag(walk.value())) {
@@ -164,12 +164,12 @@ final class Gleaning {
     lastCommits.keep(layer, needs.nextReadable(commit), commit);
   }
 
-  private static Version.Builder named(Walk walk) {
+  private static Version.Builder named(VersionCursor walk) {
     return Version.newBuilder().setKey(Keys.recordKey(walk.key())).setStamp(walk.stamp());
   }
 
   /** With the head of its remains, which tells the commit that it stands for. */
-  private static Version version(Walk walk) {
+  private static Version version(VersionCursor walk) {
     Version.Builder version = named(walk);
     if (StoredValues.hasRemains(walk.value())) {
       version.setRemains(
@@ -182,7 +182,7 @@ final class Gleaning {
   /**
    * Besides tombstones: remains, news of a sweep and pardons that no transaction or merge can want.
    */
-  private boolean isSpent(Walk walk, Part part) {
+  private boolean isSpent(VersionCursor walk, Part part) {
     return switch (part) {
       case CONDEMNED ->
           isSwept(part, walk.value())
@@ -197,7 +197,7 @@ final class Gleaning {
   }
 
   /** Whether a merge may yet meet what the layer had from that stamp until the walk's. */
-  private boolean mayBeMerged(Walk walk, long since) {
+  private boolean mayBeMerged(VersionCursor walk, long since) {
     long holder = since < walk.stamp() ? needs.holder(since, walk.stamp()) : 0;
     long abroad = since < walk.stamp() ? needs.holderAbroad(since, walk.stamp()) : 0;
     if (holder != 0) {
@@ -208,7 +208,7 @@ final class Gleaning {
     return holder != 0 || abroad != 0 || needs.isShared(since, walk.stamp());
   }
 
-  private static boolean isIn(Walk walk, byte[] entity) {
+  private static boolean isIn(VersionCursor walk, byte[] entity) {
     return entity.length > 0 && walk.isInEntityOf(entity);
   }
 

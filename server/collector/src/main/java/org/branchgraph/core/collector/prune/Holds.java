@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pin;
@@ -21,7 +22,6 @@ import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.prune.Relatives.Relative;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.graph.Keys;
@@ -73,7 +73,7 @@ final class Holds {
       }
     }
     catalog
-        .rows(Table.PINS, "")
+        .rows(CatalogTable.PINS, "")
         .forEach(
             (key, pin) -> {
               add(pin.getBranch(), pin.getStamp());

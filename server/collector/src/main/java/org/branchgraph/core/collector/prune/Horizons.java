@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.shard.route.Outcomes;
@@ -28,7 +28,8 @@ public final class Horizons {
   private static final int RELEASES_PER_UPDATE = 500;
 
   /** One row: journals may be dropped below it. */
-  private static final Table<Milestone> JOURNAL = new Table<>("journal", Milestone.parser());
+  private static final CatalogTable<Milestone> JOURNAL =
+      new CatalogTable<>("journal", Milestone.parser());
 
   private final Gateway gateway;
   private final Fences fences;

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
@@ -31,12 +31,12 @@ public final class Pruner {
   private final Lane lane;
   private final Replicas replicas;
   private final Store store;
-  private final Pace pace;
+  private final BackgroundThrottle pace;
   private final Map<Integer, HeldVersions> held = new HashMap<>();
-  private final Map<Integer, Backlog> backlogs = new HashMap<>();
+  private final Map<Integer, PruneDeferral> backlogs = new HashMap<>();
   private Deadline fullScanRest;
 
-  public Pruner(Gateway gateway, Replicas replicas, Store store, Pace pace) {
+  public Pruner(Gateway gateway, Replicas replicas, Store store, BackgroundThrottle pace) {
     this.gateway = gateway;
     this.replicas = replicas;
     this.store = store;
@@ -97,7 +97,8 @@ public final class Pruner {
 
   private boolean isWorthARound(Replica replica) {
     long bytes = Reclaimer.bytesOf(replica, lane, store);
-    Backlog backlog = backlogs.computeIfAbsent(replica.id(), unused -> new Backlog(lane));
+    PruneDeferral backlog =
+        backlogs.computeIfAbsent(replica.id(), unused -> new PruneDeferral(lane));
     return backlog.isWorthARound(replica.commitsApplied(), bytes) || store.room().isLow();
   }
 

@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.collector.scan.Pace;
-import org.branchgraph.core.collector.scan.Reading;
-import org.branchgraph.core.collector.scan.Walk;
+import org.branchgraph.core.collector.scan.BackgroundThrottle;
+import org.branchgraph.core.collector.scan.SpanReading;
+import org.branchgraph.core.collector.scan.VersionCursor;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Spans;
@@ -23,13 +23,13 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
-import org.branchgraph.core.shard.state.Changes;
+import org.branchgraph.core.shard.state.ChangedPositions;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
@@ -59,7 +59,7 @@ final class ShardPruning {
   private final Gateway gateway;
   private final Replica replica;
   private final Store store;
-  private final Pace pace;
+  private final BackgroundThrottle pace;
   private final Holds holds;
   private final HeldVersions held;
   private final Shard shard;
@@ -70,7 +70,12 @@ final class ShardPruning {
   private long judged;
 
   ShardPruning(
-      Gateway gateway, Replica replica, Store store, Pace pace, Holds holds, HeldVersions held) {
+      Gateway gateway,
+      Replica replica,
+      Store store,
+      BackgroundThrottle pace,
+      Holds holds,
+      HeldVersions held) {
     this.held = held;
     this.gateway = gateway;
     this.replica = replica;
@@ -92,7 +97,7 @@ final class ShardPruning {
     Horizon before = replica.horizon();
     if (horizon < Math.max(shard.getBornAt(), before.getPruned())) {
       // What changed before a split is in the parent's journal: one scan will make up for it.
-      log(Upkeep.newBuilder().setHorizon(Horizon.newBuilder().setReads(horizon)));
+      log(AdminCommand.newBuilder().setHorizon(Horizon.newBuilder().setReads(horizon)));
       return;
     }
     boolean scanDue =
@@ -114,7 +119,7 @@ final class ShardPruning {
     }
     held.forgetReleased(holds);
     log(
-        Upkeep.newBuilder()
+        AdminCommand.newBuilder()
             .setHorizon(
                 Horizon.newBuilder()
                     .setReads(horizon)
@@ -136,7 +141,7 @@ final class ShardPruning {
     long seeksPerScan =
         gateway.lane().offload(() -> store.approximateBytes(all)).await() / BYTES_SCANNED_PER_SEEK;
     for (long after = since; after < horizon; ) {
-      Changes changes = replica.changes(after, horizon, POSITIONS_PER_WINDOW);
+      ChangedPositions changes = replica.changes(after, horizon, POSITIONS_PER_WINDOW);
       double windows = (double) (horizon - after) / (changes.until() - after);
       if (windows * changes.positions().length > Math.max(SEEKS_MIN, seeksPerScan)) {
         pruneAll();
@@ -182,7 +187,8 @@ final class ShardPruning {
   private Stop glean(Gleaning gleaning, long[] starts, long width, Stop from) {
     boolean resumed = from.key().length > 0;
     byte[] first = resumed ? from.key() : Longs.toByteArray(starts[from.start()]);
-    try (Walk walk = new Walk(store.scanOnce(Walk.range(first, shard.getTo())))) {
+    try (VersionCursor walk =
+        new VersionCursor(store.scanOnce(VersionCursor.range(first, shard.getTo())))) {
       if (resumed) {
         gleaning.resume(walk);
       }
@@ -210,7 +216,7 @@ final class ShardPruning {
     if (!rewrites.isEmpty()
         && (logged.getReads() < horizon || logged.getCatalogVersion() < version)) {
       log(
-          Upkeep.newBuilder()
+          AdminCommand.newBuilder()
               .setHorizon(Horizon.newBuilder().setReads(horizon).setCatalogVersion(version)));
     }
     List<Promise<ReplicaStatus>> entry = new ArrayList<>();
@@ -221,7 +227,7 @@ final class ShardPruning {
         entry.clear();
         removals = 0;
       }
-      entry.add(send(Upkeep.newBuilder().setRewrite(rewrite)));
+      entry.add(send(AdminCommand.newBuilder().setRewrite(rewrite)));
       removals += rewrite.getRemovalsCount();
     }
     Promise.awaitAll(entry);
@@ -270,7 +276,7 @@ final class ShardPruning {
     Set<ByteString> keys = new HashSet<>();
     Branch branch = holds.catalog().branch(layer);
     if (branch != null && branch.getParent() != 0) {
-      new Reading(gateway)
+      new SpanReading(gateway)
           .inherited(
               View.of(holds.catalog(), branch, branch.getForkedAt()),
               tombstones.stream()
@@ -287,12 +293,12 @@ final class ShardPruning {
     return keys;
   }
 
-  private void log(Upkeep.Builder upkeep) {
-    send(upkeep).await();
+  private void log(AdminCommand.Builder adminCommand) {
+    send(adminCommand).await();
   }
 
   /** Only in the term that the round began in: a follower's store may be half restored. */
-  private Promise<ReplicaStatus> send(Upkeep.Builder upkeep) {
+  private Promise<ReplicaStatus> send(AdminCommand.Builder adminCommand) {
     if (term == 0 || replica.status(0).getTerm() != term) {
       throw WRONG_REPLICA.because("the leader of shard " + shard.getId() + " has changed");
     }
@@ -300,8 +306,8 @@ final class ShardPruning {
     return rpc.call(
         rpc.self(),
         shard.getId(),
-        ShardCalls.UPKEEP,
-        upkeep.build(),
+        ShardCalls.ADMIN_COMMAND,
+        adminCommand.build(),
         rpc.lane().deadline(CALL_MILLIS));
   }
 }

@@ -8,7 +8,7 @@ import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -34,8 +34,8 @@ record BranchAccess(Gateway gateway, Branch branch) {
     return branch.getName();
   }
 
-  Reading reading() {
-    return new Reading(gateway);
+  SpanReading reading() {
+    return new SpanReading(gateway);
   }
 
   View latest() {

@@ -14,7 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.branchgraph.core.collector.fence.Fences;
-import org.branchgraph.core.collector.scan.Pace;
+import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.runtime.Deadline;
@@ -54,7 +54,7 @@ final class Crew {
       return new Crew(
           branch,
           poll.answered().stream().filter(holders::contains).limit(NODES_MAX).toList(),
-          poll.commitsPerSecond() > Pace.QUIET_COMMITS_PER_SECOND
+          poll.commitsPerSecond() > BackgroundThrottle.QUIET_COMMITS_PER_SECOND
               ? whileBusy
               : gate(Integer.MAX_VALUE));
     }

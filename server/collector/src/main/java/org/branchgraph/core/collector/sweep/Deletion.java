@@ -63,12 +63,12 @@ final class Deletion {
 
   private List<String> delete(List<Component> components, int conflicts) {
     View snapshot = view;
-    Findings findings = new Findings(branch, snapshot);
+    CandidateGraph findings = new CandidateGraph(branch, snapshot);
     List<Version> records = new ArrayList<>();
     List<Candidate> judged =
         Component.membersOf(components).stream().map(each -> findings.candidate(each.id)).toList();
     findings.read(judged, recordsMax, records::add);
-    findings.readFlagsOf(Findings.outsideTargets(judged));
+    findings.readFlagsOf(CandidateGraph.outsideTargets(judged));
     Past past =
         new Past(
             branch,
@@ -112,14 +112,14 @@ final class Deletion {
         candidate.state = Candidate.State.KEPT;
       }
     }
-    Findings.spareLinked(judged);
+    CandidateGraph.spareLinked(judged);
     return judged.stream().filter(Candidate::isDoomed).toList();
   }
 
   /** Only what speaks against the doomed: neither a hub's new links nor a rescued entity's. */
   private static List<Span> evidence(List<Candidate> doomed) {
     List<Span> spans = new ArrayList<>();
-    doomed.forEach(candidate -> spans.add(Findings.everythingOn(candidate.id)));
+    doomed.forEach(candidate -> spans.add(CandidateGraph.everythingOn(candidate.id)));
     doomed.stream()
         .flatMap(candidate -> candidate.targets.stream())
         .filter(target -> !target.isDoomed())

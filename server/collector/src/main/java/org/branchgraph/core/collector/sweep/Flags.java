@@ -63,7 +63,7 @@ final class Flags {
    */
   FlagReport condemn(FlagRequest request) {
     View snapshot = branch.view(request.getBranch());
-    Findings findings = new Findings(branch, snapshot);
+    CandidateGraph findings = new CandidateGraph(branch, snapshot);
     List<Candidate> targets =
         request.getTargetsList().stream().map(findings::candidate).distinct().toList();
     findings.readFlagsOf(targets);

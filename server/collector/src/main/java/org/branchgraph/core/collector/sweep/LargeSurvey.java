@@ -11,15 +11,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the unmarked entities that some are linked with, as a {@link Survey} does, however many
- * links they have. It keeps only their ids and which of them link to which, as numbers.
+ * Finds the unmarked entities that some are linked with, as a {@link ComponentSearch} does, however
+ * many links they have. It keeps only their ids and which of them link to which, as numbers.
  */
 final class LargeSurvey {
   private static final int ENDS_AT_ONCE = 4096;
@@ -127,7 +127,7 @@ final class LargeSurvey {
 
   private IntList unread() {
     IntList batch = new IntArrayList();
-    while (batch.size() < Reading.SPANS_AT_ONCE) {
+    while (batch.size() < SpanReading.SPANS_AT_ONCE) {
       int member =
           upstream.isEmpty() ? (firstUnread = read.nextClearBit(firstUnread)) : upstream.popInt();
       if (member > ids.size()) {
@@ -141,7 +141,7 @@ final class LargeSurvey {
   }
 
   private void read(View view, IntList members) {
-    Findings findings = new Findings(branch, view);
+    CandidateGraph findings = new CandidateGraph(branch, view);
     List<Candidate> batch = members.intStream().mapToObj(ids::id).map(findings::candidate).toList();
     findings.stream(batch, (version, index) -> note(members.getInt(index), version.getKey()));
     meetEnds();

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.branchgraph.api.GlobalSnapshot;
-import org.branchgraph.core.collector.scan.Reading;
+import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
@@ -118,7 +118,11 @@ final class LargeSweep {
   }
 
   private void judge(
-      View view, Findings findings, List<Candidate> batch, long fenced, Consumer<Version> writes) {
+      View view,
+      CandidateGraph findings,
+      List<Candidate> batch,
+      long fenced,
+      Consumer<Version> writes) {
     Targets targets =
         new Targets(
             view,
@@ -158,17 +162,17 @@ final class LargeSweep {
     survey.spare(candidate.id);
   }
 
-  private void forEachBatch(View view, BiConsumer<Findings, List<Candidate>> work) {
+  private void forEachBatch(View view, BiConsumer<CandidateGraph, List<Candidate>> work) {
     Iterator<String> ids = survey.ids((BitSet) survey.doomed().clone()).iterator();
     Iterator<List<String>> batches =
-        Iterators.partition(Iterators.filter(ids, survey::isDoomed), Reading.SPANS_AT_ONCE);
+        Iterators.partition(Iterators.filter(ids, survey::isDoomed), SpanReading.SPANS_AT_ONCE);
     Parallel.forEach(
         branch.lane(),
         Collections.nCopies(BATCHES_AT_ONCE, batches),
         BATCHES_AT_ONCE,
         shared -> {
           while (shared.hasNext()) {
-            Findings findings = new Findings(branch, view);
+            CandidateGraph findings = new CandidateGraph(branch, view);
             work.accept(findings, shared.next().stream().map(findings::candidate).toList());
           }
         });
@@ -219,7 +223,7 @@ final class LargeSweep {
     }
 
     private void visit(List<String> lot, List<Candidate> theirSources) {
-      Findings findings = new Findings(branch, view);
+      CandidateGraph findings = new CandidateGraph(branch, view);
       List<Candidate> targets = lot.stream().map(findings::candidate).toList();
       findings.readFlagsOf(List.copyOf(findings.candidates()));
       visitor.accept(targets, theirSources);

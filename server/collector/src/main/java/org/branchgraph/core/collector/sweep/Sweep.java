@@ -62,7 +62,7 @@ public final class Sweep {
     /** Lets one sweep at a time come near the memory's limit. */
     private final Gate largeSweeps = Gate.oneAtATime();
 
-    private final Gate largeSurveys = Survey.newGate();
+    private final Gate largeSurveys = ComponentSearch.newGate();
 
     /**
      * @param bytes the memory that they may use on each node
@@ -206,8 +206,8 @@ public final class Sweep {
   }
 
   private List<SurveyReport> survey(Crew crew, SweptBranch snapshot, List<List<String>> lots) {
-    SurveyRequest.Builder common =
-        SurveyRequest.newBuilder().setBranch(snapshot).setRecordsMax(surveyRecords);
+    ComponentRequest.Builder common =
+        ComponentRequest.newBuilder().setBranch(snapshot).setRecordsMax(surveyRecords);
     Optional<MarkPlan> mark = crew.isAlone() ? Optional.empty() : advice.mark();
     mark.ifPresent(common::setMark);
     List<SurveyReport> reports = new ArrayList<>();
@@ -220,7 +220,7 @@ public final class Sweep {
             // The others cannot replace a lost worker. Once this node has, they get another round.
             request ->
                 mark.isEmpty() || mark.equals(advice.mark())
-                    ? Survey.run(branch, request, advice::unmarkedOf, terms.largeSurveys)
+                    ? ComponentSearch.run(branch, request, advice::unmarkedOf, terms.largeSurveys)
                     : SurveyReport.getDefaultInstance(),
             (request, report) -> {
               if (bytes.get() > terms.bytes / 2) {

@@ -2,7 +2,7 @@ package org.branchgraph.core.collector.sweep;
 
 import com.google.protobuf.Empty;
 import org.branchgraph.core.catalog.BranchRef;
-import org.branchgraph.core.collector.mark.Workers;
+import org.branchgraph.core.collector.mark.MarkWorkers;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Gate;
@@ -15,8 +15,8 @@ import org.branchgraph.core.transaction.Gateway;
 public final class SweepService {
   static final long CALL_MILLIS = 30_000;
 
-  static final Method<SurveyRequest, SurveyReport> SURVEY =
-      new Method<>("sweep.survey", SurveyRequest.parser(), SurveyReport.parser());
+  static final Method<ComponentRequest, SurveyReport> SURVEY =
+      new Method<>("sweep.survey", ComponentRequest.parser(), SurveyReport.parser());
   static final Method<FlagRequest, FlagReport> CONDEMN =
       new Method<>("sweep.condemn", FlagRequest.parser(), FlagReport.parser());
   static final Method<DeletionRequest, EntityIds> DELETE =
@@ -25,7 +25,7 @@ public final class SweepService {
       new Method<>("sweep.lift", FlagRequest.parser(), Empty.parser());
 
   private final Gateway gateway;
-  private final Gate largeSurveys = Survey.newGate();
+  private final Gate largeSurveys = ComponentSearch.newGate();
 
   public SweepService(Gateway gateway) {
     this.gateway = gateway;
@@ -40,10 +40,10 @@ public final class SweepService {
         LIFT, (slot, request) -> new Flags(open(request.getBranch())).liftFromTargets(request));
   }
 
-  private SurveyReport survey(SurveyRequest request) {
-    Workers workers = new Workers(gateway, request.getMark());
+  private SurveyReport survey(ComponentRequest request) {
+    MarkWorkers workers = new MarkWorkers(gateway, request.getMark());
     int layer = request.getBranch().getId();
-    return Survey.run(
+    return ComponentSearch.run(
         open(request.getBranch()), request, ids -> workers.unmarked(layer, ids), largeSurveys);
   }
 

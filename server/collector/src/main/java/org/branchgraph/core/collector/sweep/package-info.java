@@ -5,8 +5,8 @@
  *
  * <p>The coordinator's {@link Sweep} goes in {@linkplain Round rounds}, and holds only ids. A
  * {@link Crew} of nodes does the reading and writing on their control lanes, in requests that any
- * node can repeat: {@link Survey}, {@link Flags} and {@link Deletion}. A component that is too
- * large for one ordinary commit is left to the coordinator's {@link LargeSurvey} and {@link
+ * node can repeat: {@link ComponentSearch}, {@link Flags} and {@link Deletion}. A component that is
+ * too large for one ordinary commit is left to the coordinator's {@link LargeSurvey} and {@link
  * LargeSweep}.
  */
 @NullMarked

@@ -8,8 +8,8 @@ import java.util.function.Function;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.syntax.Names;
 import org.branchgraph.core.query.syntax.Query;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.query.value.Type;
 
 /** Checks the clauses of a query, and the order in which they stand. */
@@ -52,7 +52,7 @@ public final class QueryChecker {
 
   void barePattern(Clause.Match match, Scope scope) {
     for (String name : new PatternChecker(expressions, scope).match(match.paths()).names()) {
-      if (!Names.isHidden(name)) {
+      if (!VariableNames.isHidden(name)) {
         scope.typeOf(name, match.at());
       }
     }

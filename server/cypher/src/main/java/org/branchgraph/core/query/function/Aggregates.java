@@ -17,8 +17,8 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Comparisons;
 import org.branchgraph.core.query.value.Kind;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Type;
 import org.branchgraph.core.runtime.Invariants;
 
@@ -27,7 +27,7 @@ public final class Aggregates {
   /** The state of one aggregate in one group. */
   public interface Accumulator {
     /** Never with a null as the first argument. What it keeps, it pays for. */
-    void add(List<Object> arguments, Memory memory, Meter meter);
+    void add(List<Object> arguments, QueryMemory memory, Meter meter);
 
     Object result(Meter meter);
   }
@@ -37,7 +37,7 @@ public final class Aggregates {
     List<Object> state();
 
     /** Takes in the state of another of its kind. */
-    void merge(List<?> state, Memory memory, Meter meter);
+    void merge(List<?> state, QueryMemory memory, Meter meter);
   }
 
   /**
@@ -105,7 +105,7 @@ public final class Aggregates {
     private long count;
 
     @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
+    public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
       count++;
     }
 
@@ -119,7 +119,7 @@ public final class Aggregates {
     }
 
     @Override
-    public void merge(List<?> state, Memory memory, Meter meter) {
+    public void merge(List<?> state, QueryMemory memory, Meter meter) {
       count += (Long) state.getFirst();
     }
 
@@ -147,7 +147,7 @@ public final class Aggregates {
     }
 
     @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
+    public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
       if (arguments.getFirst() instanceof Long more) {
         addInteger(more);
       } else {
@@ -181,7 +181,7 @@ public final class Aggregates {
     }
 
     @Override
-    public void merge(List<?> state, Memory memory, Meter meter) {
+    public void merge(List<?> state, QueryMemory memory, Meter meter) {
       integers += (Long) state.get(0) - 1;
       addInteger((Long) state.get(1));
       overflows += (Long) state.get(2);
@@ -213,7 +213,7 @@ public final class Aggregates {
     }
 
     @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
+    public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
       statistics.add(((Number) arguments.getFirst()).doubleValue());
     }
 
@@ -248,14 +248,14 @@ public final class Aggregates {
     }
 
     @Override
-    public void merge(List<?> state, Memory memory, Meter meter) {
+    public void merge(List<?> state, QueryMemory memory, Meter meter) {
       if (state.getFirst() != NULL) {
         add(List.of(state.getFirst()), memory, meter);
       }
     }
 
     @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
+    public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
       if (best == NULL
           || Integer.signum(Comparisons.order(arguments.getFirst(), best, meter)) == sign) {
         best = arguments.getFirst();
@@ -275,7 +275,7 @@ public final class Aggregates {
     private final List<Object> items = new ArrayList<>();
 
     @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
+    public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
       memory.add(meter.weigh(arguments));
       items.add(arguments.getFirst());
     }
@@ -296,7 +296,7 @@ public final class Aggregates {
     }
 
     @Override
-    public void add(List<Object> arguments, Memory memory, Meter meter) {
+    public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
       share = arguments.get(1) instanceof Number number ? number.doubleValue() : Double.NaN;
       if (!(share >= 0 && share <= 1)) {
         throw new QueryError("a percentile is a number from 0 to 1");

@@ -8,14 +8,14 @@ import java.util.Set;
 import java.util.function.Function;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.syntax.Names;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Type;
 
 /** The table of functions and operators. Aggregates have their own. */
 public final class Functions {
   /** Makes a path of a node and the links, or lists of links, that follow it. */
-  public static final String PATH = Names.hidden("path");
+  public static final String PATH = VariableNames.hidden("path");
 
   private static final Functions ALL = new Functions();
 

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Path;
 import org.branchgraph.core.query.value.Relationship;
 import org.branchgraph.core.query.value.Type;
@@ -54,7 +54,8 @@ public final class GraphFunctions {
   public static Object prop(Object subject, String name, Elements graph) {
     Object value =
         switch (subject) {
-          case Node node -> name.equals(Elements.ID) ? node.id() : graph.existing(node).prop(name);
+          case NodeValue node ->
+              name.equals(Elements.ID) ? node.id() : graph.existing(node).prop(name);
           case Relationship link ->
               name.equals(Elements.KEY) ? link.key() : graph.props(link).get(name);
           case Map<?, ?> map -> map.get(name);
@@ -65,7 +66,7 @@ public final class GraphFunctions {
 
   /** The props of a node or link, or a copy of a map. The caller may change the result. */
   public static Map<String, Object> props(Object subject, Environment environment) {
-    if (subject instanceof Node node) {
+    if (subject instanceof NodeValue node) {
       return environment.graph().existing(node).props();
     } else if (subject instanceof Relationship link) {
       return environment.graph().props(link);
@@ -78,11 +79,11 @@ public final class GraphFunctions {
   }
 
   private static Object id(Arguments it) {
-    return it.get(0) instanceof Node node ? node.id() : ((Relationship) it.get(0)).elementId();
+    return it.get(0) instanceof NodeValue node ? node.id() : ((Relationship) it.get(0)).elementId();
   }
 
   private static Object labels(Arguments it) {
-    String type = it.graph().existing((Node) it.get(0)).type();
+    String type = it.graph().existing((NodeValue) it.get(0)).type();
     return type.isEmpty() ? List.of() : List.of(type);
   }
 
@@ -105,6 +106,6 @@ public final class GraphFunctions {
       it.meter().allocateItems(part.size());
       part.forEach(link -> links.add((Relationship) link));
     }
-    return new Path((Node) it.get(0), links);
+    return new Path((NodeValue) it.get(0), links);
   }
 }

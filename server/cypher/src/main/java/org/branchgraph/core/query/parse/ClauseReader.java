@@ -1,9 +1,9 @@
 package org.branchgraph.core.query.parse;
 
-import static org.branchgraph.core.query.parse.Tokens.at;
-import static org.branchgraph.core.query.parse.Tokens.name;
-import static org.branchgraph.core.query.parse.Tokens.refuse;
-import static org.branchgraph.core.query.parse.Tokens.unsupported;
+import static org.branchgraph.core.query.parse.TokenReader.at;
+import static org.branchgraph.core.query.parse.TokenReader.name;
+import static org.branchgraph.core.query.parse.TokenReader.refuse;
+import static org.branchgraph.core.query.parse.TokenReader.unsupported;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import java.util.ArrayList;
@@ -185,7 +185,7 @@ final class ClauseReader {
       } else if (value instanceof Expr.Variable variable) {
         items.add(new Item(value, variable.name()));
       } else if (returns) {
-        items.add(new Item(value, Tokens.source(item)));
+        items.add(new Item(value, TokenReader.source(item)));
       } else {
         throw at(item).error("an expression in WITH needs a name; add AS");
       }

@@ -1,9 +1,9 @@
 package org.branchgraph.core.query.parse;
 
-import static org.branchgraph.core.query.parse.Tokens.at;
-import static org.branchgraph.core.query.parse.Tokens.name;
-import static org.branchgraph.core.query.parse.Tokens.refuse;
-import static org.branchgraph.core.query.parse.Tokens.unsupported;
+import static org.branchgraph.core.query.parse.TokenReader.at;
+import static org.branchgraph.core.query.parse.TokenReader.name;
+import static org.branchgraph.core.query.parse.TokenReader.refuse;
+import static org.branchgraph.core.query.parse.TokenReader.unsupported;
 import static org.branchgraph.core.query.syntax.Expr.call;
 import static org.branchgraph.core.query.value.Null.NULL;
 
@@ -22,9 +22,9 @@ import org.branchgraph.core.query.syntax.Expr.Literal;
 import org.branchgraph.core.query.syntax.Expr.Use;
 import org.branchgraph.core.query.syntax.Expr.Variable;
 import org.branchgraph.core.query.syntax.Labels;
-import org.branchgraph.core.query.syntax.Names;
 import org.branchgraph.core.query.syntax.PathPattern;
 import org.branchgraph.core.query.syntax.Query;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.BooleanLiteralContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CaseAlternativeContext;
@@ -166,8 +166,8 @@ final class ExpressionReader {
     return switch (rule) {
       case VariableContext it -> variable(it);
       case ParameterContext it -> new Expr.Parameter(name(it.parameterName()), at);
-      case NumberLiteralContext it -> new Literal(Tokens.number(it), at);
-      case StringLiteralContext it -> new Literal(Tokens.string(it), at);
+      case NumberLiteralContext it -> new Literal(TokenReader.number(it), at);
+      case StringLiteralContext it -> new Literal(TokenReader.string(it), at);
       case BooleanLiteralContext it -> new Literal(it.TRUE() != null, at);
       case KeywordLiteralContext it when it.NULL() != null -> new Literal(NULL, at);
       case KeywordLiteralContext it ->
@@ -175,7 +175,7 @@ final class ExpressionReader {
       case ListLiteralContext it -> new Expr.ListOf(readAll(it.expression()), at);
       case MapContext it ->
           new Expr.MapOf(
-              it.propertyKeyName().stream().map(Tokens::name).toList(),
+              it.propertyKeyName().stream().map(TokenReader::name).toList(),
               readAll(it.expression()),
               at);
       case MapProjectionContext it -> projection(it);
@@ -253,7 +253,7 @@ final class ExpressionReader {
 
   private static Expr collect(PathPattern path, Expr where, Expr result) {
     Position at = path.at();
-    List<Clause.Item> items = List.of(new Clause.Item(result, Names.hidden("item")));
+    List<Clause.Item> items = List.of(new Clause.Item(result, VariableNames.hidden("item")));
     if (result.contains(Aggregates::isAggregate)) {
       throw result.at().error("an aggregate is not allowed here");
     }
@@ -303,13 +303,13 @@ final class ExpressionReader {
       Expr right =
           i == operands.size() - 1
               ? operands.get(i)
-              : new Variable(Names.hidden("operand" + i), at(rule));
+              : new Variable(VariableNames.hidden("operand" + i), at(rule));
       tests.add(binary(operatorBefore(i, rule), left, right));
       left = right;
     }
     Expr result = tests.size() == 1 ? tests.getFirst() : new Expr.Junction(true, tests, at(rule));
     for (int i = operands.size() - 2; i > 0; i--) {
-      result = new Expr.Let(Names.hidden("operand" + i), operands.get(i), result, at(rule));
+      result = new Expr.Let(VariableNames.hidden("operand" + i), operands.get(i), result, at(rule));
     }
     return result;
   }
@@ -389,7 +389,7 @@ final class ExpressionReader {
 
   private Expr simpleCase(ExtendedCaseExpressionContext rule) {
     Position at = at(rule);
-    Variable subject = new Variable(Names.hidden("case"), at);
+    Variable subject = new Variable(VariableNames.hidden("case"), at);
     List<Expr> conditions = new ArrayList<>();
     List<Expr> results = new ArrayList<>();
     for (ExtendedCaseAlternativeContext arm : rule.extendedCaseAlternative()) {

@@ -1,8 +1,8 @@
 package org.branchgraph.core.query.parse;
 
-import static org.branchgraph.core.query.parse.Tokens.at;
-import static org.branchgraph.core.query.parse.Tokens.name;
-import static org.branchgraph.core.query.parse.Tokens.refuse;
+import static org.branchgraph.core.query.parse.TokenReader.at;
+import static org.branchgraph.core.query.parse.TokenReader.name;
+import static org.branchgraph.core.query.parse.TokenReader.refuse;
 
 import java.util.List;
 import java.util.regex.Pattern;

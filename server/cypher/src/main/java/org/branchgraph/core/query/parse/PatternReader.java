@@ -1,10 +1,10 @@
 package org.branchgraph.core.query.parse;
 
-import static org.branchgraph.core.query.parse.Tokens.at;
-import static org.branchgraph.core.query.parse.Tokens.count;
-import static org.branchgraph.core.query.parse.Tokens.name;
-import static org.branchgraph.core.query.parse.Tokens.refuse;
-import static org.branchgraph.core.query.parse.Tokens.unsupported;
+import static org.branchgraph.core.query.parse.TokenReader.at;
+import static org.branchgraph.core.query.parse.TokenReader.count;
+import static org.branchgraph.core.query.parse.TokenReader.name;
+import static org.branchgraph.core.query.parse.TokenReader.refuse;
+import static org.branchgraph.core.query.parse.TokenReader.unsupported;
 import static org.branchgraph.core.query.syntax.PathPattern.Repetition.UNBOUNDED;
 
 import java.util.ArrayList;
@@ -15,13 +15,13 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
-import org.branchgraph.core.query.syntax.Names;
 import org.branchgraph.core.query.syntax.PathPattern;
 import org.branchgraph.core.query.syntax.PathPattern.Connection;
 import org.branchgraph.core.query.syntax.PathPattern.LinkPattern;
 import org.branchgraph.core.query.syntax.PathPattern.NodePattern;
 import org.branchgraph.core.query.syntax.PathPattern.Repetition;
 import org.branchgraph.core.query.syntax.PathPattern.Selector;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AllPathContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AllShortestPathContext;
@@ -102,7 +102,7 @@ final class PatternReader {
         }
         default ->
             throw at(element)
-                .error(QueryError.quote(Tokens.source(element)) + " is not expected here");
+                .error(QueryError.quote(TokenReader.source(element)) + " is not expected here");
       }
     }
     if (nodes.size() == connections.size()) {
@@ -112,7 +112,7 @@ final class PatternReader {
   }
 
   String variable(@Nullable VariableContext variable) {
-    return variable == null ? Names.hidden(++unnamed) : name(variable);
+    return variable == null ? VariableNames.hidden(++unnamed) : name(variable);
   }
 
   private static @Nullable Selector selector(@Nullable PathPatternPrefixContext prefix) {

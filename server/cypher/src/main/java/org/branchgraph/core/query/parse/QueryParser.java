@@ -132,11 +132,11 @@ public final class QueryParser {
   }
 
   private static QueryError tooDeep(Token token) {
-    return Tokens.at(token).error("a query may nest " + NESTING_MAX + " deep at most");
+    return TokenReader.at(token).error("a query may nest " + NESTING_MAX + " deep at most");
   }
 
   private static QueryError tooComplex(Token token) {
-    return Tokens.at(token)
+    return TokenReader.at(token)
         .error("the query is too complex to parse; nest less, or pass data as parameters");
   }
 

@@ -31,7 +31,7 @@ public sealed interface Clause {
     public List<Item> allItems(Set<String> variables) {
       Stream<Item> starred =
           variables.stream()
-              .filter(name -> star && !Names.isHidden(name))
+              .filter(name -> star && !VariableNames.isHidden(name))
               .sorted()
               .map(name -> new Item(new Expr.Variable(name, at), name));
       return Stream.concat(starred, items.stream()).toList();

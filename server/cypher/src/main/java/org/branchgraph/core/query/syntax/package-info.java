@@ -4,7 +4,7 @@
  *
  * <p>Operators are calls, {@code -[:a*]->} is a repetition like {@code (()-[:a]->())+}, and {@code
  * REMOVE} is a {@code SET}. Every part of a pattern has a variable; those that the user left
- * unnamed get {@linkplain org.branchgraph.core.query.syntax.Names#isHidden hidden} names.
+ * unnamed get {@linkplain org.branchgraph.core.query.syntax.VariableNames#isHidden hidden} names.
  */
 @NullMarked
 package org.branchgraph.core.query.syntax;

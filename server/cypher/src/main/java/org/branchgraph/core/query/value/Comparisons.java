@@ -87,7 +87,7 @@ public final class Comparisons {
             .compare((ByteString) left, (ByteString) right);
       }
       case LIST -> orderLists((List<?>) left, (List<?>) right, meter);
-      case NODE -> orderTexts(((Node) left).id(), ((Node) right).id(), meter);
+      case NODE -> orderTexts(((NodeValue) left).id(), ((NodeValue) right).id(), meter);
       case MAP, RELATIONSHIP, PATH -> orderLists(parts(left), parts(right), meter);
       case NULL, INTEGER, FLOAT -> 0;
     };

@@ -11,7 +11,7 @@ public interface Elements {
   String KEY = "~key";
 
   /** Fails if the node has been deleted. */
-  NodeBody existing(Node node);
+  NodeBody existing(NodeValue node);
 
   /** The caller may change the result. */
   Map<String, Object> props(Relationship link);

@@ -34,7 +34,7 @@ public enum Kind {
       case String _ -> STRING;
       case Boolean _ -> BOOLEAN;
       case Null _ -> NULL;
-      case Node _ -> NODE;
+      case NodeValue _ -> NODE;
       case Relationship _ -> RELATIONSHIP;
       case Path _ -> PATH;
       case ByteString _ -> BYTES;

@@ -25,8 +25,8 @@ public final class Meter {
 
   private final Runnable giveWay;
   private final LongConsumer draw;
-  private final Memory memory = new Memory(this::use);
-  private final Memory scratch = memory.part();
+  private final QueryMemory memory = new QueryMemory(this::use);
+  private final QueryMemory scratch = memory.part();
   private long ticks;
   private long used;
   private long drawn;
@@ -55,12 +55,12 @@ public final class Meter {
   }
 
   /** The whole query's. */
-  public Memory memory() {
+  public QueryMemory memory() {
     return memory;
   }
 
   /** For the values of the expression that is being evaluated. It shrinks back after each. */
-  public Memory scratch() {
+  public QueryMemory scratch() {
     return scratch;
   }
 
@@ -90,7 +90,7 @@ public final class Meter {
     switch (value) {
       case String text -> bytes += OBJECT_BYTES + (long) Character.BYTES * text.length();
       case ByteString data -> bytes += OBJECT_BYTES + data.size();
-      case Node node -> bytes += weigh(node.id(), 0);
+      case NodeValue node -> bytes += weigh(node.id(), 0);
       case Relationship link -> bytes += link.bytes();
       case Path path -> bytes += weigh(path.links(), 0);
       case IntegerRange _ -> {}

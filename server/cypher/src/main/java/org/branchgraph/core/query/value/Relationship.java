@@ -9,16 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A link. Two are equal if they have the same name. */
 public final class Relationship {
-  private final Node source;
+  private final NodeValue source;
   private final String type;
-  private final Node target;
+  private final NodeValue target;
   private String key;
   private ByteString storedProps;
 
   /** Present while the key and the props have not been read. */
   private @Nullable Supplier<Relationship> whole;
 
-  public Relationship(Node source, String type, Node target, String key, ByteString storedProps) {
+  public Relationship(
+      NodeValue source, String type, NodeValue target, String key, ByteString storedProps) {
     this.source = source;
     this.type = type;
     this.target = target;
@@ -27,12 +28,13 @@ public final class Relationship {
   }
 
   /** One that is read only if its key or props are asked for. */
-  public Relationship(Node source, String type, Node target, Supplier<Relationship> whole) {
+  public Relationship(
+      NodeValue source, String type, NodeValue target, Supplier<Relationship> whole) {
     this(source, type, target, "", ByteString.EMPTY);
     this.whole = whole;
   }
 
-  public Node source() {
+  public NodeValue source() {
     return source;
   }
 
@@ -40,7 +42,7 @@ public final class Relationship {
     return type;
   }
 
-  public Node target() {
+  public NodeValue target() {
     return target;
   }
 
@@ -64,7 +66,7 @@ public final class Relationship {
     }
   }
 
-  public Node otherEnd(Node end) {
+  public NodeValue otherEnd(NodeValue end) {
     return end.equals(source) ? target : source;
   }
 

@@ -25,7 +25,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ShardCalls;
@@ -64,7 +64,7 @@ public final class Committer {
   private final Clock clock;
   private final Views views;
   private final Outcomes outcomes;
-  private final Coordinator coordinator;
+  private final PrepareWithdrawals coordinator;
   private final ReplicaRoom room;
   private final ShardWindows shardWindows;
   private final AddWindows addWindows;
@@ -82,7 +82,7 @@ public final class Committer {
       Clock clock,
       Views views,
       Outcomes outcomes,
-      Coordinator coordinator,
+      PrepareWithdrawals coordinator,
       ReplicaRoom room,
       ShardWindows shardWindows,
       AddWindows addWindows) {
@@ -109,7 +109,7 @@ public final class Committer {
 
   public long commit(CommitRequest.Builder whole, Caller author) {
     whole.setToken(author.token());
-    attempts = Math.max(attempts, Attempt.beforeFirstOf(whole.getClaim()));
+    attempts = Math.max(attempts, CommitAttempt.beforeFirstOf(whole.getClaim()));
     for (int tries = 0; ; tries++) {
       if (clock.isAgreed()) {
         whole.setExpires(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND);
@@ -263,7 +263,7 @@ public final class Committer {
   }
 
   private long coordinate(List<Share> parts, List<Promise<Stamped>> replies) {
-    Attempt attempt = Attempt.of(parts.getFirst().request());
+    CommitAttempt attempt = CommitAttempt.of(parts.getFirst().request());
     return coordinator.during(attempt, () -> conclude(attempt, parts, replies));
   }
 
@@ -279,7 +279,7 @@ public final class Committer {
     return parts;
   }
 
-  private long conclude(Attempt attempt, List<Share> parts, List<Promise<Stamped>> replies) {
+  private long conclude(CommitAttempt attempt, List<Share> parts, List<Promise<Stamped>> replies) {
     List<Integer> shards = parts.stream().map(Share::shard).toList();
     long stamp = 0;
     Failure refusal = null;
@@ -317,7 +317,8 @@ public final class Committer {
     return stamp;
   }
 
-  private long settle(Attempt attempt, List<Integer> shards, List<Integer> silent, long prepared) {
+  private long settle(
+      CommitAttempt attempt, List<Integer> shards, List<Integer> silent, long prepared) {
     int tries = unanswered++;
     long stamp;
     try {

@@ -26,7 +26,7 @@ public final class Participants {
   private Participants() {}
 
   /** In the order of their shards. */
-  static List<Share> split(CatalogView map, CommitRequest whole, Coordinator coordinator) {
+  static List<Share> split(CatalogView map, CommitRequest whole, PrepareWithdrawals coordinator) {
     int layer = whole.getLayer();
     Shard only = map.onlyShardOf(layer);
     if (only != null) {

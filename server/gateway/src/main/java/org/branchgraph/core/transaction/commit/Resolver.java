@@ -7,7 +7,7 @@ import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.view.Views;
 
@@ -23,6 +23,6 @@ public record Resolver(Catalog catalog, Views views, Outcomes outcomes) {
       throw NoBranch.anyMore();
     }
     long anchor = Keys.position(ref.id(), Keys.header(resolve.getAnchor()));
-    return outcomes.resolve(Attempt.withoutUnknownFields(resolve.getId()), anchor, deadline);
+    return outcomes.resolve(CommitAttempt.withoutUnknownFields(resolve.getId()), anchor, deadline);
   }
 }

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * the content, a link, an unlink, a keep and a release.
  */
 final class BlindEdits {
-  private final Subjects subjects;
+  private final NamedEntities subjects;
   private final Consumer<Version> writes;
 
-  BlindEdits(Subjects subjects, Consumer<Version> writes) {
+  BlindEdits(NamedEntities subjects, Consumer<Version> writes) {
     this.subjects = subjects;
     this.writes = writes;
   }

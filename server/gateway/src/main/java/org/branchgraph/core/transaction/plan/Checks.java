@@ -50,7 +50,7 @@ public final class Checks {
    */
   public static void add(
       CommitRequest.Builder request,
-      Plan plan,
+      WritePlan plan,
       BranchReader layers,
       RecordSource inherited,
       boolean nearLimit,

@@ -41,22 +41,23 @@ public final class PropOperations {
   /**
    * @param adding whether to take on adds at all
    */
-  public PropOperations(List<Plan.Step> steps, boolean adding, Work work) {
+  public PropOperations(List<WritePlan.Step> steps, boolean adding, Work work) {
     this.adding = adding;
     this.work = work;
-    for (Plan.Step step : steps) {
+    for (WritePlan.Step step : steps) {
       work.step(0);
       switch (step) {
-        case Plan.UserEdit(Edit edit) -> noteReplaced(edit);
-        case Plan.PackedRow row -> noteReplaced(row.edit());
-        case Plan.RawWrite(Version version) -> replacedEntities.add(Keys.entity(version.getKey()));
+        case WritePlan.UserEdit(Edit edit) -> noteReplaced(edit);
+        case WritePlan.PackedRow row -> noteReplaced(row.edit());
+        case WritePlan.RawWrite(Version version) ->
+            replacedEntities.add(Keys.entity(version.getKey()));
       }
     }
   }
 
-  public static boolean areAmong(List<Plan.Step> steps) {
+  public static boolean areAmong(List<WritePlan.Step> steps) {
     for (int i = 0; i < steps.size(); i++) {
-      if (steps.get(i) instanceof Plan.UserEdit(Edit edit)
+      if (steps.get(i) instanceof WritePlan.UserEdit(Edit edit)
           && (edit.hasAdd() || edit.hasRequire())) {
         return true;
       }

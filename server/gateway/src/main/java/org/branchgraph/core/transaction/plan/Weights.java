@@ -57,7 +57,7 @@ public final class Weights {
     return weight;
   }
 
-  /** With each frame's rows {@linkplain Plan.PackedRow packed}. */
+  /** With each frame's rows {@linkplain WritePlan.PackedRow packed}. */
   public static long ofEdits(List<Edit> edits) {
     long weight = 0;
     for (Edit edit : edits) {

@@ -27,11 +27,11 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.LaneShares;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.Transactions;
-import org.branchgraph.core.transaction.plan.Plan;
 import org.branchgraph.core.transaction.plan.Weights;
+import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.read.Answer;
 import org.branchgraph.core.transaction.read.BatchReader;
 import org.branchgraph.core.transaction.read.FrameReader;
@@ -57,7 +57,7 @@ final class ClientTransaction implements Task {
 
   private final Transactions transactions;
   private final Views views;
-  private final Admission admission;
+  private final AdmissionControl admission;
   private final LaneShares shares;
   private final HeapBudget heap;
   private final QueryEngine.Factory queryEngines;
@@ -89,7 +89,7 @@ final class ClientTransaction implements Task {
   ClientTransaction(
       Transactions transactions,
       Views views,
-      Admission admission,
+      AdmissionControl admission,
       LaneShares shares,
       HeapBudget heap,
       QueryEngine.Factory queryEngines,
@@ -275,7 +275,7 @@ final class ClientTransaction implements Task {
     edits += checked.steps().size();
   }
 
-  private record Checked(List<Plan.Step> steps, long bytes) {}
+  private record Checked(List<WritePlan.Step> steps, long bytes) {}
 
   private static Checked checked(List<Edit> edits) {
     List<Edit> expanded = FrameEdits.expand(edits);
@@ -289,12 +289,12 @@ final class ClientTransaction implements Task {
     for (int i = 0; i < edits.size(); i++) {
       hasRows |= edits.get(i).hasSetFrame();
     }
-    List<Plan.Step> steps = new ArrayList<>(expanded.size());
+    List<WritePlan.Step> steps = new ArrayList<>(expanded.size());
     for (Edit edit : expanded) {
       steps.add(
           hasRows && edit.getSet().getPropsCount() > 0
-              ? new Plan.PackedRow(edit.toByteString())
-              : new Plan.UserEdit(edit));
+              ? new WritePlan.PackedRow(edit.toByteString())
+              : new WritePlan.UserEdit(edit));
     }
     return new Checked(steps, bytes);
   }
@@ -370,7 +370,9 @@ final class ClientTransaction implements Task {
       throw UNAVAILABLE.because("the commit took too long to reach its node; try again");
     }
     long stamp =
-        late && edits > 0 ? Transaction.UNFINISHED : open.commit(Attempt.withoutUnknownFields(id));
+        late && edits > 0
+            ? Transaction.UNFINISHED
+            : open.commit(CommitAttempt.withoutUnknownFields(id));
     if (stamp == Transaction.UNFINISHED) {
       abandonedAt = open.deadline().lane().deadline(RESEND_MILLIS_MAX);
       reply.more().setCommitted(Committed.newBuilder().setUnfinished(true).setLate(late));

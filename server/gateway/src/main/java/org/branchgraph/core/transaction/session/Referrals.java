@@ -11,10 +11,10 @@ import org.branchgraph.api.Problem;
 import org.branchgraph.api.Replies;
 import org.branchgraph.api.Stretch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Rpc;
@@ -135,7 +135,7 @@ public final class Referrals {
 
   /** Those that follow this node by address, so that the clients of a large cluster spread out. */
   private List<String> nodes(CatalogView map) {
-    SortedMap<String, NodeRow> nodes = map.rows(Table.NODES, "");
+    SortedMap<String, NodeRow> nodes = map.rows(CatalogTable.NODES, "");
     return Stream.concat(
             nodes.tailMap(rpc.self()).values().stream(),
             nodes.headMap(rpc.self()).values().stream())

@@ -49,7 +49,7 @@ public final class Session {
   }
 
   private final Clock clock;
-  private final Admission admission;
+  private final AdmissionControl admission;
   private final ReplyBursts bursts;
   private final Referrals referrals;
   private final Resolver resolver;
@@ -79,7 +79,7 @@ public final class Session {
   Session(
       Lane lane,
       Clock clock,
-      Admission admission,
+      AdmissionControl admission,
       ReplyBursts bursts,
       StartQueue starts,
       Referrals referrals,
@@ -169,7 +169,7 @@ public final class Session {
     long millisLeft = (timeout == 0 ? DEFAULT_TIMEOUT_MILLIS : timeout) - waitedMillis;
     if (millisLeft < waitedMillis) {
       // Work that ends after its caller has left is wasted, and a commit would have to be resolved.
-      send(ReplyDraft.of(request.getId(), Admission.overloaded().toProblem()));
+      send(ReplyDraft.of(request.getId(), AdmissionControl.overloaded().toProblem()));
       return false;
     }
     long travelled = request.hasCommit() ? travelledMillis : 0;

@@ -30,7 +30,7 @@ public final class Sessions {
   private final Transactions transactions;
   private final HeapBudget heap;
   private final QueryEngine.Factory queries;
-  private final Admission admission = new Admission();
+  private final AdmissionControl admission = new AdmissionControl();
   private final ReplyBursts bursts;
   private final StartQueue starts;
   private final Set<Session> open = new LinkedHashSet<>();

@@ -11,8 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -95,7 +95,7 @@ public final class TimeChecks {
   }
 
   private Verdict compare() {
-    Shard group = catalog.view().get(Table.CATALOG_GROUP, "0");
+    Shard group = catalog.view().get(CatalogTable.CATALOG_GROUP, "0");
     List<Member> members = group == null ? List.of() : group.getMembersList();
     List<String> keepers = members.stream().map(Member::getNode).toList();
     Verdict first = ask(keepers);

@@ -31,10 +31,10 @@ import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.value.Elements;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.NodeBody;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
 import org.branchgraph.core.transaction.read.BatchReader;
 import org.jspecify.annotations.Nullable;
@@ -42,28 +42,28 @@ import org.jspecify.annotations.Nullable;
 /** A graph with one query's writes over it. No listing of it may be under way during a write. */
 public final class EditedGraph implements Graph, Elements {
   private static final int CHANGE_BYTES = 400;
-  private static final Node ROOT = new Node(Keys.ROOT);
+  private static final NodeValue ROOT = new NodeValue(Keys.ROOT);
 
   private final Graph stored;
   private final Meter meter;
   private final RandomGenerator random;
-  private final Map<Node, NodeChange> nodes = new LinkedHashMap<>();
+  private final Map<NodeValue, NodeChange> nodes = new LinkedHashMap<>();
   private final Map<Relationship, LinkChange> links = new LinkedHashMap<>();
 
   /** The created links, at each of their ends. */
-  private final SetMultimap<Node, Relationship> newLinks = LinkedHashMultimap.create();
+  private final SetMultimap<NodeValue, Relationship> newLinks = LinkedHashMultimap.create();
 
   /** The created and retyped nodes, which a scan of the stored ones may lack. */
-  private final Set<Node> newlyTyped = new LinkedHashSet<>();
+  private final Set<NodeValue> newlyTyped = new LinkedHashSet<>();
 
   /** Of those, the stored ones. */
-  private final Set<Node> retyped = new LinkedHashSet<>();
+  private final Set<NodeValue> retyped = new LinkedHashSet<>();
 
   /** By prop, every value that the query has given it. Kept once it has been searched. */
-  private final Map<String, PropTable> written = new HashMap<>();
+  private final Map<String, PropHashTable> written = new HashMap<>();
 
   /** Created under an id of the user's, which no stored entity may have. */
-  private final List<Node> unverified = new ArrayList<>();
+  private final List<NodeValue> unverified = new ArrayList<>();
 
   public EditedGraph(Graph stored, Meter meter, RandomGenerator random) {
     this.stored = stored;
@@ -72,8 +72,8 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   @Override
-  public Iterator<Node> scan(@Nullable String type, Span span) {
-    Iterator<Node> added =
+  public Iterator<NodeValue> scan(@Nullable String type, Span span) {
+    Iterator<NodeValue> added =
         Iterators.filter(
             newlyTyped.iterator(),
             node -> hasType(node, type) && Spans.contains(span, Keys.header(node.id())));
@@ -83,7 +83,7 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   /** Those of the nodes that a scan would list. */
-  public Iterator<Node> scanAmong(@Nullable String type, List<Node> some) {
+  public Iterator<NodeValue> scanAmong(@Nullable String type, List<NodeValue> some) {
     return shown(
         Iterators.filter(
             existing(some), node -> type == null || type.equals(existing(node).type())));
@@ -100,30 +100,30 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   @Override
-  public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
-    Set<Node> own = new LinkedHashSet<>(writtenTo(prop).get(value));
+  public Iterator<NodeValue> candidates(@Nullable String type, String prop, Object value) {
+    Set<NodeValue> own = new LinkedHashSet<>(writtenTo(prop).get(value));
     meter.tick(own.size());
     own.addAll(retyped);
-    Iterator<Node> others =
+    Iterator<NodeValue> others =
         Iterators.filter(stored.candidates(type, prop, value), node -> !own.contains(node));
     return shown(Iterators.concat(others, own.iterator()));
   }
 
   @Override
-  public @Nullable Iterator<Node> indexed(List<Criterion> criteria, Memory memory) {
-    Iterator<Node> named = stored.indexed(criteria, memory);
+  public @Nullable Iterator<NodeValue> indexed(List<Criterion> criteria, QueryMemory memory) {
+    Iterator<NodeValue> named = stored.indexed(criteria, memory);
     if (named == null) {
       return null;
     }
-    Set<Node> own = new LinkedHashSet<>(retyped);
+    Set<NodeValue> own = new LinkedHashSet<>(retyped);
     criteria.forEach(criterion -> own.addAll(writtenFor(criterion)));
     meter.tick(own.size());
-    Iterator<Node> others = Iterators.filter(named, node -> !own.contains(node));
+    Iterator<NodeValue> others = Iterators.filter(named, node -> !own.contains(node));
     return shown(Iterators.concat(others, own.iterator()));
   }
 
   /** At least the nodes that the query has made satisfy it. */
-  private Collection<Node> writtenFor(Criterion criterion) {
+  private Collection<NodeValue> writtenFor(Criterion criterion) {
     if (criterion.relation() == Criterion.Relation.EQUAL) {
       return writtenTo(criterion.prop()).get(criterion.value());
     }
@@ -136,11 +136,11 @@ public final class EditedGraph implements Graph, Elements {
     stored.fetchIndexed(prop, values);
   }
 
-  private PropTable writtenTo(String prop) {
-    PropTable table = written.get(prop);
+  private PropHashTable writtenTo(String prop) {
+    PropHashTable table = written.get(prop);
     if (table == null) {
-      table = new PropTable(meter);
-      for (Map.Entry<Node, NodeChange> change : nodes.entrySet()) {
+      table = new PropHashTable(meter);
+      for (Map.Entry<NodeValue, NodeChange> change : nodes.entrySet()) {
         meter.tick(1);
         table.add(change.getValue().props.getOrDefault(prop, NULL), change.getKey());
       }
@@ -149,12 +149,12 @@ public final class EditedGraph implements Graph, Elements {
     return table;
   }
 
-  private boolean hasType(Node node, @Nullable String type) {
+  private boolean hasType(NodeValue node, @Nullable String type) {
     meter.tick(1);
     return type == null || type.equals(change(node).type);
   }
 
-  private Iterator<Node> shown(Iterator<Node> found) {
+  private Iterator<NodeValue> shown(Iterator<NodeValue> found) {
     return Iterators.filter(
         found, node -> !isDeleted(node) && !(node.equals(ROOT) && isRootBare()));
   }
@@ -168,12 +168,12 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   @Override
-  public void fetchBodies(Collection<Node> wanted) {
+  public void fetchBodies(Collection<NodeValue> wanted) {
     stored.fetchBodies(nodes.isEmpty() ? wanted : wanted.stream().filter(this::isStored).toList());
   }
 
   @Override
-  public @Nullable NodeBody body(Node node) {
+  public @Nullable NodeBody body(NodeValue node) {
     NodeChange change = nodes.get(node);
     if (change == null) {
       return stored.body(node);
@@ -183,7 +183,7 @@ public final class EditedGraph implements Graph, Elements {
 
   /** The body of a node that was found or created. */
   @Override
-  public NodeBody existing(Node node) {
+  public NodeBody existing(NodeValue node) {
     NodeBody body = body(node);
     if (body == null) {
       throw gone(node);
@@ -232,7 +232,7 @@ public final class EditedGraph implements Graph, Elements {
     return new TreeMap<>(change.props);
   }
 
-  public boolean isDeleted(Node node) {
+  public boolean isDeleted(NodeValue node) {
     NodeChange change = nodes.get(node);
     return change != null && !change.exists;
   }
@@ -250,19 +250,19 @@ public final class EditedGraph implements Graph, Elements {
         && !isDetached(link.target());
   }
 
-  private boolean isDetached(Node node) {
+  private boolean isDetached(NodeValue node) {
     NodeChange change = nodes.get(node);
     return change != null && change.detachesStored;
   }
 
-  private boolean isStored(Node node) {
+  private boolean isStored(NodeValue node) {
     NodeChange change = nodes.get(node);
     return change == null || !(change.created || change.deletesStored);
   }
 
   /** Call {@link #verifyIds} after a batch of these. */
-  public Node createNode(@Nullable String id, String type) {
-    Node node = new Node(id == null ? randomName() + randomName() : id);
+  public NodeValue createNode(@Nullable String id, String type) {
+    NodeValue node = new NodeValue(id == null ? randomName() + randomName() : id);
     QueryError.checking(
         () -> {
           Limits.checkId(node.id());
@@ -284,9 +284,9 @@ public final class EditedGraph implements Graph, Elements {
 
   /** Refuses the ids given to new nodes that stored entities have. */
   public void verifyIds() {
-    for (List<Node> batch : Lists.partition(unverified, BatchReader.SPANS_MAX)) {
+    for (List<NodeValue> batch : Lists.partition(unverified, BatchReader.SPANS_MAX)) {
       stored.fetchBodies(batch);
-      for (Node node : batch) {
+      for (NodeValue node : batch) {
         if (stored.body(node) != null) {
           throw taken(node);
         }
@@ -295,7 +295,8 @@ public final class EditedGraph implements Graph, Elements {
     unverified.clear();
   }
 
-  public Relationship createLink(Node source, String type, Node target, @Nullable String key) {
+  public Relationship createLink(
+      NodeValue source, String type, NodeValue target, @Nullable String key) {
     Relationship link =
         new Relationship(source, type, target, key == null ? randomKey() : key, ByteString.EMPTY);
     QueryError.checking(
@@ -317,11 +318,11 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   /** Null removes the prop. */
-  public void set(Node node, String name, Object value) {
+  public void set(NodeValue node, String name, Object value) {
     requireExisting(node);
     requireProp(name, value, Elements.ID);
     keep(name, value, change(node).props.put(name, value));
-    PropTable table = written.get(name);
+    PropHashTable table = written.get(name);
     if (table != null) {
       table.add(value, node);
     }
@@ -361,7 +362,7 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   /** The empty type stands for no label. */
-  public void setType(Node node, String type) {
+  public void setType(NodeValue node, String type) {
     requireExisting(node);
     QueryError.checking(() -> Limits.checkName("label", type));
     NodeChange change = change(node);
@@ -381,7 +382,7 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   /** Without {@code detach}, its links must be deleted too before the query ends. */
-  public void delete(Node node, boolean detach, Position at) {
+  public void delete(NodeValue node, boolean detach, Position at) {
     if (node.equals(ROOT)) {
       throw new QueryError(
           "the entity 'root' cannot be deleted; leave it out with WHERE elementId(n) <> 'root'");
@@ -410,12 +411,12 @@ public final class EditedGraph implements Graph, Elements {
   }
 
   private void requireNoDanglingLinks() {
-    List<Node> deleted =
+    List<NodeValue> deleted =
         List.copyOf(
             Maps.filterValues(nodes, change -> change.deletesStored || !change.exists).keySet());
-    for (List<Node> batch : Lists.partition(deleted, BatchReader.SPANS_MAX)) {
+    for (List<NodeValue> batch : Lists.partition(deleted, BatchReader.SPANS_MAX)) {
       stored.fetchLinks(batch.stream().flatMap(node -> sidesToCheck(node).stream()).toList());
-      for (Node node : batch) {
+      for (NodeValue node : batch) {
         boolean hasNew =
             !change(node).exists && !Iterables.all(newLinks.get(node), this::isDeleted);
         if (hasNew
@@ -432,13 +433,13 @@ public final class EditedGraph implements Graph, Elements {
     }
   }
 
-  private List<Side> sidesToCheck(Node node) {
+  private List<Side> sidesToCheck(NodeValue node) {
     return change(node).deletesStored && !change(node).detachesStored
         ? List.of(new Side(node, false, null, null), new Side(node, true, null, null))
         : List.of();
   }
 
-  private NodeChange change(Node node) {
+  private NodeChange change(NodeValue node) {
     NodeChange change = nodes.get(node);
     if (change == null) {
       admitChange(node);
@@ -463,18 +464,18 @@ public final class EditedGraph implements Graph, Elements {
     QueryError.checking(() -> Limits.checkTransaction(nodes.size() + links.size(), 0));
   }
 
-  private void requireExisting(Node node) {
+  private void requireExisting(NodeValue node) {
     if (isDeleted(node)) {
       throw gone(node);
     }
   }
 
-  private static QueryError gone(Node node) {
+  private static QueryError gone(NodeValue node) {
     return new QueryError(
         "the node " + QueryError.quote(node.id()) + " has been deleted, and cannot be used");
   }
 
-  private static QueryError taken(Node node) {
+  private static QueryError taken(NodeValue node) {
     return new QueryError("the entity " + QueryError.quote(node.id()) + " exists already");
   }
 

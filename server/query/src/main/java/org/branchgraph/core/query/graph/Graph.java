@@ -7,9 +7,9 @@ import java.util.Iterator;
 import java.util.List;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.query.index.Criterion;
-import org.branchgraph.core.query.value.Memory;
-import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.NodeBody;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ public interface Graph {
    * @param type absent for all
    * @param otherEnd absent for all
    */
-  record Side(Node node, boolean incoming, @Nullable String type, @Nullable Node otherEnd) {
+  record Side(
+      NodeValue node, boolean incoming, @Nullable String type, @Nullable NodeValue otherEnd) {
     boolean holds(Relationship link) {
       return (type == null || type.equals(link.type()))
           && node.equals(incoming ? link.target() : link.source())
@@ -35,13 +36,13 @@ public interface Graph {
   }
 
   /** The nodes of a type, or all, within a range of hashes. */
-  Iterator<Node> scan(@Nullable String type, Span span);
+  Iterator<NodeValue> scan(@Nullable String type, Span span);
 
   /**
    * Each once, at least those nodes of {@link #scan} whose prop equals the value. The caller tests
    * their type and prop, so an index may answer with too many.
    */
-  Iterator<Node> candidates(@Nullable String type, String prop, Object value);
+  Iterator<NodeValue> candidates(@Nullable String type, String prop, Object value);
 
   /**
    * The same for those that satisfy all the criteria, whose props have indexes. Null if the indexes
@@ -49,18 +50,18 @@ public interface Graph {
    *
    * @param memory pays for what is needed until the listing ends
    */
-  @Nullable Iterator<Node> indexed(List<Criterion> criteria, Memory memory);
+  @Nullable Iterator<NodeValue> indexed(List<Criterion> criteria, QueryMemory memory);
 
   /** For {@link #indexed}, where the prop is to equal one of the values. */
   void fetchIndexed(String prop, List<Object> values);
 
-  void fetchBodies(Collection<Node> nodes);
+  void fetchBodies(Collection<NodeValue> nodes);
 
   /** Absent if there is no such node. */
-  @Nullable NodeBody body(Node node);
+  @Nullable NodeBody body(NodeValue node);
 
   /** Those of the nodes that exist, read in batches. */
-  default Iterator<Node> existing(List<Node> nodes) {
+  default Iterator<NodeValue> existing(List<NodeValue> nodes) {
     return Iterators.concat(
         Iterators.transform(
             Lists.partition(nodes, NODES_PER_FETCH).iterator(),

@@ -11,7 +11,7 @@ import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
 import org.branchgraph.api.SetProps;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Relationship;
 
 /** Turns a query's changes into edits, in an order in which each finds what it needs. */
@@ -25,7 +25,7 @@ final class NetEdits {
     this.meter = meter;
   }
 
-  List<Edit> of(Map<Node, NodeChange> nodes, Map<Relationship, LinkChange> links) {
+  List<Edit> of(Map<NodeValue, NodeChange> nodes, Map<Relationship, LinkChange> links) {
     links.forEach(
         (link, change) -> {
           if (change.deletesStored) {
@@ -53,7 +53,7 @@ final class NetEdits {
     return edits;
   }
 
-  private void write(Node node, NodeChange change) {
+  private void write(NodeValue node, NodeChange change) {
     Entity.Builder entity =
         Entity.newBuilder().setId(node.id()).setType(Objects.requireNonNullElse(change.type, ""));
     if (change.created) {

@@ -6,26 +6,26 @@ import java.util.Iterator;
 import java.util.List;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.query.index.Criterion;
-import org.branchgraph.core.query.value.Memory;
-import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.NodeBody;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
 import org.jspecify.annotations.Nullable;
 
 /** The graph of expressions that run apart from their transaction. No node ever reaches them. */
 public final class NoGraph implements Graph {
   @Override
-  public Iterator<Node> scan(@Nullable String type, Span span) {
+  public Iterator<NodeValue> scan(@Nullable String type, Span span) {
     return Collections.emptyIterator();
   }
 
   @Override
-  public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
+  public Iterator<NodeValue> candidates(@Nullable String type, String prop, Object value) {
     return Collections.emptyIterator();
   }
 
   @Override
-  public Iterator<Node> indexed(List<Criterion> criteria, Memory memory) {
+  public Iterator<NodeValue> indexed(List<Criterion> criteria, QueryMemory memory) {
     return Collections.emptyIterator();
   }
 
@@ -33,10 +33,10 @@ public final class NoGraph implements Graph {
   public void fetchIndexed(String prop, List<Object> values) {}
 
   @Override
-  public void fetchBodies(Collection<Node> nodes) {}
+  public void fetchBodies(Collection<NodeValue> nodes) {}
 
   @Override
-  public @Nullable NodeBody body(Node node) {
+  public @Nullable NodeBody body(NodeValue node) {
     return null;
   }
 

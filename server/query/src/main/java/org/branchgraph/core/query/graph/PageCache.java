@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
-import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /** The pages that one query has read last. */
@@ -16,9 +16,9 @@ final class PageCache<K> {
   private static final int BYTES_PER_ENTRY = 256;
 
   private final Map<K, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
-  private final Memory memory;
+  private final QueryMemory memory;
 
-  PageCache(Memory memory) {
+  PageCache(QueryMemory memory) {
     this.memory = memory;
   }
 

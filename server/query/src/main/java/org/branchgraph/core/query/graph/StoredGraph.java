@@ -24,10 +24,10 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.query.index.Candidates;
 import org.branchgraph.core.query.index.Criterion;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.NodeBody;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.transaction.read.BatchReader;
@@ -45,13 +45,13 @@ public final class StoredGraph implements Graph {
   private final BatchReader reader;
   private final Candidates index;
   private final Meter meter;
-  private final PageCache<Node> bodies;
+  private final PageCache<NodeValue> bodies;
   private final PageCache<Side> firstLinks;
   private final Set<Search> searched = new HashSet<>();
-  private final Map<Search, PropTable> tables = new HashMap<>();
+  private final Map<Search, PropHashTable> tables = new HashMap<>();
 
   /** Most expressions ask one node for several props in a row. */
-  private @Nullable Node lastNode;
+  private @Nullable NodeValue lastNode;
 
   private @Nullable NodeBody lastBody;
 
@@ -64,7 +64,7 @@ public final class StoredGraph implements Graph {
   }
 
   @Override
-  public Iterator<Node> scan(@Nullable String type, Span span) {
+  public Iterator<NodeValue> scan(@Nullable String type, Span span) {
     if (type != null && !Limits.fitsName(type)) {
       return Collections.emptyIterator();
     }
@@ -73,7 +73,7 @@ public final class StoredGraph implements Graph {
       private Iterator<Page> entities = Collections.emptyIterator();
 
       @Override
-      protected @Nullable Node computeNext() {
+      protected @Nullable NodeValue computeNext() {
         while (!entities.hasNext()) {
           if (scan.isDone()) {
             return endOfData();
@@ -82,7 +82,7 @@ public final class StoredGraph implements Graph {
           meter.tick(Meter.TICKS_PER_TURN);
         }
         Page records = entities.next();
-        Node node = new Node(Keys.entity(PageCursor.of(records).key()));
+        NodeValue node = new NodeValue(Keys.entity(PageCursor.of(records).key()));
         bodies.put(node, records);
         meter.tick(TICKS_PER_RECORD);
         return node;
@@ -92,16 +92,16 @@ public final class StoredGraph implements Graph {
 
   /** The first search scans. A second builds a table, so that a join scans twice in all. */
   @Override
-  public Iterator<Node> candidates(@Nullable String type, String prop, Object value) {
+  public Iterator<NodeValue> candidates(@Nullable String type, String prop, Object value) {
     Search search = new Search(type, prop);
     if (searched.add(search)) {
       return scan(type, Spans.all());
     }
-    PropTable table = tables.get(search);
+    PropHashTable table = tables.get(search);
     if (table == null) {
-      table = new PropTable(meter);
-      for (Iterator<Node> nodes = scan(type, Spans.all()); nodes.hasNext(); ) {
-        Node node = nodes.next();
+      table = new PropHashTable(meter);
+      for (Iterator<NodeValue> nodes = scan(type, Spans.all()); nodes.hasNext(); ) {
+        NodeValue node = nodes.next();
         long mark = meter.scratch().bytes();
         table.add(Invariants.present(body(node), "a scanned entity").prop(prop), node);
         meter.scratch().shrinkTo(mark);
@@ -112,26 +112,26 @@ public final class StoredGraph implements Graph {
   }
 
   @Override
-  public @Nullable Iterator<Node> indexed(List<Criterion> criteria, Memory memory) {
+  public @Nullable Iterator<NodeValue> indexed(List<Criterion> criteria, QueryMemory memory) {
     List<String> ids = index.find(criteria, memory);
-    return ids == null ? null : existing(Lists.transform(ids, Node::new));
+    return ids == null ? null : existing(Lists.transform(ids, NodeValue::new));
   }
 
   @Override
   public void fetchIndexed(String prop, List<Object> values) {
-    fetchBodies(Lists.transform(index.fetch(prop, values), Node::new));
+    fetchBodies(Lists.transform(index.fetch(prop, values), NodeValue::new));
   }
 
   @Override
-  public void fetchBodies(Collection<Node> nodes) {
+  public void fetchBodies(Collection<NodeValue> nodes) {
     fetch(
         nodes.stream().filter(node -> isName(node.id())),
         bodies,
-        missing -> reader.entities(Lists.transform(missing, Node::id)));
+        missing -> reader.entities(Lists.transform(missing, NodeValue::id)));
   }
 
   @Override
-  public @Nullable NodeBody body(Node node) {
+  public @Nullable NodeBody body(NodeValue node) {
     if (!node.equals(lastNode)) {
       if (bodies.get(node) == null) {
         fetchBodies(List.of(node));
@@ -206,7 +206,7 @@ public final class StoredGraph implements Graph {
 
   private static Relationship link(Side side, PageCursor record) {
     List<String> names = Keys.rest(record.key());
-    Node far = new Node(names.get(1));
+    NodeValue far = new NodeValue(names.get(1));
     return new Relationship(
         side.incoming() ? far : side.node(),
         Objects.requireNonNullElse(side.type(), names.get(0)),

@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.shard.index.Entries;
 import org.branchgraph.core.shard.index.IndexKeys;
@@ -41,7 +41,7 @@ public final class Candidates {
   /** The answers that were fetched for a batch of rows. */
   private final Map<Wanted, List<String>> fetched = new HashMap<>();
 
-  private final Memory fetchedMemory;
+  private final QueryMemory fetchedMemory;
 
   private record Wanted(String prop, List<KeyInterval> intervals) {}
 
@@ -82,7 +82,7 @@ public final class Candidates {
    *
    * @param criteria those that should leave the fewest come first
    */
-  public @Nullable List<String> find(List<Criterion> criteria, Memory memory) {
+  public @Nullable List<String> find(List<Criterion> criteria, QueryMemory memory) {
     Set<String> ids = null;
     for (Wanted wanted : byProp(criteria)) {
       Set<String> fewer = ids != null && ids.size() <= FEW ? null : find(wanted, ids, memory);
@@ -100,7 +100,8 @@ public final class Candidates {
     return List.copyOf(sorted.values());
   }
 
-  private @Nullable Set<String> find(Wanted wanted, @Nullable Set<String> among, Memory memory) {
+  private @Nullable Set<String> find(
+      Wanted wanted, @Nullable Set<String> among, QueryMemory memory) {
     Set<String> ids = new HashSet<>();
     Consumer<String> add =
         id -> {

@@ -9,8 +9,8 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
-import org.branchgraph.core.query.syntax.Names;
 import org.branchgraph.core.query.syntax.PathPattern;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.jspecify.annotations.Nullable;
 
 /** Describes steps and expressions for {@code EXPLAIN}. The text is for people, and may change. */
@@ -97,7 +97,7 @@ public final class Explainer {
   }
 
   private static String variable(String name) {
-    return Names.isHidden(name) ? "_" + name.substring(1) : name;
+    return VariableNames.isHidden(name) ? "_" + name.substring(1) : name;
   }
 
   private static String text(Expr expr) {

@@ -28,9 +28,9 @@ import org.branchgraph.core.query.plan.Conditions.Lookup;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
-import org.branchgraph.core.query.syntax.Names;
 import org.branchgraph.core.query.syntax.PathPattern;
 import org.branchgraph.core.query.syntax.PathPattern.Repetition;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
@@ -133,12 +133,12 @@ final class MatchPlanner {
   }
 
   private void require(Expr condition) {
-    conditions.add(new Condition(condition, Names.in(condition).elementSet()));
+    conditions.add(new Condition(condition, VariableNames.in(condition).elementSet()));
   }
 
   private boolean isUsed(String variable, int ownMentions) {
     return mentions.count(variable) > ownMentions
-        || (mentions.contains(Names.ALL) && !Names.isHidden(variable));
+        || (mentions.contains(VariableNames.ALL) && !VariableNames.isHidden(variable));
   }
 
   private void bindAll() {
@@ -193,7 +193,7 @@ final class MatchPlanner {
   /** Paths are made last, since they are large. So are the tests of them. */
   private void bindPath(String variable) {
     if (!pipeline.binds(variable)) {
-      List<Expr> parts = Planner.variables(Invariants.present(paths.get(variable), "a path"));
+      List<Expr> parts = QueryPlanner.variables(Invariants.present(paths.get(variable), "a path"));
       pipeline.compute(
           List.of(
               new Clause.Item(
@@ -211,7 +211,7 @@ final class MatchPlanner {
     static final int ONE_ID = 0;
     static final int IDS = 1;
 
-    /** And the two ranks after it, by {@link Bounds#width}. */
+    /** And the two ranks after it, by {@link IndexBounds#width}. */
     static final int INDEX = 2;
 
     static final int PROP = 4;
@@ -248,7 +248,7 @@ final class MatchPlanner {
       for (Lookup lookup : Conditions.lookups(condition)) {
         Expr value = lookup.value();
         if (!lookup.node().equals(node)
-            || !isKnown(Names.in(value).elementSet())
+            || !isKnown(VariableNames.in(value).elementSet())
             || Functions.varies(value)) {
           continue;
         } else if (lookup.prop().equals(Elements.ID)) {
@@ -287,26 +287,26 @@ final class MatchPlanner {
         bound -> pipeline.indexes().on(type, bound.prop());
     List<Step.Bound> known =
         own.stream()
-            .flatMap(condition -> Bounds.on(node, condition))
-            .filter(bound -> isKnown(Names.in(bound.value()).elementSet()))
+            .flatMap(condition -> IndexBounds.on(node, condition))
+            .filter(bound -> isKnown(VariableNames.in(bound.value()).elementSet()))
             .filter(bound -> !Functions.varies(bound.value()))
             .toList();
     List<Step.Bound> indexed =
         known.stream()
             .filter(bound -> index.apply(bound).isPresent())
-            .sorted(Comparator.comparingInt(bound -> Bounds.width(bound, known)))
+            .sorted(Comparator.comparingInt(bound -> IndexBounds.width(bound, known)))
             .toList();
     if (indexed.isEmpty()) {
       return Optional.empty();
     }
-    int width = Bounds.width(indexed.getFirst(), known);
+    int width = IndexBounds.width(indexed.getFirst(), known);
     // A join scans twice in all, which beats reading a range for each of its rows.
     boolean joins =
         known.stream()
             .anyMatch(
                 bound ->
                     bound.relation() == Criterion.Relation.EQUAL
-                        && !Names.in(bound.value()).isEmpty());
+                        && !VariableNames.in(bound.value()).isEmpty());
     List<String> names = indexed.stream().map(index).flatMap(Optional::stream).distinct().toList();
     return width > 0 && joins
         ? Optional.empty()
@@ -318,7 +318,8 @@ final class MatchPlanner {
   private boolean canFollow(Stretch stretch) {
     Set<String> needs =
         Sets.difference(
-            Names.in(stretch.segment().condition()).elementSet(), Set.copyOf(stretch.inner()));
+            VariableNames.in(stretch.segment().condition()).elementSet(),
+            Set.copyOf(stretch.inner()));
     return (pipeline.binds(stretch.left()) || pipeline.binds(stretch.right())) && isKnown(needs);
   }
 
@@ -348,7 +349,9 @@ final class MatchPlanner {
     }
     Step.Hop hop = segment.hops().getFirst();
     String link =
-        pipeline.binds(hop.link()) ? sameAs(hop.link(), Names.hidden(hop.link())) : hop.link();
+        pipeline.binds(hop.link())
+            ? sameAs(hop.link(), VariableNames.hidden(hop.link()))
+            : hop.link();
     pipeline.add(
         new Step.Expand(
             from, new Step.Hop(link, hop.direction(), hop.types()), to, pipeline.binds(to), taken),
@@ -363,7 +366,7 @@ final class MatchPlanner {
       String to,
       boolean backwards,
       List<String> taken) {
-    Multiset<String> own = Names.in(repetition);
+    Multiset<String> own = VariableNames.in(repetition);
     List<String> lists =
         new ArrayList<>(
             stretch.inner().stream()
@@ -408,7 +411,8 @@ final class MatchPlanner {
   /** What was bound before the clause is matched under another name, and then compared. */
   private String sameAs(String variable, String standIn) {
     require(
-        new Expr.Call("=", false, Planner.variables(List.of(standIn, variable)), Position.START));
+        new Expr.Call(
+            "=", false, QueryPlanner.variables(List.of(standIn, variable)), Position.START));
     return standIn;
   }
 }

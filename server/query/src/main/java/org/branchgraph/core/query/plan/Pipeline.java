@@ -46,12 +46,12 @@ final class Pipeline {
   }
 
   void add(Step step, Collection<String> variables) {
-    Plan.requireFewSteps(steps.size() + 1);
+    QueryPlan.requireFewSteps(steps.size() + 1);
     steps.add(step);
     bound.addAll(variables);
   }
 
-  void apply(Plan body, @Nullable Plan otherwise, boolean writes) {
+  void apply(QueryPlan body, @Nullable QueryPlan otherwise, boolean writes) {
     add(new Step.Apply(body, otherwise, writes), body.columns());
   }
 
@@ -72,7 +72,7 @@ final class Pipeline {
     return List.copyOf(Sets.difference(bound, other.bound));
   }
 
-  Plan finish(List<String> columns) {
-    return new Plan(List.copyOf(steps), columns);
+  QueryPlan finish(List<String> columns) {
+    return new QueryPlan(List.copyOf(steps), columns);
   }
 }

@@ -25,7 +25,7 @@ public record Pushdown(
   /**
    * @param rest the steps after the one that finds the node
    */
-  public static Pushdown of(String node, @Nullable String type, Plan rest) {
+  public static Pushdown of(String node, @Nullable String type, QueryPlan rest) {
     return new PushdownPlanner(node, type, rest).plan();
   }
 }

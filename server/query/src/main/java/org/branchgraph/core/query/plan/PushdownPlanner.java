@@ -12,7 +12,7 @@ import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
-import org.branchgraph.core.query.syntax.Names;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.jspecify.annotations.Nullable;
 
 /** Goes along the steps after a scan or walk, for as long as they concern only its node. */
@@ -21,7 +21,7 @@ final class PushdownPlanner {
 
   private final String node;
   private final Expr subject;
-  private final Plan rest;
+  private final QueryPlan rest;
   private final List<Expr> conditions = new ArrayList<>();
   private final List<Expr> otherConditions = new ArrayList<>();
 
@@ -35,7 +35,7 @@ final class PushdownPlanner {
   /** Once the node is not, a subquery may give its name to another. */
   private boolean inScope = true;
 
-  PushdownPlanner(String node, @Nullable String type, Plan rest) {
+  PushdownPlanner(String node, @Nullable String type, QueryPlan rest) {
     this.node = node;
     this.rest = rest;
     subject = new Expr.Variable(node, Position.START);
@@ -170,7 +170,7 @@ final class PushdownPlanner {
   /** With the definitions of its variables. */
   private Expr standalone(Expr expr) {
     Expr whole = expr;
-    for (String name : Names.in(expr).elementSet()) {
+    for (String name : VariableNames.in(expr).elementSet()) {
       if (definitions.get(name) instanceof Expr value) {
         whole = expr instanceof Expr.Variable ? value : new Expr.Let(name, value, whole, expr.at());
       }

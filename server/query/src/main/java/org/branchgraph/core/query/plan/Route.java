@@ -8,7 +8,7 @@ import java.util.Set;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.syntax.Names;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,7 @@ public record Route(
     if (condition
             instanceof Expr.Quantified(var quantifier, var item, Expr.ListOf list, var test, var at)
         && list.items().size() == 2
-        && list.items().containsAll(Planner.variables(nodes))
+        && list.items().containsAll(QueryPlanner.variables(nodes))
         && (quantifier == Expr.Quantifier.ALL || quantifier == Expr.Quantifier.NONE)
         && Leaves.determine(test, item, Set.of())) {
       Expr each = quantifier == Expr.Quantifier.ALL ? test : Expr.call("not", at, test);
@@ -95,8 +95,10 @@ public record Route(
     }
     return condition instanceof Expr.Subquery pattern
             && (pattern.use() == Expr.Use.PATTERN || pattern.use() == Expr.Use.EXISTS)
-            && Iterables.all(Names.in(pattern), name -> name.equals(end) || Names.isHidden(name))
-            && Planner.plan(pattern, Set.of(end), Indexes.NONE).steps() instanceof List<Step> steps
+            && Iterables.all(
+                VariableNames.in(pattern), name -> name.equals(end) || VariableNames.isHidden(name))
+            && QueryPlanner.plan(pattern, Set.of(end), Indexes.NONE).steps()
+                instanceof List<Step> steps
             && steps.size() == 1
             && steps.getFirst() instanceof Step.Expand expand
             && !expand.toIsBound()

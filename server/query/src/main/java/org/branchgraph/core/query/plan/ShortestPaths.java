@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.syntax.Names;
 import org.branchgraph.core.query.syntax.PathPattern;
 import org.branchgraph.core.query.syntax.PathPattern.Selector;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.runtime.Invariants;
 
 /**
@@ -37,7 +37,7 @@ final class ShortestPaths {
     selector = Invariants.present(path.selector(), "a selector");
     if (selector.afterWhere()) {
       where.stream()
-          .filter(condition -> !Collections.disjoint(Names.in(condition), variables()))
+          .filter(condition -> !Collections.disjoint(VariableNames.in(condition), variables()))
           .forEach(onPath::add);
     }
     walk =
@@ -85,7 +85,7 @@ final class ShortestPaths {
                 Position at))
         || (quantifier != Expr.Quantifier.ALL && quantifier != Expr.Quantifier.NONE)
         || !Collections.disjoint(
-            Sets.difference(Names.in(test).elementSet(), Set.of(item)), variables())) {
+            Sets.difference(VariableNames.in(test).elementSet(), Set.of(item)), variables())) {
       return false;
     }
     Step.Segment segment = stretches.getFirst().segment();
@@ -97,7 +97,8 @@ final class ShortestPaths {
     if (!ofLinks && !list.equals(Expr.call("nodes", at, whole))) {
       return false;
     }
-    Expr step = new Expr.ListOf(Planner.variables(ofLinks ? List.of(link) : segment.nodes()), at);
+    Expr step =
+        new Expr.ListOf(QueryPlanner.variables(ofLinks ? List.of(link) : segment.nodes()), at);
     onEachStep.add(new Expr.Quantified(quantifier, item, step, test, at));
     return true;
   }

@@ -91,10 +91,10 @@ public sealed interface Step {
    * @param writes whether it must have all of its rows before it begins, and end before it gives
    *     any
    */
-  record Apply(Plan body, @Nullable Plan otherwise, boolean writes) implements Step {}
+  record Apply(QueryPlan body, @Nullable QueryPlan otherwise, boolean writes) implements Step {}
 
   /** The rows of each plan in turn. It is the first step of its own. */
-  record Union(List<Plan> parts) implements Step {}
+  record Union(List<QueryPlan> parts) implements Step {}
 
   /**
    * @param merging whether a null among the props is an error

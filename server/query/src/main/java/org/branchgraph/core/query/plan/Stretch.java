@@ -48,7 +48,7 @@ record Stretch(
       if (!name.equals(node.variable())) {
         conditions.add(
             new Expr.Call(
-                "=", false, Planner.variables(List.of(name, node.variable())), node.at()));
+                "=", false, QueryPlanner.variables(List.of(name, node.variable())), node.at()));
       }
       nodes.add(name);
     }

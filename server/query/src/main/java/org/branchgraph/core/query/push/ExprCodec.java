@@ -62,7 +62,7 @@ record ExprCodec(Map<String, Object> parameters) {
   }
 
   static Expr unpack(Object packed) {
-    Fields it = new Fields(packed);
+    ItemReader it = new ItemReader(packed);
     List<Expr> parts = unpackAll(it.next());
     Position at = Position.START;
     int half = parts.size() / 2;
@@ -90,7 +90,7 @@ record ExprCodec(Map<String, Object> parameters) {
   }
 
   private static Labels labels(Object packed) {
-    Fields it = new Fields(packed);
+    ItemReader it = new ItemReader(packed);
     return switch (it.text()) {
       case "named" -> new Labels.Named(it.text());
       case "%" -> new Labels.Wildcard();

@@ -7,12 +7,12 @@ import java.util.Map;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
-import org.branchgraph.core.query.run.Findings;
+import org.branchgraph.core.query.run.FragmentResult;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 
 /** Writes and reads fragments, and what they find. */
 final class FragmentCodec {
@@ -54,13 +54,13 @@ final class FragmentCodec {
         meter);
   }
 
-  static ByteString encode(Findings findings, Meter meter) {
+  static ByteString encode(FragmentResult findings, Meter meter) {
     return ValueCodec.encode(
         List.of(findings.rows(), findings.undecided(), findings.groups()), meter);
   }
 
   static Route route(ByteString encoded, Meter meter) {
-    Fields it = paidFor(encoded, meter.memory(), meter);
+    ItemReader it = paidFor(encoded, meter.memory(), meter);
     return new Route(
         Direction.valueOf(it.text()),
         it.list(String.class::cast),
@@ -74,18 +74,18 @@ final class FragmentCodec {
   }
 
   private static Route.LinkTest linkTest(Object packed) {
-    Fields it = new Fields(packed);
+    ItemReader it = new ItemReader(packed);
     return new Route.LinkTest(Direction.valueOf(it.text()), it.list(String.class::cast), it.flag());
   }
 
   static Fragment fragment(ByteString encoded, Meter meter) {
-    Fields it = paidFor(encoded, meter.memory(), meter);
+    ItemReader it = paidFor(encoded, meter.memory(), meter);
     return new Fragment(
         ExprCodec.unpackAll(it.next()), ExprCodec.unpackAll(it.next()), ending(it.next()));
   }
 
   private static Fragment.Ending ending(Object packed) {
-    Fields it = new Fields(packed);
+    ItemReader it = new ItemReader(packed);
     return switch (it.text()) {
       case "each" -> new Fragment.Each();
       case "firsts" -> new Fragment.Firsts(ExprCodec.unpackAll(it.next()));
@@ -102,21 +102,21 @@ final class FragmentCodec {
   }
 
   private static Clause.SortKey sortKey(Object packed) {
-    Fields it = new Fields(packed);
+    ItemReader it = new ItemReader(packed);
     return new Clause.SortKey(ExprCodec.unpack(it.next()), it.flag());
   }
 
-  static Findings findings(ByteString encoded, Memory memory, Meter meter) {
-    Fields it = paidFor(encoded, memory, meter);
-    return new Findings(
+  static FragmentResult findings(ByteString encoded, QueryMemory memory, Meter meter) {
+    ItemReader it = paidFor(encoded, memory, meter);
+    return new FragmentResult(
         it.list(row -> (List<?>) row),
         it.list(String.class::cast),
         it.list(group -> (List<?>) group));
   }
 
-  private static Fields paidFor(ByteString encoded, Memory memory, Meter meter) {
+  private static ItemReader paidFor(ByteString encoded, QueryMemory memory, Meter meter) {
     Object decoded = ValueCodec.decode(encoded, meter);
     memory.add((long) Pages.DECODED_GROWTH * encoded.size());
-    return new Fields(decoded);
+    return new ItemReader(decoded);
   }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.branchgraph.core.compare.Delta;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.image.ImageReader;
 import org.branchgraph.core.net.Method;
@@ -45,9 +45,9 @@ public final class FragmentService {
   private final TableCache cache;
   private final ImageReader images;
   private final LastWrites lastWrites;
-  private final Workers workers;
+  private final QueryWorkers workers;
   private final Tables tables;
-  private final Map<FragmentRequest, Job> jobs = new HashMap<>();
+  private final Map<FragmentRequest, FragmentJob> jobs = new HashMap<>();
   private boolean tidies;
 
   private FragmentService(
@@ -58,11 +58,11 @@ public final class FragmentService {
     heap = gateway.heap();
     tabs = gateway.sessions().tabs();
     lastWrites = new LastWrites(replicas);
-    workers = new Workers(lane, replicas);
+    workers = new QueryWorkers(lane, replicas);
     ViewScanner scanner =
         new ViewScanner(
             gateway.reader(),
-            (spec, span, deadline) -> Delta.read(gateway, spec, span, deadline),
+            (spec, span, deadline) -> ViewDiff.read(gateway, spec, span, deadline),
             gateway.catalog(),
             workers);
     tables = new Tables(cache, scanner, workers);
@@ -82,7 +82,7 @@ public final class FragmentService {
 
   private FragmentReply poll(FragmentRequest request) {
     startTidying();
-    Job job = jobs.get(request) instanceof Job known ? known : start(request);
+    FragmentJob job = jobs.get(request) instanceof FragmentJob known ? known : start(request);
     job.noteAsked();
     if (!job.reply.endsBy(lane.deadline(WAIT_MILLIS))) {
       // The caller may not come back for the answer.
@@ -93,14 +93,14 @@ public final class FragmentService {
     return job.reply.failure() == null ? job.reply.await() : FAILED;
   }
 
-  private Job start(FragmentRequest request) {
-    Job job = new Job(lane, heap);
+  private FragmentJob start(FragmentRequest request) {
+    FragmentJob job = new FragmentJob(lane, heap);
     jobs.put(request, job);
     job.reply.follow(tabs.of(request.getUser()).stopwatch().spawn(() -> run(request, job)));
     return job;
   }
 
-  private FragmentReply run(FragmentRequest request, Job job) {
+  private FragmentReply run(FragmentRequest request, FragmentJob job) {
     Fragment fragment = FragmentCodec.fragment(request.getFragment(), job.meter);
     if (request.hasWalk()) {
       Route route = FragmentCodec.route(request.getWalk().getRoute(), job.meter);
@@ -115,7 +115,7 @@ public final class FragmentService {
     return evaluate(() -> new TableScan(request, fragment, source, job).answer());
   }
 
-  private Need need(FragmentRequest request, Set<String> props, Job job) {
+  private Need need(FragmentRequest request, Set<String> props, FragmentJob job) {
     ImagePart part = request.getImage();
     HeldImage image =
         request.hasImage()

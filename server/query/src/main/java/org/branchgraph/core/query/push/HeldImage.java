@@ -9,7 +9,7 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.image.EntityPart;
-import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.table.EntityTable;
 
 /**
  * A part of an image on this node, as a source of the records of the view that it was made of.
@@ -49,7 +49,7 @@ record HeldImage(ViewName view, long to, Supplier<EntityPart> part) {
 
   private static int firstFrom(long hash, EntityPart entities) {
     EntityPart.Cursor cursor = entities.cursor();
-    return Table.firstFrom(
+    return EntityTable.firstFrom(
         hash,
         entities.size(),
         number -> {

@@ -2,18 +2,18 @@ package org.branchgraph.core.query.push;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.core.image.HashRange;
-import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.table.EntityTable;
 
 /** All entities of a view in a range of hashes. */
 final class KeptTable {
   final ViewName view;
   final HashRange range;
-  final Table rows;
+  final EntityTable rows;
 
   /** How many entities have been read into patches only because its own layer has changed. */
   private final AtomicLong drift = new AtomicLong();
 
-  KeptTable(ViewName view, HashRange range, Table rows) {
+  KeptTable(ViewName view, HashRange range, EntityTable rows) {
     this.view = view;
     this.range = range;
     this.rows = rows;

@@ -12,8 +12,8 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.query.table.EntityTableWriter;
 import org.branchgraph.core.query.table.Patch;
-import org.branchgraph.core.query.table.TableWriter;
 import org.branchgraph.core.runtime.Account;
 import org.jspecify.annotations.Nullable;
 
@@ -44,25 +44,25 @@ final class Patches {
 
   private final TableCache cache;
   private final ViewScanner scanner;
-  private final Workers workers;
+  private final QueryWorkers workers;
   private final SharedWork shared = new SharedWork();
 
-  Patches(TableCache cache, ViewScanner scanner, Workers workers) {
+  Patches(TableCache cache, ViewScanner scanner, QueryWorkers workers) {
     this.cache = cache;
     this.scanner = scanner;
     this.workers = workers;
   }
 
-  Attempt<Patch> of(KeptTable table, Need need) {
+  OverlayOutcome<Patch> of(KeptTable table, Need need) {
     PatchKey key = new PatchKey(ViewNames.atAnyStamp(need.view()), table.name(), need.props());
     return shared.inTurn(key, () -> find(key, table, need));
   }
 
-  private Attempt<Patch> find(PatchKey key, KeptTable table, Need need) {
+  private OverlayOutcome<Patch> find(PatchKey key, KeptTable table, Need need) {
     ViewLayer top = need.view().getLayers(0);
     Kept old = (Kept) cache.get(key);
     if (old != null && ViewNames.areSame(old.top(), top)) {
-      return Attempt.of(old.patch());
+      return OverlayOutcome.of(old.patch());
     }
     int most = Math.max(ROWS_MIN, table.rows.size() / ROWS_PER_READ);
     ChangedKeys.Subject entities = record -> entityOf(record, need.props());
@@ -76,7 +76,7 @@ final class Patches {
       ChangedKeys all = new ChangedKeys(entities, most, memory);
       int excess = scanner.noteChanges(table, need, all);
       if (excess >= 0) {
-        return Attempt.tooManyAt(excess);
+        return OverlayOutcome.tooManyAt(excess);
       }
       Kept made = read(table, all.keys(), Source.NONE, memory, need);
       // Sources are ten times as large, and most forks are asked only once they are finished.
@@ -84,12 +84,12 @@ final class Patches {
     }
   }
 
-  private Attempt<Patch> keep(PatchKey key, Kept made) {
+  private OverlayOutcome<Patch> keep(PatchKey key, Kept made) {
     cache.put(
         key,
         made,
         made.patch().bytes() + (made.source() instanceof Source source ? source.bytes() : 0));
-    return Attempt.of(made.patch());
+    return OverlayOutcome.of(made.patch());
   }
 
   private static @Nullable ByteString entityOf(PageCursor record, Set<String> props) {
@@ -112,7 +112,9 @@ final class Patches {
         Lists.transform(headers, key -> Spans.upTo(key, Part.CONDEMNED)),
         pages -> {
           workers.run(
-              () -> pages.forEach(page -> TableWriter.copyWhatItReads(page, need.props(), fresh)));
+              () ->
+                  pages.forEach(
+                      page -> EntityTableWriter.copyWhatItReads(page, need.props(), fresh)));
           memory.cover(before + (long) Pages.DECODED_GROWTH * fresh.bytes(), need.deadline());
         });
     return workers.compute(() -> make(table, new Source(headers, fresh.build()), others, need));
@@ -131,7 +133,7 @@ final class Patches {
         new Source(
             List.copyOf(headers),
             Pages.detached(Pages.overlay(fresh.records(), unchanged.build())));
-    TableWriter writer = new TableWriter(need.props());
+    EntityTableWriter writer = new EntityTableWriter(need.props());
     writer.add(all.records());
     return new Kept(
         need.view().getLayers(0),

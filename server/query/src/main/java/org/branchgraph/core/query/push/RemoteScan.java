@@ -10,8 +10,8 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.query.run.Remote;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
@@ -36,8 +36,8 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
   private final FragmentRequest shell;
   private final Supplier<Deadline> caller;
   private final Meter meter;
-  private final Memory ahead;
-  private final Memory current;
+  private final QueryMemory ahead;
+  private final QueryMemory current;
   private final Deque<Visit> visits = new ArrayDeque<>();
   private int atOnce;
   private long baseRows;
@@ -47,7 +47,7 @@ final class RemoteScan extends AbstractIterator<Remote.Piece> {
       FragmentRequest shell,
       boolean stopsEarly,
       Supplier<Deadline> caller,
-      Memory memory,
+      QueryMemory memory,
       Meter meter) {
     this.sites = sites;
     this.shell = shell;

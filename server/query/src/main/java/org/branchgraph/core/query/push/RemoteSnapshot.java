@@ -10,9 +10,9 @@ import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.run.Remote;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
@@ -53,7 +53,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
   }
 
   @Override
-  public @Nullable Iterator<Piece> scan(Scan scan, Memory memory) {
+  public @Nullable Iterator<Piece> scan(Scan scan, QueryMemory memory) {
     if (scan.type() instanceof String type
         && sites.isRare(transaction.branch().getId(), type, () -> reader.isRare(type))) {
       return null;
@@ -81,7 +81,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
   }
 
   @Override
-  public Race race(Walk walk, Memory memory) {
+  public Race race(Walk walk, QueryMemory memory) {
     return new WalkRace(this, sites, walk, memory, meter);
   }
 
@@ -106,7 +106,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
     }
     WalkTerms.Builder terms =
         request.getWalkBuilder().setRoute(encoded).setStart(walk.start().id());
-    if (walk.target() instanceof Node target) {
+    if (walk.target() instanceof NodeValue target) {
       terms.setTarget(target.id());
     }
     return request.build();

@@ -7,10 +7,10 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.query.run.Findings;
+import org.branchgraph.core.query.run.FragmentResult;
 import org.branchgraph.core.query.run.TableRun;
-import org.branchgraph.core.query.table.Column;
-import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.table.EntityTable;
+import org.branchgraph.core.query.table.PropColumn;
 
 /** A worker's pass over one table and its patch, in stripes of hashes so that it can stop. */
 final class TableScan {
@@ -21,12 +21,12 @@ final class TableScan {
 
   private final FragmentRequest request;
   private final Tables.Patched source;
-  private final Job job;
+  private final FragmentJob job;
   private final TableRun run;
   private final int[] batch = new int[TableRun.BATCH_ROWS];
   private long rowsSeen;
 
-  TableScan(FragmentRequest request, Fragment fragment, Tables.Patched source, Job job) {
+  TableScan(FragmentRequest request, Fragment fragment, Tables.Patched source, FragmentJob job) {
     this.request = request;
     this.source = source;
     this.job = job;
@@ -48,9 +48,9 @@ final class TableScan {
     }
     HashRange covered = new HashRange(request.getFrom(), next);
     request.getEditedList().asByteStringList().stream()
-        .filter(id -> covered.has(Table.hashOf(id)))
+        .filter(id -> covered.has(EntityTable.hashOf(id)))
         .forEach(id -> run.leaveUndecided(id.toStringUtf8()));
-    Findings findings = run.finish(true);
+    FragmentResult findings = run.finish(true);
     int toRead =
         findings.undecided().size() + (request.getOnlyIfFew() ? findings.rows().size() : 0);
     if (toRead > FEW_MIN + rowsSeen / FEW_ONE_IN) {
@@ -69,13 +69,13 @@ final class TableScan {
 
   /** One of the two tables. */
   private final class Side {
-    private final Table table;
+    private final EntityTable table;
     private final TableRun.Input input;
     private final BitSet hidden;
     private int row;
     private int nextHidden = -1;
 
-    Side(Table table, BitSet changed) {
+    Side(EntityTable table, BitSet changed) {
       this.table = table;
       hidden = request.getEditedCount() == 0 ? changed : (BitSet) changed.clone();
       table.rowsOf(request.getEditedList()).forEach(hidden::set);
@@ -106,8 +106,8 @@ final class TableScan {
     private int listShown(int first) {
       int count = 0;
       for (int at = first; at < row; ) {
-        int block = at / Column.BLOCK_ROWS;
-        int end = Math.min(row, (block + 1) * Column.BLOCK_ROWS);
+        int block = at / PropColumn.BLOCK_ROWS;
+        int end = Math.min(row, (block + 1) * PropColumn.BLOCK_ROWS);
         for (boolean wanted = input.wants(block); wanted && at < end; at++) {
           for (int stop = Math.min(end, hiddenFrom(at)); at < stop; at++) {
             batch[count++] = at;

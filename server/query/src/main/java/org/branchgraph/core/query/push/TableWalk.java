@@ -13,9 +13,9 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.run.TableRun;
+import org.branchgraph.core.query.table.EntityTable;
 import org.branchgraph.core.query.table.Flood;
 import org.branchgraph.core.query.table.Patch;
-import org.branchgraph.core.query.table.Table;
 import org.branchgraph.core.query.table.Wiring;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.runtime.Invariants;
@@ -28,7 +28,7 @@ final class TableWalk {
 
   private final FragmentRequest request;
   private final Route route;
-  private final Table base;
+  private final EntityTable base;
   private final Patch patch;
   private final Wiring wiring;
   private final Meter meter;
@@ -225,13 +225,13 @@ final class TableWalk {
   /** Rows of one table on their way into a run. */
   private final class Batch {
     private final TableRun run;
-    private final Table table;
+    private final EntityTable table;
     private final TableRun.Input input;
     private final BitSet edited = new BitSet();
     private final int[] rows = new int[TableRun.BATCH_ROWS];
     private int count;
 
-    Batch(TableRun run, Table table) {
+    Batch(TableRun run, EntityTable table) {
       this.run = run;
       this.table = table;
       input = run.new Input(table, new BitSet());

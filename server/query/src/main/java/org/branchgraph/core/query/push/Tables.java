@@ -7,8 +7,8 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.image.HashRange;
+import org.branchgraph.core.query.table.EntityTableWriter;
 import org.branchgraph.core.query.table.Patch;
-import org.branchgraph.core.query.table.TableWriter;
 import org.branchgraph.core.query.table.Wiring;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
@@ -43,12 +43,12 @@ final class Tables {
 
   private final TableCache cache;
   private final ViewScanner scanner;
-  private final Workers workers;
+  private final QueryWorkers workers;
   private final Patches patches;
   private final Wirings wirings;
   private final SharedWork shared = new SharedWork();
 
-  Tables(TableCache cache, ViewScanner scanner, Workers workers) {
+  Tables(TableCache cache, ViewScanner scanner, QueryWorkers workers) {
     this.cache = cache;
     this.scanner = scanner;
     this.workers = workers;
@@ -63,7 +63,7 @@ final class Tables {
       view = ViewNames.below(view, 1);
     }
     for (KeptTable table = table(view, false, range, need); ; ) {
-      Attempt<Patched> attempt = layOver(table, need);
+      OverlayOutcome<Patched> attempt = layOver(table, need);
       if (attempt.result() instanceof Patched patched) {
         return patched;
       }
@@ -71,17 +71,17 @@ final class Tables {
     }
   }
 
-  private Attempt<Patched> layOver(KeptTable table, Need need) {
-    Attempt<Patch> rows = patches.of(table, need);
+  private OverlayOutcome<Patched> layOver(KeptTable table, Need need) {
+    OverlayOutcome<Patch> rows = patches.of(table, need);
     if (!(rows.result() instanceof Patch patch)) {
-      return Attempt.tooManyAt(rows.depthOfExcess());
+      return OverlayOutcome.tooManyAt(rows.depthOfExcess());
     } else if (!need.whole()) {
-      return Attempt.of(new Patched(table, patch, null));
+      return OverlayOutcome.of(new Patched(table, patch, null));
     }
-    Attempt<Wiring> links = wirings.of(table, need);
+    OverlayOutcome<Wiring> links = wirings.of(table, need);
     return links.result() == null
-        ? Attempt.tooManyAt(links.depthOfExcess())
-        : Attempt.of(new Patched(table, patch, links.result()));
+        ? OverlayOutcome.tooManyAt(links.depthOfExcess())
+        : OverlayOutcome.of(new Patched(table, patch, links.result()));
   }
 
   private @Nullable KeptTable kept(ViewName view, HashRange range, Need need) {
@@ -129,7 +129,7 @@ final class Tables {
 
   private KeptTable scan(
       ViewName view, HashRange range, Set<String> props, TableKey key, Need need) {
-    TableWriter writer = new TableWriter(props);
+    EntityTableWriter writer = new EntityTableWriter(props);
     long to = range.to();
     try (Account memory = need.deadline().account().forRequest()) {
       Promise<Done> writing = Promise.of(Done.DONE);
@@ -152,7 +152,7 @@ final class Tables {
     }
   }
 
-  private boolean isFull(TableWriter writer) {
+  private boolean isFull(EntityTableWriter writer) {
     return writer.size() >= ROWS_MAX || writer.bytes() > cache.entryBytesMax() / BYTES_SHARE;
   }
 }

@@ -33,9 +33,9 @@ final class ViewScanner {
   private final ViewReader reader;
   private final Changes changes;
   private final Catalog catalog;
-  private final Workers workers;
+  private final QueryWorkers workers;
 
-  ViewScanner(ViewReader reader, Changes changes, Catalog catalog, Workers workers) {
+  ViewScanner(ViewReader reader, Changes changes, Catalog catalog, QueryWorkers workers) {
     this.workers = workers;
     this.reader = reader;
     this.changes = changes;

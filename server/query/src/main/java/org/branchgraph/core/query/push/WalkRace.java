@@ -4,8 +4,8 @@ import com.google.common.collect.Iterators;
 import java.util.List;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.query.run.Remote;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -35,7 +35,7 @@ final class WalkRace implements Remote.Race {
   private final RemoteSnapshot snapshot;
   private final Sites sites;
   private final Remote.Walk walk;
-  private final Memory memory;
+  private final QueryMemory memory;
   private final Meter meter;
   private @Nullable FragmentRequest request;
   private @Nullable Promise<FragmentReply> reply;
@@ -44,7 +44,8 @@ final class WalkRace implements Remote.Race {
   private long cost;
   private boolean open = true;
 
-  WalkRace(RemoteSnapshot snapshot, Sites sites, Remote.Walk walk, Memory memory, Meter meter) {
+  WalkRace(
+      RemoteSnapshot snapshot, Sites sites, Remote.Walk walk, QueryMemory memory, Meter meter) {
     this.snapshot = snapshot;
     this.sites = sites;
     this.walk = walk;
@@ -103,7 +104,7 @@ final class WalkRace implements Remote.Race {
 
   private Remote.Walked decode(FragmentReply last) {
     memory.add(last.getSerializedSize() + (long) Pages.DECODED_GROWTH * last.getSteps().size());
-    Memory current = memory.part();
+    QueryMemory current = memory.part();
     return new Remote.Walked(
         last.getSteps().isEmpty() ? List.of() : (List<?>) ValueCodec.decode(last.getSteps(), meter),
         Iterators.transform(

@@ -31,38 +31,38 @@ final class Wirings {
 
   private final TableCache cache;
   private final ViewScanner scanner;
-  private final Workers workers;
+  private final QueryWorkers workers;
   private final SharedWork shared = new SharedWork();
 
-  Wirings(TableCache cache, ViewScanner scanner, Workers workers) {
+  Wirings(TableCache cache, ViewScanner scanner, QueryWorkers workers) {
     this.cache = cache;
     this.scanner = scanner;
     this.workers = workers;
   }
 
-  Attempt<Wiring> of(KeptTable table, Need need) {
+  OverlayOutcome<Wiring> of(KeptTable table, Need need) {
     WiringKey key = new WiringKey(ViewNames.atAnyStamp(need.view()), table.name());
     return shared.inTurn(key, () -> find(key, table, need));
   }
 
-  private Attempt<Wiring> find(WiringKey key, KeptTable table, Need need) {
+  private OverlayOutcome<Wiring> find(WiringKey key, KeptTable table, Need need) {
     ViewLayer top = need.view().getLayers(0);
     Topology topology = topology(table, need);
     if (cache.get(key) instanceof KeptChanges kept && ViewNames.areSame(kept.top(), top)) {
-      return Attempt.of(new Wiring(table.rows, topology, kept.changes()));
+      return OverlayOutcome.of(new Wiring(table.rows, topology, kept.changes()));
     }
     try (Account memory = need.deadline().account().forRequest()) {
       int most = Math.max(CHANGES_MIN, topology.linkCount() / LINKS_PER_CHANGE);
       ChangedKeys changed = new ChangedKeys(Wirings::bundleKey, most, memory);
       int excess = scanner.noteChanges(table, need, changed);
       if (excess >= 0) {
-        return Attempt.tooManyAt(excess);
+        return OverlayOutcome.tooManyAt(excess);
       }
       Map<Wiring.Bundle, Integer> counts = count(changed.keys(), need);
       Wiring.Changes changes =
           workers.compute(() -> new Wiring.Changes(table.rows, topology, counts));
       cache.put(key, new KeptChanges(top, changes), changes.bytes());
-      return Attempt.of(new Wiring(table.rows, topology, changes));
+      return OverlayOutcome.of(new Wiring(table.rows, topology, changes));
     }
   }
 

@@ -7,49 +7,54 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists every path from a node that repeats no link. It goes depth first, a batch at a time, so it
  * holds one batch for each level and not a whole level.
  */
-final class AllTrails extends AbstractIterator<Trail> {
+final class AllTrails extends AbstractIterator<PartialPath> {
   private static final int BYTES_PER_HASH = 16;
 
   /** The trails that follow one batch, and what that batch takes. */
-  private record Level(Iterator<List<Trail>> onward, long bytes) {}
+  private record Level(Iterator<List<PartialPath>> onward, long bytes) {}
 
   private final Stepper stepper;
   private final long lengthMin;
   private final long lengthMax;
-  private final Memory memory;
+  private final QueryMemory memory;
   private final Meter meter;
   private final Deque<Level> levels = new ArrayDeque<>();
 
   /** Of the links met so far. A trail cannot hold any other, so in a tree none is ever searched. */
   private final IntSet met = new IntOpenHashSet();
 
-  private List<Trail> batch;
+  private List<PartialPath> batch;
   private int given;
 
   AllTrails(
-      Node start, Stepper stepper, long lengthMin, long lengthMax, Memory memory, Meter meter) {
+      NodeValue start,
+      Stepper stepper,
+      long lengthMin,
+      long lengthMax,
+      QueryMemory memory,
+      Meter meter) {
     this.stepper = stepper;
     this.lengthMin = lengthMin;
     this.lengthMax = lengthMax;
     this.memory = memory;
     this.meter = meter;
-    batch = List.of(new Trail(start));
+    batch = List.of(new PartialPath(start));
   }
 
   @Override
-  protected @Nullable Trail computeNext() {
+  protected @Nullable PartialPath computeNext() {
     while (true) {
       while (given < batch.size()) {
-        Trail trail = batch.get(given++);
+        PartialPath trail = batch.get(given++);
         if (trail.length >= lengthMin && trail.length <= lengthMax && stepper.isWhole(trail)) {
           return trail;
         }
@@ -71,7 +76,7 @@ final class AllTrails extends AbstractIterator<Trail> {
     }
   }
 
-  private boolean repeatsNoLink(Trail trail) {
+  private boolean repeatsNoLink(PartialPath trail) {
     meter.tick(2);
     if (met.add(trail.link().hashCode())) {
       memory.add(BYTES_PER_HASH);

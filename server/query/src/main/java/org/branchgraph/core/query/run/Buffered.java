@@ -6,8 +6,8 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are all made at the first request, and let go of as they are given. */
@@ -20,7 +20,7 @@ final class Buffered implements Rows {
   }
 
   /** Takes all the rows, and pays for them. */
-  static List<Object[]> drain(Rows input, Memory memory, Meter meter) {
+  static List<Object[]> drain(Rows input, QueryMemory memory, Meter meter) {
     List<Object[]> all = new ArrayList<>();
     for (List<Object[]> batch = input.next(); !batch.isEmpty(); batch = input.next()) {
       // Rows often share a long list, such as the one that they were unwound from.

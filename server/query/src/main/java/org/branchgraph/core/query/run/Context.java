@@ -11,11 +11,11 @@ import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.NoGraph;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.plan.Leaves;
-import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ final class Context {
   boolean wantsOneRow;
 
   /** Of each aggregation that is taking its rows. Fragments add their totals to them. */
-  final IdentityHashMap<Step.Aggregate, Groups> openGroups = new IdentityHashMap<>();
+  final IdentityHashMap<Step.Aggregate, AggregationGroups> openGroups = new IdentityHashMap<>();
 
   Context(
       EditedGraph graph,
@@ -76,7 +76,7 @@ final class Context {
   }
 
   /** The leaves in these rows of the variables that are kept. A write could make them outdated. */
-  List<Expr> leavesToCarry(Layout layout, List<Expr> kept) {
+  List<Expr> leavesToCarry(RowLayout layout, List<Expr> kept) {
     return writes
         ? List.of()
         : layout.computed().stream()
@@ -106,14 +106,14 @@ final class Context {
 
   /** Call it for each step of the query and of its subqueries. */
   void countStep() {
-    Plan.requireFewSteps(++steps);
+    QueryPlan.requireFewSteps(++steps);
   }
 
-  Formula compile(Expr expr, Layout layout) {
+  Formula compile(Expr expr, RowLayout layout) {
     return new ExpressionCompiler(this, layout).formula(expr);
   }
 
-  List<Formula> compile(List<? extends Expr> exprs, Layout layout) {
+  List<Formula> compile(List<? extends Expr> exprs, RowLayout layout) {
     return exprs.stream().map(expr -> compile(expr, layout)).toList();
   }
 
@@ -126,8 +126,8 @@ final class Context {
             .fetchBodies(
                 rows.stream()
                     .map(row -> row[slot])
-                    .filter(Node.class::isInstance)
-                    .map(Node.class::cast)
+                    .filter(NodeValue.class::isInstance)
+                    .map(NodeValue.class::cast)
                     .toList());
       }
     };

@@ -8,20 +8,20 @@ import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.plan.Explainer;
-import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.syntax.Statement;
 import org.branchgraph.core.query.value.Meter;
 
 /** One run of a statement. Make it on any thread, and then use it on the query's lane. */
 public final class Execution {
   private final Statement.Mode mode;
-  private final Plan plan;
+  private final QueryPlan plan;
   private final Program program;
   private final Meter meter;
 
   public Execution(
       Statement statement,
-      Plan plan,
+      QueryPlan plan,
       Map<String, Object> parameters,
       Indexes indexes,
       EditedGraph graph,
@@ -31,7 +31,7 @@ public final class Execution {
     this.plan = plan;
     var context =
         new Context(graph, environment, parameters, indexes, remote, statement.query().writes());
-    program = new Program(plan, Layout.EMPTY, context);
+    program = new Program(plan, RowLayout.EMPTY, context);
     meter = environment.meter();
   }
 

@@ -17,14 +17,14 @@ import org.branchgraph.core.query.function.Builtin;
 import org.branchgraph.core.query.function.Functions;
 import org.branchgraph.core.query.function.GraphFunctions;
 import org.branchgraph.core.query.function.Signature;
-import org.branchgraph.core.query.plan.Planner;
+import org.branchgraph.core.query.plan.QueryPlanner;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
 import org.branchgraph.core.query.value.Elements;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
 import org.branchgraph.core.query.value.NodeBody;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
 
 /** Turns an expression into a function of a row, and notes what that will read. */
@@ -34,14 +34,14 @@ final class ExpressionCompiler {
 
   private final Context context;
   private final Meter meter;
-  private final Layout layout;
+  private final RowLayout layout;
 
   /** The columns whose nodes it reads. Those of loops' variables lie beyond the layout. */
   private final Set<Integer> bodies = new TreeSet<>();
 
   private final List<Prefetch> subqueries = new ArrayList<>();
 
-  ExpressionCompiler(Context context, Layout layout) {
+  ExpressionCompiler(Context context, RowLayout layout) {
     this.context = context;
     this.layout = layout;
     meter = context.meter();
@@ -87,7 +87,7 @@ final class ExpressionCompiler {
         Object value = context.parameter(it.name());
         yield _ -> value;
       }
-      case Expr.Variable it -> throw Layout.unknown(it.name()).at(it.at());
+      case Expr.Variable it -> throw RowLayout.unknown(it.name()).at(it.at());
       case Expr.Property it -> {
         Evaluator subject =
             it.key().equals(Elements.ID) ? compile(it.subject()) : withBody(it.subject());
@@ -150,8 +150,8 @@ final class ExpressionCompiler {
     }
     List<Evaluator> arguments = compileAll(call.arguments());
     if (call.name().equals("in")) {
-      Membership membership =
-          new Membership(operands -> function.apply(operands, context.environment()), meter);
+      InPredicate membership =
+          new InPredicate(operands -> function.apply(operands, context.environment()), meter);
       return row -> membership.test(values(arguments, row));
     }
     return row -> function.apply(values(arguments, row), context.environment());
@@ -201,7 +201,7 @@ final class ExpressionCompiler {
   private Evaluator labels(Labels labels, Evaluator subject) {
     return row ->
         switch (Signature.require(Signature.ELEMENT, "a test of labels", subject.apply(row))) {
-          case Node node ->
+          case NodeValue node ->
               context.graph().body(node) instanceof NodeBody body && labels.matches(body.type());
           case Relationship link -> labels.matches(link.type());
           default -> NULL;
@@ -213,13 +213,13 @@ final class ExpressionCompiler {
     context.wantsOneRow = subquery.use() == Expr.Use.EXISTS || subquery.use() == Expr.Use.PATTERN;
     Program program =
         new Program(
-            Planner.plan(subquery, layout.variables(), context.indexes()),
+            QueryPlanner.plan(subquery, layout.variables(), context.indexes()),
             layout.onlyVariables(),
             context);
     context.wantsOneRow = outer;
     subqueries.add(program.prefetch());
     return row -> {
-      Memory memory = meter.memory().part();
+      QueryMemory memory = meter.memory().part();
       Iterator<Object[]> rows = program.open(row, memory).iterator();
       Object result =
           switch (subquery.use()) {

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 
 /** Turns each row into any number of rows. Most operators are one of these. */
 final class FlatMap implements Rows {
@@ -21,20 +21,20 @@ final class FlatMap implements Rows {
      * @param whileListed pays for what is needed until the iterator ends
      * @param batch pays for the new values of each row, as that is given
      */
-    Iterator<Object[]> of(Object[] row, Memory whileListed, Memory batch);
+    Iterator<Object[]> of(Object[] row, QueryMemory whileListed, QueryMemory batch);
   }
 
   private final Rows input;
   private final Prefetch prefetch;
   private final Expansion expansion;
   private final Meter meter;
-  private final Memory whileListed;
-  private final Memory batchMemory;
+  private final QueryMemory whileListed;
+  private final QueryMemory batchMemory;
   private Iterator<Object[]> sources = Collections.emptyIterator();
   private Iterator<Object[]> results = Collections.emptyIterator();
   private int batchRows = FIRST_BATCH_ROWS;
 
-  FlatMap(Rows input, Prefetch prefetch, Expansion expansion, Memory memory, Meter meter) {
+  FlatMap(Rows input, Prefetch prefetch, Expansion expansion, QueryMemory memory, Meter meter) {
     this.input = input;
     this.prefetch = prefetch;
     this.expansion = expansion;

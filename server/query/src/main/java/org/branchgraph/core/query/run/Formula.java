@@ -9,8 +9,8 @@ import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.value.Kind;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 
 /** An expression that is ready to be evaluated on rows of one layout. */
 final class Formula implements Prefetch {
@@ -66,7 +66,7 @@ final class Formula implements Prefetch {
   }
 
   /** For a value that is kept as long as the memory. */
-  Object keptIn(Memory memory, Object[] row) {
+  Object keptIn(QueryMemory memory, Object[] row) {
     Object value = on(row);
     try {
       memory.add(isGiven ? 0 : meter.weigh(value));
@@ -80,7 +80,7 @@ final class Formula implements Prefetch {
     return on(row, Signature.BOOLEAN, "a condition").equals(true);
   }
 
-  static Object[] keptIn(Memory memory, Object[] row, List<Formula> formulas) {
+  static Object[] keptIn(QueryMemory memory, Object[] row, List<Formula> formulas) {
     Object[] values = new Object[formulas.size()];
     for (int i = 0; i < values.length; i++) {
       values[i] = formulas.get(i).keptIn(memory, row);

@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.graph.Graph;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
 
 /**
@@ -18,25 +18,25 @@ import org.branchgraph.core.query.value.Relationship;
  */
 final class FoundTrails {
   private final Graph graph;
-  private final Memory memory;
+  private final QueryMemory memory;
   private final Meter meter;
   private final List<Graph.Side> sides = new ArrayList<>();
   private final BitSet batchesFetched = new BitSet();
-  private final Map<Node, Trail> byEnd = new HashMap<>();
+  private final Map<NodeValue, PartialPath> byEnd = new HashMap<>();
 
   /**
    * @param graph without the query's own writes
    * @param steps see {@link Remote.Walked}
    */
-  FoundTrails(Node start, List<?> steps, Graph graph, Memory memory, Meter meter) {
+  FoundTrails(NodeValue start, List<?> steps, Graph graph, QueryMemory memory, Meter meter) {
     this.graph = graph;
     this.memory = meter.memory();
     this.meter = meter;
-    List<Trail> trails = Lists.newArrayList(new Trail(start));
+    List<PartialPath> trails = Lists.newArrayList(new PartialPath(start));
     for (Object each : steps) {
       List<?> step = (List<?>) each;
-      Trail before = trails.get(Math.toIntExact((Long) step.get(0)));
-      Node end = new Node((String) step.get(1));
+      PartialPath before = trails.get(Math.toIntExact((Long) step.get(0)));
+      NodeValue end = new NodeValue((String) step.get(1));
       String type = (String) step.get(2);
       boolean incoming = (Boolean) step.get(3);
       int index = sides.size();
@@ -54,8 +54,8 @@ final class FoundTrails {
   }
 
   /** Without steps, it has only its end. */
-  Trail to(Node end) {
-    return byEnd.get(end) instanceof Trail trail ? trail : new Trail(end);
+  PartialPath to(NodeValue end) {
+    return byEnd.get(end) instanceof PartialPath trail ? trail : new PartialPath(end);
   }
 
   /** Of parallel links, any will do. */

@@ -8,19 +8,19 @@ import java.util.Set;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Key;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 
 /** The operators that find equal rows. */
 final class Grouping {
   private final Context context;
-  private final Layout input;
-  private final Layout argument;
+  private final RowLayout input;
+  private final RowLayout argument;
 
   /**
    * @param argument the columns that they keep beside their keys
    */
-  Grouping(Context context, Layout input, Layout argument) {
+  Grouping(Context context, RowLayout input, RowLayout argument) {
     this.context = context;
     this.input = input;
     this.argument = argument;
@@ -40,7 +40,7 @@ final class Grouping {
               (row, _, batch) -> {
                 Object[] values = Formula.keptIn(batch, row, keys);
                 return addKey(seen, single(values), memory, context.meter())
-                    ? FlatMap.one(Layout.join(Rows.append(first, values), row, slots))
+                    ? FlatMap.one(RowLayout.join(Rows.append(first, values), row, slots))
                     : Collections.emptyIterator();
               };
           return new FlatMap(rows, prefetch, once, memory, context.meter());
@@ -52,14 +52,14 @@ final class Grouping {
   }
 
   /** Says whether it is new. */
-  static boolean addKey(Set<Key> seen, Object value, Memory memory, Meter meter) {
+  static boolean addKey(Set<Key> seen, Object value, QueryMemory memory, Meter meter) {
     boolean isNew = seen.add(new Key(value, meter));
     memory.add(isNew ? Key.BYTES + meter.weigh(value) : 0);
     return isNew;
   }
 
   Operator aggregate(Step.Aggregate step) {
-    var formulas = new Groups.Formulas(step.keys(), step.aggregates(), context, input);
+    var formulas = new AggregationGroups.Formulas(step.keys(), step.aggregates(), context, input);
     Prefetch prefetch = formulas.prefetch();
     return new Operator(
         argument.withComputed(step.keys()).withComputed(step.aggregates()),
@@ -67,7 +67,8 @@ final class Grouping {
         (rows, first, memory) ->
             new Buffered(
                 () -> {
-                  Groups groups = new Groups(formulas, memory, context.meter());
+                  AggregationGroups groups =
+                      new AggregationGroups(formulas, memory, context.meter());
                   context.openGroups.put(step, groups);
                   for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
                     prefetch.forRows(batch);

@@ -15,12 +15,13 @@ import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.table.Column;
+import org.branchgraph.core.query.table.PropColumn;
 import org.branchgraph.core.query.value.Meter;
 
 /**
- * A fragment's ending. It feeds the same {@link Ranking} and {@link Groups} as the gateway's
- * operators do, and spares them the rows or formulas that a look at a column makes needless.
+ * A fragment's ending. It feeds the same {@link Ranking} and {@link AggregationGroups} as the
+ * gateway's operators do, and spares them the rows or formulas that a look at a column makes
+ * needless.
  */
 final class Harvest {
   private static final int COMBINED_CODES_MAX = 1 << 14;
@@ -29,7 +30,7 @@ final class Harvest {
   interface Sink {
     void add(int[] rows, int count);
 
-    /** False if no row of this {@linkplain Column#BLOCK_ROWS block} can matter any more. */
+    /** False if no row of this {@linkplain PropColumn#BLOCK_ROWS block} can matter any more. */
     default boolean wants(int block) {
       return true;
     }
@@ -45,28 +46,31 @@ final class Harvest {
   private Supplier<List<Object[]>> result = () -> kept;
   private Supplier<List<List<?>>> states = List::of;
 
-  Harvest(Fragment.Ending ending, Context context, Layout layout) {
+  Harvest(Fragment.Ending ending, Context context, RowLayout layout) {
     meter = context.meter();
-    BiFunction<List<Expr>, List<Expr.Call>, Groups> grouping =
+    BiFunction<List<Expr>, List<Expr.Call>, AggregationGroups> grouping =
         (keys, calls) ->
-            new Groups(new Groups.Formulas(keys, calls, context, layout), meter.memory(), meter);
+            new AggregationGroups(
+                new AggregationGroups.Formulas(keys, calls, context, layout),
+                meter.memory(),
+                meter);
     switch (ending) {
       case Fragment.Each _ -> sinks = table -> rowByRow(row -> keep(table, row));
       case Fragment.Top top -> {
         long wanted =
             LongMath.saturatedAdd(
-                Ordering.count(context.compile(top.skip(), Layout.EMPTY), "SKIP"),
-                Ordering.count(context.compile(top.limit(), Layout.EMPTY), "LIMIT"));
+                Ordering.count(context.compile(top.skip(), RowLayout.EMPTY), "SKIP"),
+                Ordering.count(context.compile(top.limit(), RowLayout.EMPTY), "LIMIT"));
         Ranking ranking = ranking(top, wanted, context, layout);
         sinks = table -> ranking(table, ranking, top.keys().getFirst(), wanted);
         result = () -> Lists.transform(ranking.finish(), Ranking.Entry::row);
       }
       case Fragment.Firsts(List<Expr> keys) -> {
-        Groups groups = grouping.apply(keys, List.of());
+        AggregationGroups groups = grouping.apply(keys, List.of());
         sinks = table -> new Grouper(table, groups, keys, row -> keep(table, row))::assign;
       }
       case Fragment.Totals totals -> {
-        Groups groups = grouping.apply(totals.keys(), totals.aggregates());
+        AggregationGroups groups = grouping.apply(totals.keys(), totals.aggregates());
         sinks = table -> totalling(table, groups, totals);
         states = groups::states;
       }
@@ -101,7 +105,7 @@ final class Harvest {
   }
 
   /** Ties go by hash, as they do after an ordinary scan. */
-  private static Ranking ranking(Fragment.Top top, long wanted, Context context, Layout layout) {
+  private static Ranking ranking(Fragment.Top top, long wanted, Context context, RowLayout layout) {
     List<Clause.SortKey> order = new ArrayList<>(top.keys());
     order.add(new Clause.SortKey(TableRows.HASH, false));
     return new Ranking(
@@ -115,7 +119,7 @@ final class Harvest {
   private static Sink ranking(TableRows table, Ranking ranking, Clause.SortKey first, long wanted) {
     IntConsumer rank = row -> ranking.add(table.whole(row));
     return wanted <= Shortlist.WANTED_MAX
-            && table.numbersOf(first.value()) instanceof Column numbers
+            && table.numbersOf(first.value()) instanceof PropColumn numbers
         ? new Shortlist(numbers, first.descending(), (int) wanted, rank)
         : rowByRow(rank);
   }
@@ -123,7 +127,7 @@ final class Harvest {
   /** Finds each row's group. Rows whose columns have the same codes have the same keys. */
   private final class Grouper {
     /** The groups of the last batch. One may be listed several times. */
-    final List<Groups.Group> met = new ArrayList<>();
+    final List<AggregationGroups.Group> met = new ArrayList<>();
 
     /** For each row of that batch, its group's place in that list. */
     final int[] places = new int[TableRun.BATCH_ROWS];
@@ -131,30 +135,31 @@ final class Harvest {
     /** How many rows have each place. */
     final int[] sizes = new int[TableRun.BATCH_ROWS];
 
-    private final Groups groups;
+    private final AggregationGroups groups;
     private final IntFunction<Object[]> reader;
     private final IntConsumer onFirstRow;
-    private final List<Column> coded;
+    private final List<PropColumn> coded;
 
     /** Empty if there are no codes, or too many. */
-    private final Groups.Group[] byCode;
+    private final AggregationGroups.Group[] byCode;
 
     /** Counted from 1, while a batch is being assigned. */
     private final char[] placeOfCode;
 
     private final IntArrayList codesMet = new IntArrayList();
 
-    Grouper(TableRows table, Groups groups, List<Expr> keys, IntConsumer onFirstRow) {
+    Grouper(TableRows table, AggregationGroups groups, List<Expr> keys, IntConsumer onFirstRow) {
       this.groups = groups;
       this.onFirstRow = onFirstRow;
       reader = table.readerFor(keys);
-      List<Column> columns = table.codedColumnsOf(keys);
+      List<PropColumn> columns = table.codedColumnsOf(keys);
       coded = columns == null ? List.of() : columns;
       long combinations = columns == null ? 0 : 1;
-      for (Column column : coded) {
+      for (PropColumn column : coded) {
         combinations = LongMath.saturatedMultiply(combinations, column.codeCount());
       }
-      byCode = new Groups.Group[combinations > COMBINED_CODES_MAX ? 0 : (int) combinations];
+      byCode =
+          new AggregationGroups.Group[combinations > COMBINED_CODES_MAX ? 0 : (int) combinations];
       placeOfCode = new char[byCode.length];
     }
 
@@ -196,10 +201,10 @@ final class Harvest {
       placeOfCode[code] = (char) met.size();
     }
 
-    private Groups.Group find(int row) {
+    private AggregationGroups.Group find(int row) {
       meter.tick(1);
       int known = groups.size();
-      Groups.Group group = groups.of(reader.apply(row));
+      AggregationGroups.Group group = groups.of(reader.apply(row));
       if (groups.size() > known) {
         onFirstRow.accept(row);
       }
@@ -207,7 +212,7 @@ final class Harvest {
     }
   }
 
-  private Sink totalling(TableRows table, Groups groups, Fragment.Totals totals) {
+  private Sink totalling(TableRows table, AggregationGroups groups, Fragment.Totals totals) {
     Grouper grouper = new Grouper(table, groups, totals.keys(), _ -> {});
     List<Sink> all = Lists.newArrayList((Sink) grouper::assign);
     for (int i = 0; i < totals.aggregates().size(); i++) {
@@ -216,7 +221,7 @@ final class Harvest {
     return (rows, count) -> all.forEach(each -> each.add(rows, count));
   }
 
-  private static Sink summing(Column numbers, Grouper groups, int index) {
+  private static Sink summing(PropColumn numbers, Grouper groups, int index) {
     double[] values = new double[TableRun.BATCH_ROWS];
     boolean onlyFloats = numbers.hasOnlyFloats();
     return (rows, count) -> {
@@ -236,8 +241,8 @@ final class Harvest {
 
   private static Sink accumulating(TableRows table, Grouper groups, int index, Expr.Call call) {
     Expr argument = call.arguments().getFirst();
-    Column column = table.columnOf(argument);
-    Column numbers = table.numbersOf(argument);
+    PropColumn column = table.columnOf(argument);
+    PropColumn numbers = table.numbersOf(argument);
     Aggregates.Accumulator kind = Aggregates.of(call).start().get();
     if (kind instanceof Aggregates.Count && (column != null || argument.equals(Expr.TRUE))) {
       return (rows, count) -> {
@@ -255,7 +260,7 @@ final class Harvest {
     IntFunction<Object[]> reader = table.readerFor(call.arguments());
     return (rows, count) -> {
       for (int i = 0; i < count; i++) {
-        Groups.Group group = groups.met.get(groups.places[i]);
+        AggregationGroups.Group group = groups.met.get(groups.places[i]);
         if (numbers == null
             || !(group.accumulators[index] instanceof Aggregates.Extreme extreme
                 && extreme.beats(numbers.number(rows[i])))) {

@@ -11,7 +11,7 @@ import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Relationship;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ record Hops(Step.Hop hop, Graph graph) {
   /**
    * @param to absent if any node will do
    */
-  List<Graph.Side> sides(Node from, @Nullable Node to) {
+  List<Graph.Side> sides(NodeValue from, @Nullable NodeValue to) {
     List<Graph.Side> sides = new ArrayList<>(2);
     for (Direction direction :
         hop.direction() == Direction.BOTH
@@ -36,7 +36,7 @@ record Hops(Step.Hop hop, Graph graph) {
   }
 
   /** A self-loop lies on both sides, and is listed once. */
-  Iterator<Relationship> links(Node from, @Nullable Node to) {
+  Iterator<Relationship> links(NodeValue from, @Nullable NodeValue to) {
     return Iterators.concat(
         Iterators.transform(
             sides(from, to).iterator(),
@@ -48,9 +48,9 @@ record Hops(Step.Hop hop, Graph graph) {
   }
 
   /** Absent if the column holds null. */
-  static @Nullable Node nodeAt(Object[] row, int slot) {
+  static @Nullable NodeValue nodeAt(Object[] row, int slot) {
     return Signature.require(Signature.NODE, "a node's place in a pattern", row[slot])
-            instanceof Node node
+            instanceof NodeValue node
         ? node
         : null;
   }

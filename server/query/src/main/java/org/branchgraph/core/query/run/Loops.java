@@ -17,10 +17,10 @@ import org.branchgraph.core.query.value.Meter;
 final class Loops {
   private final ExpressionCompiler outer;
   private final Context context;
-  private final Layout layout;
+  private final RowLayout layout;
   private final Meter meter;
 
-  Loops(ExpressionCompiler outer, Context context, Layout layout) {
+  Loops(ExpressionCompiler outer, Context context, RowLayout layout) {
     this.outer = outer;
     this.context = context;
     this.layout = layout;
@@ -85,7 +85,7 @@ final class Loops {
 
   Evaluator reduce(Expr.Reduce loop) {
     Evaluator initial = outer.compile(loop.initial());
-    Layout withItem = layout.with(loop.variable());
+    RowLayout withItem = layout.with(loop.variable());
     ExpressionCompiler inner = new ExpressionCompiler(context, withItem.with(loop.accumulator()));
     Evaluator step = inner.compile(loop.step());
     ExpressionCompiler ofItems = new ExpressionCompiler(context, withItem);

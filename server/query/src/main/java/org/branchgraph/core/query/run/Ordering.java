@@ -9,16 +9,16 @@ import java.util.Set;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Clause;
-import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.QueryMemory;
 
 /** The operators that sort rows, and that keep only the first. */
-record Ordering(Context context, Layout input) {
+record Ordering(Context context, RowLayout input) {
 
   Operator order(Step.Order order) {
     List<Formula> keys =
         context.compile(Lists.transform(order.keys(), Clause.SortKey::value), input);
-    Formula skip = order.skip() == null ? null : context.compile(order.skip(), Layout.EMPTY);
-    Formula limit = order.limit() == null ? null : context.compile(order.limit(), Layout.EMPTY);
+    Formula skip = order.skip() == null ? null : context.compile(order.skip(), RowLayout.EMPTY);
+    Formula limit = order.limit() == null ? null : context.compile(order.limit(), RowLayout.EMPTY);
     return new Operator(
         input,
         Prefetch.all(keys),
@@ -46,7 +46,7 @@ record Ordering(Context context, Layout input) {
   }
 
   private List<Ranking.Entry> sort(
-      Rows rows, List<Formula> keys, List<Clause.SortKey> order, long wanted, Memory memory) {
+      Rows rows, List<Formula> keys, List<Clause.SortKey> order, long wanted, QueryMemory memory) {
     Ranking ranking = new Ranking(order, keys, wanted, memory, context.meter());
     for (List<Object[]> batch = rows.next(); !batch.isEmpty(); batch = rows.next()) {
       Prefetch.all(keys).forRows(batch);

@@ -9,13 +9,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import org.branchgraph.core.query.plan.Plan;
-import org.branchgraph.core.query.plan.Planner;
+import org.branchgraph.core.query.plan.QueryPlan;
+import org.branchgraph.core.query.plan.QueryPlanner;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 
 /** A plan whose steps have become operators. */
 final class Program {
@@ -31,7 +31,7 @@ final class Program {
   }
 
   private final Context context;
-  private final Layout argument;
+  private final RowLayout argument;
   private final List<Operator> operators = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
   private final List<Prefetch> onArguments = new ArrayList<>();
@@ -40,15 +40,15 @@ final class Program {
   /**
    * @param argument of the row that each run begins with. All of its rows begin with those columns.
    */
-  Program(Plan plan, Layout argument, Context context) {
+  Program(QueryPlan plan, RowLayout argument, Context context) {
     this.context = context;
     this.argument = argument;
-    Layout layout = argument;
+    RowLayout layout = argument;
     for (Step step : plan.steps()) {
       context.countStep();
       Line line = new Line(step);
       List<Step> later = plan.steps().subList(operators.size() + 1, plan.steps().size());
-      Operator operator = operator(step, new Plan(later, plan.columns()), layout, line);
+      Operator operator = operator(step, new QueryPlan(later, plan.columns()), layout, line);
       if (layout == argument) {
         onArguments.add(operator.prefetch());
       }
@@ -73,7 +73,7 @@ final class Program {
     return Prefetch.all(onArguments);
   }
 
-  Rows open(Object[] first, Memory memory) {
+  Rows open(Object[] first, QueryMemory memory) {
     Rows rows = Rows.of(first);
     for (int i = 0; i < operators.size(); i++) {
       context.meter().tick(1);
@@ -89,14 +89,14 @@ final class Program {
     return rows;
   }
 
-  private Operator operator(Step step, Plan rest, Layout input, Line line) {
+  private Operator operator(Step step, QueryPlan rest, RowLayout input, Line line) {
     return switch (step) {
       case Step.Scan it -> new Scanning(context, input, it.node(), it.type(), rest).scan();
       case Step.IndexSeek it ->
           new Scanning(context, input, it.node(), it.type(), rest).indexSeek(it);
       case Step.Search it -> new Scanning(context, input, it.node(), it.type(), rest).search(it);
-      case Step.Seek it -> new Matching(context, input).seek(it);
-      case Step.Expand it -> new Matching(context, input).expand(it);
+      case Step.Seek it -> new MatchOperators(context, input).seek(it);
+      case Step.Expand it -> new MatchOperators(context, input).expand(it);
       case Step.Repeat it -> new Repeating(it, rest, context, input).operator();
       case Step.Shortest it -> new Ordering(context, input).shortest(it);
       case Step.Order it -> new Ordering(context, input).order(it);
@@ -114,7 +114,7 @@ final class Program {
     };
   }
 
-  private Operator filter(Formula condition, Layout input) {
+  private Operator filter(Formula condition, RowLayout input) {
     return Operator.flatMap(
         input,
         condition,
@@ -122,9 +122,9 @@ final class Program {
         (row, _, _) -> condition.holds(row) ? FlatMap.one(row) : Collections.emptyIterator());
   }
 
-  private Operator compute(List<Clause.Item> items, Layout input) {
+  private Operator compute(List<Clause.Item> items, RowLayout input) {
     List<Formula> values = context.compile(Lists.transform(items, Clause.Item::value), input);
-    Layout layout = input.with(Lists.transform(items, Clause.Item::name));
+    RowLayout layout = input.with(Lists.transform(items, Clause.Item::name));
     return Operator.flatMap(
         layout,
         Prefetch.all(values),
@@ -132,8 +132,8 @@ final class Program {
         (row, _, batch) -> FlatMap.one(Rows.append(row, Formula.keptIn(batch, row, values))));
   }
 
-  private Operator keep(List<String> variables, Layout input) {
-    List<Expr> leaves = context.leavesToCarry(input, Planner.variables(variables));
+  private Operator keep(List<String> variables, RowLayout input) {
+    List<Expr> leaves = context.leavesToCarry(input, QueryPlanner.variables(variables));
     int[] slots =
         Ints.concat(input.slots(variables), leaves.stream().mapToInt(input::find).toArray());
     return new Operator(
@@ -146,11 +146,11 @@ final class Program {
     return () -> {
       List<Object[]> batch = rows.next();
       context.meter().tick(batch.size());
-      return batch.stream().map(row -> Layout.join(prefix, row, slots)).toList();
+      return batch.stream().map(row -> RowLayout.join(prefix, row, slots)).toList();
     };
   }
 
-  private Operator unwind(Formula list, Layout layout) {
+  private Operator unwind(Formula list, RowLayout layout) {
     return Operator.flatMap(
         layout,
         list,
@@ -163,17 +163,17 @@ final class Program {
         });
   }
 
-  private Program nested(Plan plan, Layout input, Line line) {
+  private Program nested(QueryPlan plan, RowLayout input, Line line) {
     line.parts.add(new Program(plan, input.onlyVariables(), context));
     return line.parts.getLast();
   }
 
   /** Each of its rows is the argument, followed by the plan's columns. */
-  Rows results(Object[] row, Memory memory) {
+  Rows results(Object[] row, QueryMemory memory) {
     return narrowed(open(row, memory), row, columns);
   }
 
-  private Operator apply(Step.Apply apply, Layout input, Line line) {
+  private Operator apply(Step.Apply apply, RowLayout input, Line line) {
     Program body = nested(apply.body(), input, line);
     Program otherwise = apply.otherwise() == null ? null : nested(apply.otherwise(), input, line);
     Meter meter = context.meter();
@@ -202,7 +202,7 @@ final class Program {
                 }));
   }
 
-  private Operator union(List<Plan> plans, Layout input, Line line) {
+  private Operator union(List<QueryPlan> plans, RowLayout input, Line line) {
     List<Program> parts = plans.stream().map(plan -> nested(plan, input, line)).toList();
     return Operator.flatMap(
         input.with(plans.getFirst().columns()),

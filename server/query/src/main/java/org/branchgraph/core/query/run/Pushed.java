@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.query.plan.Plan;
 import org.branchgraph.core.query.plan.Pushdown;
+import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.value.Memory;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +22,12 @@ final class Pushed {
 
   private final List<Formula> formulas;
 
-  Pushed(String node, @Nullable String type, Plan rest, Context context) {
+  Pushed(String node, @Nullable String type, QueryPlan rest, Context context) {
     this.node = node;
     this.context = context;
     plan = Pushdown.of(node, type, rest);
     carried = context.writes() ? List.of() : plan.fragment().leaves();
-    formulas = context.compile(carried, Layout.EMPTY.with(node));
+    formulas = context.compile(carried, RowLayout.EMPTY.with(node));
   }
 
   Pushdown plan() {
@@ -36,14 +36,15 @@ final class Pushed {
 
   /** What becomes of one row, given the fragment to run for it. */
   interface Expansion {
-    Iterator<Object[]> of(Object[] row, Fragment fragment, Memory whileListed, Memory batch);
+    Iterator<Object[]> of(
+        Object[] row, Fragment fragment, QueryMemory whileListed, QueryMemory batch);
   }
 
   /**
    * Its rows have the leaves after the columns of this layout. It reads them for those that come
    * without.
    */
-  Operator operator(Layout layout, Prefetch prefetch, Expansion expansion) {
+  Operator operator(RowLayout layout, Prefetch prefetch, Expansion expansion) {
     return new Operator(
         layout.withComputed(carried),
         prefetch,
@@ -67,7 +68,7 @@ final class Pushed {
         });
   }
 
-  private Rows completed(Rows rows, Layout layout, Memory memory) {
+  private Rows completed(Rows rows, RowLayout layout, QueryMemory memory) {
     int slot = layout.slot(node);
     Prefetch ofNodes = Prefetch.all(formulas);
     return new FlatMap(
@@ -107,15 +108,16 @@ final class Pushed {
     }
   }
 
-  void mergeTotals(Findings findings) {
+  void mergeTotals(FragmentResult findings) {
     if (plan.totals() != null) {
-      Groups groups = Invariants.present(context.openGroups.get(plan.totals()), "an aggregation");
+      AggregationGroups groups =
+          Invariants.present(context.openGroups.get(plan.totals()), "an aggregation");
       findings.groups().forEach(groups::merge);
     }
   }
 
-  /** The leaves in one of {@link Findings#rows}. */
-  Object[] leavesIn(List<?> found, Memory batch) {
+  /** The leaves in one of {@link FragmentResult#rows}. */
+  Object[] leavesIn(List<?> found, QueryMemory batch) {
     List<?> values = found.subList(1, 1 + carried.size());
     batch.add(context.meter().weigh(values));
     return values.toArray();

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.value.Comparisons;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts rows, and keeps the first. It is stable, and holds about twice as many as are wanted. */
@@ -15,12 +15,17 @@ final class Ranking {
   private final List<Clause.SortKey> order;
   private final List<Formula> keys;
   private final long wanted;
-  private final Memory memory;
+  private final QueryMemory memory;
   private final Meter meter;
   private final List<Entry> entries = new ArrayList<>();
   private @Nullable Entry worstKept;
 
-  Ranking(List<Clause.SortKey> order, List<Formula> keys, long wanted, Memory memory, Meter meter) {
+  Ranking(
+      List<Clause.SortKey> order,
+      List<Formula> keys,
+      long wanted,
+      QueryMemory memory,
+      Meter meter) {
     this.order = order;
     this.keys = keys;
     this.wanted = wanted;

@@ -6,8 +6,8 @@ import java.util.Map;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
-import org.branchgraph.core.query.value.Memory;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /** Runs fragments where the entities of a transaction's snapshot are. */
@@ -15,7 +15,7 @@ public interface Remote {
   /** The answer for one range of hashes. */
   sealed interface Piece {}
 
-  record Answered(Findings findings) implements Piece {}
+  record Answered(FragmentResult findings) implements Piece {}
 
   /** The caller has to scan these entities itself. */
   record Declined(Span span) implements Piece {}
@@ -39,12 +39,12 @@ public interface Remote {
    *
    * @param memory pays for what is needed until the listing ends
    */
-  @Nullable Iterator<Piece> scan(Scan scan, Memory memory);
+  @Nullable Iterator<Piece> scan(Scan scan, QueryMemory memory);
 
   /** A walk, and the fragment for the nodes that it reaches. */
   record Walk(
-      Node start,
-      @Nullable Node target,
+      NodeValue start,
+      @Nullable NodeValue target,
       Route route,
       Fragment fragment,
       Map<String, Object> parameters) {}
@@ -56,7 +56,7 @@ public interface Remote {
    *     the number of the step before it, counted from 1, the id of its end, its link's type, and
    *     whether that is an incoming one.
    */
-  record Walked(List<?> steps, Iterator<Findings> findings) {}
+  record Walked(List<?> steps, Iterator<FragmentResult> findings) {}
 
   /** Between the caller's own walk, and a table's answer to it. */
   interface Race {
@@ -70,5 +70,5 @@ public interface Remote {
   }
 
   /** It costs nothing until enough has been spent. */
-  Race race(Walk walk, Memory memory);
+  Race race(Walk walk, QueryMemory memory);
 }

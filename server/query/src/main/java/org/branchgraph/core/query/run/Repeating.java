@@ -13,21 +13,21 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.query.plan.Plan;
 import org.branchgraph.core.query.plan.Pushdown;
+import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.value.Memory;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /** The operator for a repetition, such as {@code -[:flows_to*]->}. */
 final class Repeating {
   private final Step.Repeat repeat;
-  private final Layout input;
+  private final RowLayout input;
   private final Meter meter;
   private final List<Hops> hops;
   private final @Nullable Formula condition;
@@ -44,7 +44,7 @@ final class Repeating {
   /**
    * @param rest the steps that follow
    */
-  Repeating(Step.Repeat repeat, Plan rest, Context context, Layout input) {
+  Repeating(Step.Repeat repeat, QueryPlan rest, Context context, RowLayout input) {
     this.context = context;
     this.repeat = repeat;
     this.input = input;
@@ -54,7 +54,7 @@ final class Repeating {
     from = input.slot(repeat.from());
     to = repeat.toIsBound() ? input.slot(repeat.to()) : -1;
     taken = input.slots(repeat.taken());
-    Layout inner =
+    RowLayout inner =
         input.with(segment.nodes()).with(Lists.transform(segment.hops(), Step.Hop::link));
     condition =
         segment.condition().equals(Expr.TRUE) ? null : context.compile(segment.condition(), inner);
@@ -64,28 +64,29 @@ final class Repeating {
         !givesOneRow && (after.stopsEarly() || context.wantsOneRow)
             ? null
             : Route.of(repeat, after.otherConditions());
-    Plan pushable = route != null && to < 0 ? rest : new Plan(List.of(), List.of());
+    QueryPlan pushable = route != null && to < 0 ? rest : new QueryPlan(List.of(), List.of());
     pushed = new Pushed(repeat.to(), null, pushable, context);
   }
 
   Operator operator() {
-    Layout layout = (to < 0 ? input.with(repeat.to()) : input).with(repeat.lists());
+    RowLayout layout = (to < 0 ? input.with(repeat.to()) : input).with(repeat.lists());
     return pushed.operator(
         repeat.links() == null ? layout : layout.with(repeat.links()),
-        Matching.prefetchLinks(hops.getFirst(), from, -1),
+        MatchOperators.prefetchLinks(hops.getFirst(), from, -1),
         this::rows);
   }
 
-  private Iterator<Object[]> rows(Object[] row, Fragment fragment, Memory memory, Memory batch) {
-    Node start = Hops.nodeAt(row, from);
-    Node end = to < 0 ? null : Hops.nodeAt(row, to);
+  private Iterator<Object[]> rows(
+      Object[] row, Fragment fragment, QueryMemory memory, QueryMemory batch) {
+    NodeValue start = Hops.nodeAt(row, from);
+    NodeValue end = to < 0 ? null : Hops.nodeAt(row, to);
     if (start == null || (to >= 0 && end == null)) {
       return Collections.emptyIterator();
     }
     Stepper stepper = new Stepper(hops, condition, row, Hops.linksAt(row, taken, meter));
-    Memory own = memory.part();
-    Iterator<Trail> trails = trails(start, end, stepper, own);
-    List<Trail> keptBack = new ArrayList<>();
+    QueryMemory own = memory.part();
+    Iterator<PartialPath> trails = trails(start, end, stepper, own);
+    List<PartialPath> keptBack = new ArrayList<>();
     if (route != null && context.graph().isUnchanged()) {
       var walk = new Remote.Walk(start, end, route, fragment, context.parameters());
       Remote.Race race = context.remote().race(walk, memory);
@@ -107,10 +108,10 @@ final class Repeating {
   }
 
   private Iterator<Object[]> rows(
-      Object[] row, Findings findings, FoundTrails found, Memory batch) {
+      Object[] row, FragmentResult findings, FoundTrails found, QueryMemory batch) {
     pushed.mergeTotals(findings);
     Function<Object, Object[]> endingAt =
-        id -> Rows.append(row, values(found.to(new Node((String) id)), batch));
+        id -> Rows.append(row, values(found.to(new NodeValue((String) id)), batch));
     return Iterators.concat(
         Iterators.transform(
             findings.rows().iterator(),
@@ -122,7 +123,8 @@ final class Repeating {
     return repeat.links() != null || !repeat.lists().isEmpty();
   }
 
-  private Iterator<Trail> trails(Node start, @Nullable Node end, Stepper stepper, Memory memory) {
+  private Iterator<PartialPath> trails(
+      NodeValue start, @Nullable NodeValue end, Stepper stepper, QueryMemory memory) {
     if (repeat.paths() == Step.Paths.ALL) {
       long links = hops.size();
       return Iterators.filter(
@@ -130,17 +132,18 @@ final class Repeating {
           trail -> end == null || end.equals(trail.end));
     }
     boolean all = repeat.paths() == Step.Paths.SHORTEST;
-    Walk.Goal goal =
-        new Walk.Goal(
+    BreadthFirstWalk.Goal goal =
+        new BreadthFirstWalk.Goal(
             end,
             repeat.max(),
             all,
             all || needsLinks(),
             hops.getFirst().hop().direction() == Direction.BOTH);
-    return new Walk(new Trail(start), repeat.min() == 0, stepper, goal, memory, meter);
+    return new BreadthFirstWalk(
+        new PartialPath(start), repeat.min() == 0, stepper, goal, memory, meter);
   }
 
-  private Object[] values(Trail trail, Memory batch) {
+  private Object[] values(PartialPath trail, QueryMemory batch) {
     List<Object> values = new ArrayList<>(to < 0 ? List.of(trail.end) : List.of());
     batch.add(meter.weigh(trail.end));
     if (!needsLinks()) {
@@ -149,7 +152,7 @@ final class Repeating {
     // Its nodes and links are shared with other trails.
     batch.add((long) Long.BYTES * trail.length * (1 + repeat.lists().size()));
     // A later filter drops most trails, before anything has looked at their steps.
-    Supplier<Trail[]> steps = Suppliers.memoize(() -> stepsOf(trail));
+    Supplier<PartialPath[]> steps = Suppliers.memoize(() -> stepsOf(trail));
     for (String variable : repeat.lists()) {
       int node = repeat.segment().nodes().indexOf(variable);
       int link = Lists.transform(repeat.segment().hops(), Step.Hop::link).indexOf(variable);
@@ -165,9 +168,9 @@ final class Repeating {
     return values.toArray();
   }
 
-  private Trail[] stepsOf(Trail trail) {
+  private PartialPath[] stepsOf(PartialPath trail) {
     meter.tick(trail.length);
-    Trail[] steps = new Trail[trail.length + 1];
+    PartialPath[] steps = new PartialPath[trail.length + 1];
     steps[trail.length] = trail;
     for (int i = trail.length; i > 0; i--) {
       steps[i - 1] = steps[i].previous();

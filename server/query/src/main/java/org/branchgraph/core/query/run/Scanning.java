@@ -16,12 +16,12 @@ import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.Props;
 import org.branchgraph.core.query.index.Criterion;
 import org.branchgraph.core.query.plan.Fragment;
-import org.branchgraph.core.query.plan.Plan;
+import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.value.Memory;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Null;
+import org.branchgraph.core.query.value.QueryMemory;
 import org.jspecify.annotations.Nullable;
 
 /** The operators that find nodes by their type and props. */
@@ -30,7 +30,7 @@ final class Scanning {
   private static final int PUSHED_SEARCHES_MAX = 32;
 
   private final Context context;
-  private final Layout input;
+  private final RowLayout input;
   private final String node;
   private final @Nullable String type;
   private final Pushed pushed;
@@ -40,7 +40,7 @@ final class Scanning {
   /**
    * @param rest the steps that follow
    */
-  Scanning(Context context, Layout input, String node, @Nullable String type, Plan rest) {
+  Scanning(Context context, RowLayout input, String node, @Nullable String type, QueryPlan rest) {
     this.context = context;
     this.input = input;
     this.node = node;
@@ -80,7 +80,7 @@ final class Scanning {
   }
 
   /** The filter reports the error, if a scan would have come to it. */
-  private static Optional<Object> unlessWrong(Formula value, Object[] row, Memory memory) {
+  private static Optional<Object> unlessWrong(Formula value, Object[] row, QueryMemory memory) {
     try {
       return Optional.of(value.keptIn(memory, row));
     } catch (QueryError error) {
@@ -90,7 +90,7 @@ final class Scanning {
 
   private void prefetchEqual(Step.Bound bound, Formula value, List<Object[]> rows) {
     if (rows.size() > 1 && bound.relation() == Criterion.Relation.EQUAL) {
-      Memory memory = context.meter().memory().part();
+      QueryMemory memory = context.meter().memory().part();
       List<Object> values =
           rows.stream().flatMap(row -> unlessWrong(value, row, memory).stream()).toList();
       context.graph().fetchIndexed(bound.prop(), values);
@@ -108,12 +108,12 @@ final class Scanning {
   /** The ways to find the nodes for one row. */
   private final class Listing {
     final Object[] row;
-    final Memory memory;
+    final QueryMemory memory;
     private final Fragment fragment;
-    private final Memory batch;
+    private final QueryMemory batch;
     private final EditedGraph graph = context.graph();
 
-    Listing(Object[] row, Fragment fragment, Memory memory, Memory batch) {
+    Listing(Object[] row, Fragment fragment, QueryMemory memory, QueryMemory batch) {
       this.row = row;
       this.fragment = fragment;
       this.memory = memory;
@@ -140,7 +140,7 @@ final class Scanning {
     }
 
     Iterator<Object[]> within(List<Criterion> criteria) {
-      Iterator<Node> named = criteria.isEmpty() ? null : graph.indexed(criteria, memory);
+      Iterator<NodeValue> named = criteria.isEmpty() ? null : graph.indexed(criteria, memory);
       if (named != null) {
         return rowsOf(named);
       }
@@ -171,22 +171,22 @@ final class Scanning {
     private Iterator<Object[]> rowsOf(Remote.Piece piece) {
       return switch (piece) {
         case Remote.Declined(Span span) -> rowsOf(graph.scan(type, span));
-        case Remote.Answered(Findings findings) -> {
+        case Remote.Answered(FragmentResult findings) -> {
           pushed.mergeTotals(findings);
           yield Iterators.concat(
               Iterators.transform(
                   findings.rows().iterator(),
-                  it -> rowOf(new Node((String) it.getFirst()), pushed.leavesIn(it, batch))),
-              rowsOf(graph.scanAmong(type, Lists.transform(findings.undecided(), Node::new))));
+                  it -> rowOf(new NodeValue((String) it.getFirst()), pushed.leavesIn(it, batch))),
+              rowsOf(graph.scanAmong(type, Lists.transform(findings.undecided(), NodeValue::new))));
         }
       };
     }
 
-    private Iterator<Object[]> rowsOf(Iterator<Node> nodes) {
+    private Iterator<Object[]> rowsOf(Iterator<NodeValue> nodes) {
       return Iterators.transform(nodes, each -> rowOf(each, new Object[0]));
     }
 
-    private Object[] rowOf(Node found, Object[] leaves) {
+    private Object[] rowOf(NodeValue found, Object[] leaves) {
       batch.add(context.meter().weigh(found));
       return Rows.append(Rows.append(row, found), leaves);
     }

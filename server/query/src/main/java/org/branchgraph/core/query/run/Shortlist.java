@@ -2,14 +2,14 @@ package org.branchgraph.core.query.run;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import org.branchgraph.core.query.table.Column;
+import org.branchgraph.core.query.table.PropColumn;
 
 /** Spares a ranking the rows whose first key, a number, is beaten by enough others of one table. */
 final class Shortlist implements Harvest.Sink {
   /** A ranking that wants more is given all rows. */
   static final int WANTED_MAX = 4096;
 
-  private final Column numbers;
+  private final PropColumn numbers;
   private final boolean descending;
   private final int wanted;
   private final IntConsumer ranking;
@@ -19,7 +19,7 @@ final class Shortlist implements Harvest.Sink {
   /** Lower scores come first, and no row with one above this is wanted. */
   private double cutoff = Double.POSITIVE_INFINITY;
 
-  Shortlist(Column numbers, boolean descending, int wanted, IntConsumer ranking) {
+  Shortlist(PropColumn numbers, boolean descending, int wanted, IntConsumer ranking) {
     this.numbers = numbers;
     this.descending = descending;
     this.wanted = Math.max(1, wanted);

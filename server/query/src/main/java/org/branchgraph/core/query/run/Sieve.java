@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.table.Column;
+import org.branchgraph.core.query.table.PropColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,17 +34,17 @@ interface Sieve {
 
   /** Null if the condition has to be tested for each row. */
   static @Nullable Sieve quick(Expr condition, IntPredicate holds, TableRows table) {
-    List<Column> coded = table.codedColumnsOf(List.of(condition));
+    List<PropColumn> coded = table.codedColumnsOf(List.of(condition));
     if (coded != null && coded.size() == 1 && coded.getFirst().codeCount() == 1) {
       return (rows, count) -> count > 0 && holds.test(rows[0]) ? count : 0;
     } else if (condition instanceof Expr.Call call && COMPARISONS.contains(call.name())) {
       for (List<Expr> sides : List.of(call.arguments(), call.arguments().reversed())) {
         if (sides.getLast() instanceof Expr.Literal(Number bound, Position _)
-            && table.numbersOf(sides.getFirst()) instanceof Column column) {
+            && table.numbersOf(sides.getFirst()) instanceof PropColumn column) {
           return byNumber(column, bound.doubleValue(), new Verdicts(2, holds));
         } else if (sides.getLast() instanceof Expr.Literal(String text, Position _)
             && call.name().equals("=")
-            && table.columnOf(sides.getFirst()) instanceof Column column
+            && table.columnOf(sides.getFirst()) instanceof PropColumn column
             && column.isComplete()) {
           return rowByRow(column.equalTo(text).and(holds));
         }
@@ -55,7 +55,7 @@ interface Sieve {
         : null;
   }
 
-  private static Sieve byCode(Column column, Verdicts verdicts) {
+  private static Sieve byCode(PropColumn column, Verdicts verdicts) {
     return (rows, count) -> {
       int passed = 0;
       for (int i = 0; i < count; i++) {
@@ -67,7 +67,7 @@ interface Sieve {
     };
   }
 
-  private static Sieve byNumber(Column column, double bound, Verdicts verdicts) {
+  private static Sieve byNumber(PropColumn column, double bound, Verdicts verdicts) {
     Verdicts onTheBound = new Verdicts(3, verdicts.holds);
     return (rows, count) -> {
       int passed = 0;

@@ -35,7 +35,7 @@ final class Stepper {
   }
 
   /** Each trail with each link that may follow it, in batches. They may repeat a link. */
-  Iterator<List<Trail>> onward(List<Trail> trails) {
+  Iterator<List<PartialPath>> onward(List<PartialPath> trails) {
     if (isOvertakenAfter(ROUND_COST)) {
       return Collections.emptyIterator();
     }
@@ -45,11 +45,12 @@ final class Stepper {
             trails.stream()
                 .flatMap(trail -> hopsAfter(trail).sides(trail.end, null).stream())
                 .toList());
-    Iterator<Trail> longer = Iterators.concat(Iterators.transform(trails.iterator(), this::onward));
+    Iterator<PartialPath> longer =
+        Iterators.concat(Iterators.transform(trails.iterator(), this::onward));
     return Iterators.transform(batches(longer), this::passing);
   }
 
-  private Iterator<Trail> onward(Trail trail) {
+  private Iterator<PartialPath> onward(PartialPath trail) {
     return Iterators.transform(
         Iterators.filter(hopsAfter(trail).links(trail.end, null), link -> !taken.contains(link)),
         trail::then);
@@ -62,11 +63,11 @@ final class Stepper {
     return race != null && race.answer() != null;
   }
 
-  private Iterator<List<Trail>> batches(Iterator<Trail> trails) {
+  private Iterator<List<PartialPath>> batches(Iterator<PartialPath> trails) {
     return new AbstractIterator<>() {
       @Override
-      protected @Nullable List<Trail> computeNext() {
-        List<Trail> batch = new ArrayList<>();
+      protected @Nullable List<PartialPath> computeNext() {
+        List<PartialPath> batch = new ArrayList<>();
         for (long bytes = 0;
             batch.size() < Rows.BATCH_ROWS_MAX
                 && bytes < Rows.BATCH_BYTES_MAX
@@ -79,16 +80,16 @@ final class Stepper {
     };
   }
 
-  private Hops hopsAfter(Trail trail) {
+  private Hops hopsAfter(PartialPath trail) {
     return hops.get(trail.length % hops.size());
   }
 
   /** Whether it ends where a segment does. */
-  boolean isWhole(Trail trail) {
+  boolean isWhole(PartialPath trail) {
     return trail.length % hops.size() == 0;
   }
 
-  private List<Trail> passing(List<Trail> trails) {
+  private List<PartialPath> passing(List<PartialPath> trails) {
     if (condition == null) {
       return trails;
     }
@@ -97,8 +98,8 @@ final class Stepper {
         trails.stream().filter(this::isWhole).map(this::withLastSegment).toList();
     test.forRows(segments);
     Iterator<Object[]> segment = segments.iterator();
-    List<Trail> passing = new ArrayList<>();
-    for (Trail trail : trails) {
+    List<PartialPath> passing = new ArrayList<>();
+    for (PartialPath trail : trails) {
       if (!isWhole(trail) || test.holds(segment.next())) {
         passing.add(trail);
       }
@@ -106,10 +107,10 @@ final class Stepper {
     return passing;
   }
 
-  private Object[] withLastSegment(Trail trail) {
+  private Object[] withLastSegment(PartialPath trail) {
     int links = hops.size();
     Object[] segment = Arrays.copyOf(row, row.length + 2 * links + 1);
-    Trail step = trail;
+    PartialPath step = trail;
     for (int i = links; i > 0; i--, step = step.previous()) {
       segment[row.length + i] = step.end;
       segment[row.length + links + i] = step.link();

@@ -11,9 +11,9 @@ import java.util.function.IntFunction;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.plan.Leaves;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.syntax.Names;
-import org.branchgraph.core.query.table.Column;
-import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.syntax.VariableNames;
+import org.branchgraph.core.query.table.EntityTable;
+import org.branchgraph.core.query.table.PropColumn;
 import org.branchgraph.core.query.value.Meter;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +21,16 @@ import org.jspecify.annotations.Nullable;
  * Shows a table as rows for ordinary formulas: a column for each leaf, then the hash and the id.
  */
 final class TableRows {
-  static final Expr HASH = new Expr.Variable(Names.hidden("hash"), Position.START);
+  static final Expr HASH = new Expr.Variable(VariableNames.hidden("hash"), Position.START);
 
-  final Table table;
+  final EntityTable table;
   private final List<Expr> leaves;
   private final Meter meter;
 
   /** For each leaf. An id has none. */
-  private final List<@Nullable Column> columns = new ArrayList<>();
+  private final List<@Nullable PropColumn> columns = new ArrayList<>();
 
-  TableRows(Table table, List<Expr> leaves, Meter meter) {
+  TableRows(EntityTable table, List<Expr> leaves, Meter meter) {
     this.table = table;
     this.leaves = leaves;
     this.meter = meter;
@@ -42,8 +42,11 @@ final class TableRows {
     }
   }
 
-  static Layout layout(List<Expr> leaves) {
-    return Layout.EMPTY.withComputed(leaves).withComputed(List.of(HASH)).with(Names.hidden("id"));
+  static RowLayout layout(List<Expr> leaves) {
+    return RowLayout.EMPTY
+        .withComputed(leaves)
+        .withComputed(List.of(HASH))
+        .with(VariableNames.hidden("id"));
   }
 
   /** With all of its columns. */
@@ -81,7 +84,7 @@ final class TableRows {
   }
 
   private Object value(int slot, int row) {
-    Column column = columns.get(slot);
+    PropColumn column = columns.get(slot);
     if (column == null) {
       return table.id(row).toStringUtf8();
     }
@@ -97,21 +100,21 @@ final class TableRows {
   }
 
   /** The column, if the expression is a prop and nothing more. */
-  @Nullable Column columnOf(Expr expr) {
+  @Nullable PropColumn columnOf(Expr expr) {
     int slot = expr instanceof Expr.Property ? leaves.indexOf(expr) : -1;
     return slot < 0 ? null : columns.get(slot);
   }
 
   /** The same, if it has only numbers. */
-  @Nullable Column numbersOf(Expr expr) {
-    return columnOf(expr) instanceof Column column && column.isNumeric() ? column : null;
+  @Nullable PropColumn numbersOf(Expr expr) {
+    return columnOf(expr) instanceof PropColumn column && column.isNumeric() ? column : null;
   }
 
   /** The columns that these expressions read. Null unless all of them have codes. */
-  @Nullable List<Column> codedColumnsOf(List<? extends Expr> exprs) {
-    Set<Column> read = new LinkedHashSet<>();
+  @Nullable List<PropColumn> codedColumnsOf(List<? extends Expr> exprs) {
+    Set<PropColumn> read = new LinkedHashSet<>();
     for (int slot : slotsIn(exprs)) {
-      if (!(columns.get(slot) instanceof Column column && column.hasCodes())) {
+      if (!(columns.get(slot) instanceof PropColumn column && column.hasCodes())) {
         return null;
       }
       read.add(column);
@@ -119,8 +122,8 @@ final class TableRows {
     return List.copyOf(read);
   }
 
-  List<Column> incompleteColumns() {
+  List<PropColumn> incompleteColumns() {
     return Lists.newArrayList(
-        Iterables.filter(Iterables.filter(columns, Column.class), each -> !each.isComplete()));
+        Iterables.filter(Iterables.filter(columns, PropColumn.class), each -> !each.isComplete()));
   }
 }

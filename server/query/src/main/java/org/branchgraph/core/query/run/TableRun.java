@@ -11,9 +11,9 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.syntax.Names;
-import org.branchgraph.core.query.table.Column;
-import org.branchgraph.core.query.table.Table;
+import org.branchgraph.core.query.syntax.VariableNames;
+import org.branchgraph.core.query.table.EntityTable;
+import org.branchgraph.core.query.table.PropColumn;
 import org.branchgraph.core.query.value.Meter;
 
 /** One run of a fragment over rows of tables. It reads nothing else, so any thread may run it. */
@@ -35,7 +35,7 @@ public final class TableRun {
     this.fragment = fragment;
     this.meter = meter;
     context = Context.detached(meter);
-    Layout layout = TableRows.layout(fragment.leaves());
+    RowLayout layout = TableRows.layout(fragment.leaves());
     conditions = context.compile(fragment.conditions(), layout);
     harvest = new Harvest(fragment.ending(), context, layout);
   }
@@ -50,7 +50,7 @@ public final class TableRun {
      * @param reserved rows that are left undecided, unless a quick test rules them out. If there
      *     are any, batches must ascend.
      */
-    public Input(Table table, BitSet reserved) {
+    public Input(EntityTable table, BitSet reserved) {
       rows = new TableRows(table, fragment.leaves(), meter);
       sink = harvest.sinkFor(rows);
       List<Sieve> slow = new ArrayList<>();
@@ -65,14 +65,14 @@ public final class TableRun {
           slow.add(Sieve.rowByRow(holds));
         }
       }
-      List<Column> incomplete = rows.incompleteColumns();
+      List<PropColumn> incomplete = rows.incompleteColumns();
       if (!incomplete.isEmpty() || !reserved.isEmpty()) {
         sieves.add((batch, count) -> setAside(batch, count, reserved, incomplete));
       }
       sieves.addAll(slow);
     }
 
-    private int setAside(int[] batch, int count, BitSet reserved, List<Column> incomplete) {
+    private int setAside(int[] batch, int count, BitSet reserved, List<PropColumn> incomplete) {
       if (count == 0
           || (incomplete.isEmpty() && reserved.get(batch[0], batch[count - 1] + 1).isEmpty())) {
         return count;
@@ -100,7 +100,7 @@ public final class TableRun {
       return left;
     }
 
-    /** False if no row of this {@linkplain Column#BLOCK_ROWS block} can matter any more. */
+    /** False if no row of this {@linkplain PropColumn#BLOCK_ROWS block} can matter any more. */
     public boolean wants(int block) {
       return sink.wants(block);
     }
@@ -113,8 +113,8 @@ public final class TableRun {
 
   /** In place of operands such as {@code -$depth}, so that a sieve can see them. */
   private Expr withLiterals(Expr expr) {
-    if (Names.in(expr).isEmpty()) {
-      return new Expr.Literal(context.compile(expr, Layout.EMPTY).on(new Object[0]), expr.at());
+    if (VariableNames.in(expr).isEmpty()) {
+      return new Expr.Literal(context.compile(expr, RowLayout.EMPTY).on(new Object[0]), expr.at());
     }
     return expr instanceof Expr.Call call && Sieve.COMPARISONS.contains(call.name())
         ? new Expr.Call(
@@ -138,13 +138,13 @@ public final class TableRun {
    * @param byHash whether the rows come in the order of an ordinary scan, and not as they were
    *     added
    */
-  public Findings finish(boolean byHash) {
+  public FragmentResult finish(boolean byHash) {
     int leaves = fragment.leaves().size();
     List<Object[]> found = new ArrayList<>(harvest.rows());
     if (byHash) {
       found.sort(Comparator.comparingLong(row -> (Long) row[leaves]));
     }
-    return new Findings(
+    return new FragmentResult(
         found.stream()
             .<List<?>>map(row -> Lists.asList(row[leaves + 1], Arrays.copyOf(row, leaves)))
             .toList(),

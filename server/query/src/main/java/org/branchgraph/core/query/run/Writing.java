@@ -20,15 +20,15 @@ import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.Node;
+import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Path;
 import org.branchgraph.core.query.value.Relationship;
 
 /** The operators that change the graph. */
-record Writing(Context context, Layout input) {
+record Writing(Context context, RowLayout input) {
   /** Takes all rows, so that no read is under way, and then writes for each. */
   private Operator eager(
-      Layout layout, Prefetch prefetch, UnaryOperator<Object[]> write, Runnable afterwards) {
+      RowLayout layout, Prefetch prefetch, UnaryOperator<Object[]> write, Runnable afterwards) {
     Meter meter = context.meter();
     return new Operator(
         layout,
@@ -56,7 +56,7 @@ record Writing(Context context, Layout input) {
 
   Operator create(Step.Create create) {
     List<Creation> creations = new ArrayList<>();
-    Layout layout = input;
+    RowLayout layout = input;
     Prefetch prefetch = Prefetch.NONE;
     for (Step.Creation step : create.creations()) {
       creations.add(
@@ -110,8 +110,8 @@ record Writing(Context context, Layout input) {
     return created;
   }
 
-  private static Node end(Object[] row, int slot) {
-    Node node = Hops.nodeAt(row, slot);
+  private static NodeValue end(Object[] row, int slot) {
+    NodeValue node = Hops.nodeAt(row, slot);
     if (node == null) {
       throw new QueryError("an end of a new relationship is null");
     }
@@ -119,7 +119,7 @@ record Writing(Context context, Layout input) {
   }
 
   private void set(Object subject, String name, Object value) {
-    if (subject instanceof Node node) {
+    if (subject instanceof NodeValue node) {
       context.graph().set(node, name, value);
     } else {
       context.graph().set((Relationship) subject, name, value);
@@ -178,7 +178,7 @@ record Writing(Context context, Layout input) {
       }
       case ADD_LABEL, REMOVE_LABEL ->
           relabel(
-              (Node) Signature.require(Signature.NODE, "a label", subject),
+              (NodeValue) Signature.require(Signature.NODE, "a label", subject),
               name(assignment, row),
               assignment.change() == Clause.Change.ADD_LABEL);
     }
@@ -192,7 +192,7 @@ record Writing(Context context, Layout input) {
     throw Kind.of(name).refusedBy("the name of a prop", Signature.STRING);
   }
 
-  private void relabel(Node node, String label, boolean adds) {
+  private void relabel(NodeValue node, String label, boolean adds) {
     String type = context.graph().existing(node).type();
     if (adds && !type.isEmpty() && !type.equals(label)) {
       throw new QueryError(
@@ -223,7 +223,7 @@ record Writing(Context context, Layout input) {
   private void delete(Object target, boolean detach, Position at) {
     context.meter().tick(2);
     switch (target) {
-      case Node node -> context.graph().delete(node, detach, at);
+      case NodeValue node -> context.graph().delete(node, detach, at);
       case Relationship link -> context.graph().delete(link);
       case Path path ->
           Iterables.concat(path.links(), path.nodes()).forEach(part -> delete(part, detach, at));

@@ -59,23 +59,24 @@ final class ColumnWriter {
         + (long) Integer.BYTES * codes.size();
   }
 
-  Column build() {
+  PropColumn build() {
     byte[] kinds = new byte[values.size()];
     double[] numbers = new double[kinds.length];
     for (int i = 0; i < kinds.length; i++) {
       numbers[i] = Double.NaN;
       ByteString encoded = values.get(i);
       if (encoded.equals(LEFT_OUT)) {
-        kinds[i] = Column.LEFT_OUT;
+        kinds[i] = PropColumn.LEFT_OUT;
       } else if (!encoded.isEmpty()) {
         Value value = PackedLists.decode(encoded);
         long whole = value.getInteger();
         boolean fits = value.hasInteger() && -EXACT_MAX <= whole && whole <= EXACT_MAX;
-        kinds[i] = fits ? Column.INTEGER : value.hasReal() ? Column.FLOAT : Column.ENCODED;
+        kinds[i] =
+            fits ? PropColumn.INTEGER : value.hasReal() ? PropColumn.FLOAT : PropColumn.ENCODED;
         numbers[i] = fits ? (double) whole : value.getReal();
       }
     }
-    return new Column(known == null ? null : narrowCodes(), kinds, numbers, values);
+    return new PropColumn(known == null ? null : narrowCodes(), kinds, numbers, values);
   }
 
   private char[] narrowCodes() {

@@ -8,7 +8,10 @@ import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.value.Meter;
 import org.jspecify.annotations.Nullable;
 
-/** A breadth-first walk over numbered entities. It meets the nodes that {@code Walk} would. */
+/**
+ * A breadth-first walk over numbered entities. It meets the nodes that {@code BreadthFirstWalk}
+ * would.
+ */
 public final class Flood {
   private static final int LINKS_PER_TICK = 16;
 

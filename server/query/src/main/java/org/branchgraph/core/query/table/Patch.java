@@ -9,8 +9,8 @@ import java.util.Collection;
  * @param hidden the table's rows that may have changed. Nobody changes the set.
  * @param rows those of them that the view has, and the entities that are new in it
  */
-public record Patch(BitSet hidden, Table rows) {
-  public static Patch of(Table base, Collection<String> changed, Table rows) {
+public record Patch(BitSet hidden, EntityTable rows) {
+  public static Patch of(EntityTable base, Collection<String> changed, EntityTable rows) {
     BitSet hidden = new BitSet();
     base.rowsOf(changed).forEach(hidden::set);
     return new Patch(hidden, rows);

@@ -87,7 +87,7 @@ public final class Topology {
     private static final int BYTES_PER_LINK = 36;
     private static final int BYTES_PER_ENTITY = 24;
 
-    private final Table table;
+    private final EntityTable table;
     private final Object2IntMap<ByteString> codeOfType = new Object2IntOpenHashMap<>();
     private final List<String> types = new ArrayList<>();
     private final IntArrayList sources = new IntArrayList();
@@ -96,7 +96,7 @@ public final class Topology {
     private int row = -1;
     private boolean fits = true;
 
-    public Writer(Table table) {
+    public Writer(EntityTable table) {
       this.table = table;
     }
 
@@ -112,7 +112,7 @@ public final class Topology {
           fits =
               target >= 0
                   && row >= 0
-                  && table.id(row).equals(Table.idIn(record.key()))
+                  && table.id(row).equals(EntityTable.idIn(record.key()))
                   && types.size() <= Character.MAX_VALUE;
         }
       }

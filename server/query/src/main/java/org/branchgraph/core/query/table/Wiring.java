@@ -58,7 +58,7 @@ public final class Wiring {
     /**
      * @param counts how many links each bundle has that may have changed
      */
-    public Changes(Table table, Topology topology, Map<Bundle, Integer> counts) {
+    public Changes(EntityTable table, Topology topology, Map<Bundle, Integer> counts) {
       Wiring whole = new Wiring(table, topology, this);
       topology.types.forEach(type -> types.put(type, types.size()));
       counts.forEach(
@@ -82,11 +82,11 @@ public final class Wiring {
     }
   }
 
-  private final Table table;
+  private final EntityTable table;
   private final Topology topology;
   private final Changes own;
 
-  public Wiring(Table table, Topology topology, Changes own) {
+  public Wiring(EntityTable table, Topology topology, Changes own) {
     this.table = table;
     this.topology = topology;
     this.own = own;

@@ -12,8 +12,8 @@ import org.branchgraph.core.graph.Slice;
 import org.branchgraph.core.graph.Span;
 
 /**
- * A long row, as a run of short {@link Row}s. A write copies one of them, and a read of what is new
- * walks only those that have changed.
+ * A long row, as a run of short {@link CachedRow}s. A write copies one of them, and a read of what
+ * is new walks only those that have changed.
  */
 public final class ChunkedRow {
   private static final int CHUNK_BYTES_MAX = 4 << 10;
@@ -33,7 +33,7 @@ public final class ChunkedRow {
   }
 
   static boolean isWorthwhile(byte[] row) {
-    return row.length > CHUNK_BYTES_MAX && Row.count(row) > 1;
+    return row.length > CHUNK_BYTES_MAX && CachedRow.count(row) > 1;
   }
 
   /** No record is above this stamp. */
@@ -49,7 +49,7 @@ public final class ChunkedRow {
     return count;
   }
 
-  /** As {@link Row#page}. It also ends with the chunk that takes it to so many bytes. */
+  /** As {@link CachedRow#page}. It also ends with the chunk that takes it to so many bytes. */
   public Page page(Span span, long since, int limit, int bytesMax) {
     List<Page> pieces = new ArrayList<>();
     int last = chunkOf(Slice.of(span.getTo()));
@@ -58,7 +58,7 @@ public final class ChunkedRow {
     ByteString resume = ByteString.EMPTY;
     for (int i = chunkOf(Slice.of(span.getFrom())); i <= last && i < chunks.size(); i++) {
       if (stamps.getLong(i) > since) {
-        Page piece = Row.page(chunks.get(i), span, since, room);
+        Page piece = CachedRow.page(chunks.get(i), span, since, room);
         pieces.add(piece);
         taken += piece.bytes();
         room = taken > 0 && taken >= bytesMax ? 0 : room - piece.getCount();
@@ -76,24 +76,24 @@ public final class ChunkedRow {
     return page.build(resume);
   }
 
-  /** As {@link Row#with}. */
+  /** As {@link CachedRow#with}. */
   public void put(byte[] key, byte[] value) {
-    int index = chunkOf(Row.keyOf(key));
-    replace(index, Row.with(chunk(index), key, value));
+    int index = chunkOf(CachedRow.keyOf(key));
+    replace(index, CachedRow.with(chunk(index), key, value));
   }
 
   /** Removes exactly this stored version, and says whether it was here. */
   public boolean remove(byte[] key) {
-    int index = chunkOf(Row.keyOf(key));
-    if (!Row.has(chunk(index), key)) {
+    int index = chunkOf(CachedRow.keyOf(key));
+    if (!CachedRow.has(chunk(index), key)) {
       return false;
     }
-    replace(index, Row.without(chunk(index), key));
+    replace(index, CachedRow.without(chunk(index), key));
     return true;
   }
 
   private byte[] chunk(int index) {
-    return chunks.isEmpty() ? Row.EMPTY : chunks.get(index);
+    return chunks.isEmpty() ? CachedRow.EMPTY : chunks.get(index);
   }
 
   /** The last chunk that starts at or before the key, or else the first. */
@@ -101,7 +101,7 @@ public final class ChunkedRow {
     int low = 0;
     for (int high = chunks.size() - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (Row.records(chunks.get(middle)).compareTo(key) <= 0) {
+      if (CachedRow.records(chunks.get(middle)).compareTo(key) <= 0) {
         low = middle;
       } else {
         high = middle - 1;
@@ -116,13 +116,13 @@ public final class ChunkedRow {
       return;
     }
     tally(chunks.get(index), -1);
-    if (Row.count(row) == 0 || isWorthwhile(row)) {
+    if (CachedRow.count(row) == 0 || isWorthwhile(row)) {
       chunks.remove(index);
       stamps.removeLong(index);
       insert(index, row);
     } else {
       chunks.set(index, row);
-      stamps.set(index, Row.newest(row));
+      stamps.set(index, CachedRow.newest(row));
       tally(row, 1);
     }
   }
@@ -130,23 +130,23 @@ public final class ChunkedRow {
   /** Cuts the row into chunks that are about half full. */
   private void insert(int at, byte[] row) {
     int index = at;
-    for (PageCursor record = Row.records(row); record.valid(); index++) {
+    for (PageCursor record = CachedRow.records(row); record.valid(); index++) {
       PageWriter records = new PageWriter();
       int left = row.length - record.offset();
-      int wanted = left / Math.max(1, left / (CHUNK_BYTES_MAX / 2 - Row.EMPTY.length));
+      int wanted = left / Math.max(1, left / (CHUNK_BYTES_MAX / 2 - CachedRow.EMPTY.length));
       for (; record.valid() && records.bytes() < wanted; record.next()) {
         records.add(record);
       }
-      byte[] chunk = Row.of(records.build());
+      byte[] chunk = CachedRow.of(records.build());
       chunks.add(index, chunk);
-      stamps.add(index, Row.newest(chunk));
+      stamps.add(index, CachedRow.newest(chunk));
       tally(chunk, 1);
     }
   }
 
   private void tally(byte[] chunk, int sign) {
     bytes += sign * chunk.length;
-    count += sign * Row.count(chunk);
-    newest = Math.max(newest, Row.newest(chunk));
+    count += sign * CachedRow.count(chunk);
+    newest = Math.max(newest, CachedRow.newest(chunk));
   }
 }

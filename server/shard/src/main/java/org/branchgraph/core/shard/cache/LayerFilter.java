@@ -94,16 +94,16 @@ final class LayerFilter {
     if (page < 0 || pages.get(page).words == 0) {
       return -1;
     }
-    long unset = ~pages.get(page).bits.get(word(page, row(position, Side.STATE)));
+    long unset = ~pages.get(page).bits.get(word(page, row(position, RowSide.STATE)));
     int parts = 0;
-    for (Side side : Side.ALL) {
+    for (RowSide side : RowSide.ALL) {
       parts |= (unset & bits(row(position, side))) == 0 ? side.parts() : 0;
     }
     return parts;
   }
 
   /** To be told of every write. Returns false only if the row had no record before it. */
-  boolean add(long position, Side side) {
+  boolean add(long position, RowSide side) {
     long row = row(position, side);
     if (written != null) {
       written.add(row);
@@ -156,8 +156,8 @@ final class LayerFilter {
           return new Scanned(rows, position);
         }
         last = position;
-        rows.add(row(position, Side.of(key)));
-        Side.skip(cursor);
+        rows.add(row(position, RowSide.of(key)));
+        RowSide.skip(cursor);
       }
     }
     return new Scanned(rows, to);
@@ -227,7 +227,7 @@ final class LayerFilter {
   }
 
   @SuppressWarnings("EnumOrdinal") // Never stored.
-  private static long row(long position, Side side) {
+  private static long row(long position, RowSide side) {
     return Keys.hashAt(position) << SIDE_BITS | side.ordinal();
   }
 

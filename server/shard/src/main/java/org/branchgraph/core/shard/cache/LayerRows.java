@@ -34,8 +34,8 @@ import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the {@link RowCache} has of a replica's part of one layer. A row is a {@link Row}'s array or
- * a {@link ChunkedRow}; a common type would cost every read a second object.
+ * What the {@link RowCache} has of a replica's part of one layer. A row is a {@link CachedRow}'s
+ * array or a {@link ChunkedRow}; a common type would cost every read a second object.
  */
 final class LayerRows {
   /** Stands for a row that was too long to keep, so that reading it is not tried again. */
@@ -48,7 +48,7 @@ final class LayerRows {
   private static final int WRITES_PER_LOAD = 8;
 
   /** The rows of one position that a worker is loading, and the versions stored there meanwhile. */
-  private record Loading(long position, Set<Side> sides, List<Batch.Put> missed) {}
+  private record Loading(long position, Set<RowSide> sides, List<Batch.Put> missed) {}
 
   final long owner;
   private final Lane lane;
@@ -62,7 +62,7 @@ final class LayerRows {
   /** The last load that was too long for the lane, so that a run of look-ups tries it only once. */
   private long lastLongPosition;
 
-  private Set<Side> lastLongSides = Set.of();
+  private Set<RowSide> lastLongSides = Set.of();
   private boolean hasLongRows;
   private boolean hasHeaderKeys;
   private long reads;
@@ -79,17 +79,20 @@ final class LayerRows {
     filter = new LayerFilter(lane, store, (int) owner, from, to, leads);
   }
 
-  /** As {@link Rows#read}. The rows that are not in memory are loaded together, with one seek. */
-  Rows.@Nullable Present read(
+  /**
+   * As {@link ReplicaRows#read}. The rows that are not in memory are loaded together, with one
+   * seek.
+   */
+  ReplicaRows.@Nullable Present read(
       Span span, long since, int limit, int bytesMax, Function<KeyRange, Cursor> source) {
     long position = span.position(layer);
     int parts = span.parts() & filter.partsAt(position);
     reads++;
     writesSinceRead = 0;
-    Map<Side, byte[]> loaded = null;
-    Rows.Present all = Rows.Present.NOTHING;
-    for (int i = 0; parts != 0 && i < Side.ALL.length && all.page().isLast(); i++) {
-      Side side = Side.ALL[i];
+    Map<RowSide, byte[]> loaded = null;
+    ReplicaRows.Present all = ReplicaRows.Present.NOTHING;
+    for (int i = 0; parts != 0 && i < RowSide.ALL.length && all.page().isLast(); i++) {
+      RowSide side = RowSide.ALL[i];
       if ((parts & side.parts()) == 0) {
         continue;
       }
@@ -103,7 +106,7 @@ final class LayerRows {
         row = keepLoaded(position, side, Invariants.present(loaded.get(side), "a loaded row"));
       }
       Page before = all.page();
-      Rows.Present some =
+      ReplicaRows.Present some =
           present(row, span, since, limit - before.getCount(), bytesMax - before.bytes());
       if (some == null) {
         return null;
@@ -114,10 +117,10 @@ final class LayerRows {
   }
 
   /** Empty if the rows are long. A worker then loads them, for later reads. */
-  private Map<Side, byte[]> loadIfShort(
-      long position, Set<Side> sides, Function<KeyRange, Cursor> source) {
+  private Map<RowSide, byte[]> loadIfShort(
+      long position, Set<RowSide> sides, Function<KeyRange, Cursor> source) {
     boolean isLong = position == lastLongPosition && sides.equals(lastLongSides);
-    Map<Side, byte[]> rows = isLong ? Map.of() : load(position, sides, source, LANE_STEPS_MAX);
+    Map<RowSide, byte[]> rows = isLong ? Map.of() : load(position, sides, source, LANE_STEPS_MAX);
     if (rows.isEmpty()) {
       lastLongPosition = position;
       lastLongSides = sides;
@@ -130,37 +133,37 @@ final class LayerRows {
   }
 
   /** Runs on a worker. */
-  private Map<Side, Object> loadLong(long position, Set<Side> sides) {
-    Map<Side, Object> rows = new EnumMap<>(Side.class);
+  private Map<RowSide, Object> loadLong(long position, Set<RowSide> sides) {
+    Map<RowSide, Object> rows = new EnumMap<>(RowSide.class);
     load(position, sides, store::scan, Integer.MAX_VALUE)
         .forEach((side, row) -> rows.put(side, inItsForm(row)));
     return rows;
   }
 
   /** The worker may have seen some of the missed versions, and adding one twice does no harm. */
-  private void finishLoading(Promise<Map<Side, Object>> rows) {
+  private void finishLoading(Promise<Map<RowSide, Object>> rows) {
     Loading done = Invariants.present(loading, "a load");
     loading = null;
-    for (Side side : rows.failure() == null ? done.sides() : Set.<Side>of()) {
+    for (RowSide side : rows.failure() == null ? done.sides() : Set.<RowSide>of()) {
       if (cached(done.position(), side, false) == null) {
         keepAsItIs(done.position(), side, Invariants.present(rows.await().get(side), "a row"));
         done.missed().stream()
-            .filter(put -> Side.of(put.key()) == side)
+            .filter(put -> RowSide.of(put.key()) == side)
             .forEach(put -> update(cached(done.position(), side, false), put.key(), put.value()));
       }
     }
   }
 
-  boolean lacks(long position, Side side) {
+  boolean lacks(long position, RowSide side) {
     return (filter.partsAt(position) & side.parts()) == 0;
   }
 
   /** The present version of one record, if memory has its row. */
-  Rows.@Nullable Present peek(byte[] stored) {
+  ReplicaRows.@Nullable Present peek(byte[] stored) {
     long position = Longs.fromByteArray(stored);
-    Side side = Side.of(stored);
+    RowSide side = RowSide.of(stored);
     if (lacks(position, side)) {
-      return Rows.Present.NOTHING;
+      return ReplicaRows.Present.NOTHING;
     }
     Object row = cached(position, side, false);
     return row == null
@@ -185,16 +188,16 @@ final class LayerRows {
   }
 
   /** Follows a stored version, as far as the use says. */
-  void put(byte[] key, byte[] value, Rows.Use use) {
+  void put(byte[] key, byte[] value, ReplicaRows.Use use) {
     long position = Longs.fromByteArray(key);
-    Side side = Side.of(key);
+    RowSide side = RowSide.of(key);
     writesSinceRead++;
     forgetHeader(key);
     boolean isFirst = !filter.add(position, side);
-    boolean begins = isFirst && use == Rows.Use.ROWS;
+    boolean begins = isFirst && use == ReplicaRows.Use.ROWS;
     // Pruning may have emptied a long row, which is still there.
     Object row = begins && !hasLongRows ? null : cached(position, side, false);
-    update(row == null && begins ? Row.EMPTY : row, key, value);
+    update(row == null && begins ? CachedRow.EMPTY : row, key, value);
     if (loading != null && loading.position() == position && loading.sides().contains(side)) {
       loading.missed().add(new Batch.Put(Column.GRAPH, key, value));
       if (loading.missed().size() > LANE_STEPS_MAX) {
@@ -202,20 +205,20 @@ final class LayerRows {
       }
     }
     // Only a first version is sure to be the newest.
-    if (isFirst && use == Rows.Use.HEADERS && isHeader(key) && StoredValues.isLive(value)) {
+    if (isFirst && use == ReplicaRows.Use.HEADERS && isHeader(key) && StoredValues.isLive(value)) {
       noteLive(Keys.recordKey(key));
     }
   }
 
   private void update(@Nullable Object row, byte[] key, byte[] value) {
     long position = Longs.fromByteArray(key);
-    Side side = Side.of(key);
+    RowSide side = RowSide.of(key);
     if (row instanceof ChunkedRow chunked) {
       chunked.put(key, value);
       resized(position, side, chunked);
     } else if (row instanceof byte[] packed && packed.length > 0) {
       boolean fits = packed.length + StoredValues.packedBytes(key, value) <= side.rowBytesMax;
-      keep(position, side, fits ? Row.with(packed, key, value) : TOO_LONG);
+      keep(position, side, fits ? CachedRow.with(packed, key, value) : TOO_LONG);
     }
   }
 
@@ -228,7 +231,7 @@ final class LayerRows {
     if (loading != null && loading.position() == position) {
       abandon(loading);
     }
-    Side side = Side.of(key);
+    RowSide side = RowSide.of(key);
     forgetHeader(key);
     Object row = cached(position, side, false);
     if (row instanceof ChunkedRow chunked && chunked.remove(key)) {
@@ -246,7 +249,7 @@ final class LayerRows {
       } catch (CacheMiss e) {
         cache.removeLong(key(position, side));
       }
-    } else if (row instanceof byte[] packed && packed.length > 0 && Row.has(packed, key)) {
+    } else if (row instanceof byte[] packed && packed.length > 0 && CachedRow.has(packed, key)) {
       cache.offHeap.remove(key(position, side));
     }
   }
@@ -255,21 +258,21 @@ final class LayerRows {
    * The newest versions on these sides of a position; empty if that takes more than so many steps.
    * Safe on a worker.
    */
-  static Map<Side, byte[]> load(
-      long position, Set<Side> sides, Function<KeyRange, Cursor> source, int stepsMax) {
-    Map<Side, PageWriter> records = new EnumMap<>(Side.class);
+  static Map<RowSide, byte[]> load(
+      long position, Set<RowSide> sides, Function<KeyRange, Cursor> source, int stepsMax) {
+    Map<RowSide, PageWriter> records = new EnumMap<>(RowSide.class);
     sides.forEach(side -> records.put(side, new PageWriter()));
-    Map<Side, byte[]> rows = new EnumMap<>(Side.class);
+    Map<RowSide, byte[]> rows = new EnumMap<>(RowSide.class);
     try (Cursor cursor = source.apply(KeyRange.ofPositions(Column.GRAPH, position, position + 1))) {
       for (long steps = 0; cursor.valid(); ) {
         if (steps > stepsMax) {
           return Map.of();
         }
         byte[] key = cursor.key();
-        Side side = Side.of(key);
+        RowSide side = RowSide.of(key);
         PageWriter row = records.get(side);
         if (row == null || row.bytes() > side.rowBytesMax) {
-          Side.skip(cursor);
+          RowSide.skip(cursor);
         } else if (cursor.valueBytes() > side.rowBytesMax) {
           records.remove(side);
           rows.put(side, TOO_LONG);
@@ -283,14 +286,14 @@ final class LayerRows {
     }
     records.forEach(
         (side, row) ->
-            rows.put(side, row.bytes() > side.rowBytesMax ? TOO_LONG : Row.of(row.build())));
+            rows.put(side, row.bytes() > side.rowBytesMax ? TOO_LONG : CachedRow.of(row.build())));
     return rows;
   }
 
   /** The side, and the later ones with some of the parts that memory does not have either. */
-  private Set<Side> missing(long position, Side first, int parts) {
-    Set<Side> missing = EnumSet.of(first);
-    for (Side side : Side.ALL) {
+  private Set<RowSide> missing(long position, RowSide first, int parts) {
+    Set<RowSide> missing = EnumSet.of(first);
+    for (RowSide side : RowSide.ALL) {
       if (side.compareTo(first) > 0
           && (parts & side.parts()) != 0
           && cached(position, side, false) == null) {
@@ -300,39 +303,41 @@ final class LayerRows {
     return missing;
   }
 
-  private static Rows.@Nullable Present present(
+  private static ReplicaRows.@Nullable Present present(
       Object row, Span span, long since, int limit, int bytesMax) {
     if (row instanceof ChunkedRow chunked) {
       return chunked.newest() <= since
-          ? Rows.Present.NOTHING
-          : new Rows.Present(
+          ? ReplicaRows.Present.NOTHING
+          : new ReplicaRows.Present(
               chunked.page(span, since, limit, bytesMax), chunked.newest(), chunked.count());
     }
     byte[] packed = (byte[]) row;
     if (packed.length == TOO_LONG.length) {
       return null;
     }
-    return Row.newest(packed) <= since
-        ? Rows.Present.NOTHING
-        : new Rows.Present(
-            Row.page(packed, span, since, limit), Row.newest(packed), Row.count(packed));
+    return CachedRow.newest(packed) <= since
+        ? ReplicaRows.Present.NOTHING
+        : new ReplicaRows.Present(
+            CachedRow.page(packed, span, since, limit),
+            CachedRow.newest(packed),
+            CachedRow.count(packed));
   }
 
-  private @Nullable Object cached(long position, Side side, boolean use) {
+  private @Nullable Object cached(long position, RowSide side, boolean use) {
     long key = key(position, side);
     byte[] row = use ? cache.offHeap.get(key) : cache.offHeap.peek(key);
     return row == null && hasLongRows ? cache.getLong(key, use) : row;
   }
 
-  private Object keepLoaded(long position, Side side, byte[] row) {
-    if (row.length == Row.EMPTY.length) {
+  private Object keepLoaded(long position, RowSide side, byte[] row) {
+    if (row.length == CachedRow.EMPTY.length) {
       filter.missed(position);
     }
     return keep(position, side, row);
   }
 
   /** There must be no long row under the key. */
-  private Object keep(long position, Side side, byte[] row) {
+  private Object keep(long position, RowSide side, byte[] row) {
     return keepAsItIs(position, side, inItsForm(row));
   }
 
@@ -341,7 +346,7 @@ final class LayerRows {
     return isShort ? row : new ChunkedRow(row);
   }
 
-  private Object keepAsItIs(long position, Side side, Object row) {
+  private Object keepAsItIs(long position, RowSide side, Object row) {
     long key = key(position, side);
     if (row instanceof ChunkedRow chunked) {
       hasLongRows = true;
@@ -353,7 +358,7 @@ final class LayerRows {
     return row;
   }
 
-  private void resized(long position, Side side, ChunkedRow row) {
+  private void resized(long position, RowSide side, ChunkedRow row) {
     if (row.bytes() > side.rowBytesMax) {
       cache.removeLong(key(position, side));
       keep(position, side, TOO_LONG);
@@ -376,7 +381,7 @@ final class LayerRows {
     return RowCache.key((int) owner, RowCache.Kind.HEADER_KEY, hash);
   }
 
-  private long key(long position, Side side) {
+  private long key(long position, RowSide side) {
     return RowCache.key((int) owner, side.kind, Keys.hashAt(position));
   }
 }

@@ -82,7 +82,7 @@ public final class RecentPast {
     int more = OVERHEAD_BYTES + stored.length + value.length;
     Versions versions = entity.records.get(key);
     if (versions == null) {
-      Rows.Present present = layer.peek(stored);
+      ReplicaRows.Present present = layer.peek(stored);
       if (present == null) {
         return;
       }

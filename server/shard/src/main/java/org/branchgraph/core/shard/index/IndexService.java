@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -25,7 +25,8 @@ import org.branchgraph.core.shard.ScanSpec;
 /** Answers searches from the lists of one lane's replicas, and decides which lists there are. */
 public final class IndexService {
   /** Keyed by name. */
-  public static final Table<IndexRow> INDEXES = new Table<>("index", IndexRow.parser());
+  public static final CatalogTable<IndexRow> INDEXES =
+      new CatalogTable<>("index", IndexRow.parser());
 
   public static final Method<SearchRequest, SearchReply> SEARCH =
       new Method<>("index.search", SearchRequest.parser(), SearchReply.parser());

@@ -19,7 +19,7 @@ final class ForkClosings {
   private static final long STREAM_GAP_NANOS = 1_000_000_000;
 
   private final Replica replica;
-  private final Leader leader;
+  private final ShardLeader leader;
 
   /** When the closings so far would have ended, had each taken a period. */
   private long spentUntilNanos;
@@ -27,7 +27,7 @@ final class ForkClosings {
   private long streamingUntilNanos;
   private @Nullable Promise<Done> nextTurn;
 
-  ForkClosings(Replica replica, Leader leader) {
+  ForkClosings(Replica replica, ShardLeader leader) {
     this.replica = replica;
     this.leader = leader;
     spentUntilNanos = replica.lane.nanos();

@@ -37,9 +37,9 @@ public final class IdChecks {
     return INVALID_ARGUMENT.because("another commit has the same id; give each its own");
   }
 
-  /** As {@link Leader#commit}, but it waits. */
+  /** As {@link ShardLeader#commit}, but it waits. */
   public Stamped commit(Replica replica, CommitRequest request) {
-    Leader leader = replica.requireLeader();
+    ShardLeader leader = replica.requireLeader();
     CommitId id = request.getId();
     Long owner = request.getClaim().getOwner();
     replica.requireHolds(request.getIdPosition());

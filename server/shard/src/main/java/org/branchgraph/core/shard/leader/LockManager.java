@@ -18,8 +18,8 @@ import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.Claims;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.TurnRequest;
-import org.branchgraph.core.shard.state.Footprint;
 import org.branchgraph.core.shard.state.Locks;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,7 @@ public final class LockManager {
   private final class Request {
     final Kind kind;
     final Claim claim;
-    final Footprint footprint;
+    final ReadWriteSet footprint;
     final boolean isPrepare;
     final long number = ++requests;
 
@@ -71,7 +71,7 @@ public final class LockManager {
 
     long position;
 
-    Request(Kind kind, Claim claim, Footprint footprint, boolean isPrepare) {
+    Request(Kind kind, Claim claim, ReadWriteSet footprint, boolean isPrepare) {
       this.kind = kind;
       this.claim = claim;
       this.footprint = footprint;
@@ -98,7 +98,7 @@ public final class LockManager {
    */
   void admit(
       CommitRequest commit,
-      Footprint footprint,
+      ReadWriteSet footprint,
       Deadline patience,
       Supplier<Locks.@Nullable Hold> obstacle) {
     Request request =
@@ -113,20 +113,20 @@ public final class LockManager {
   }
 
   /** Whether the commit would overtake nobody who waits for the same. */
-  boolean isFirst(CommitRequest commit, Footprint footprint) {
+  boolean isFirst(CommitRequest commit, ReadWriteSet footprint) {
     return queues.isEmpty()
         || ahead(new Request(Kind.COMMIT, commit.getClaim(), footprint, false)) == null;
   }
 
   /** Whether a reader of the one entity could have a lease without waiting. */
-  boolean isFree(Footprint read, Claim claim, boolean shared) {
+  boolean isFree(ReadWriteSet read, Claim claim, boolean shared) {
     return leaseInTheWay(read, claim, shared) == null
         && ahead(new Request(shared ? Kind.SHARING_READER : Kind.READER, claim, read, false))
             == null;
   }
 
   /** Waits for a lease, and says whether it came in time. */
-  boolean awaitLease(Footprint read, TurnRequest turn, Deadline patience) {
+  boolean awaitLease(ReadWriteSet read, TurnRequest turn, Deadline patience) {
     Claim claim = turn.getClaim();
     boolean shared = turn.getShared();
     Kind kind =
@@ -142,7 +142,7 @@ public final class LockManager {
     return free;
   }
 
-  Locks.@Nullable Hold leaseInTheWay(Footprint read, Claim claim, boolean shared) {
+  Locks.@Nullable Hold leaseInTheWay(ReadWriteSet read, Claim claim, boolean shared) {
     long position = read.position(0);
     return shared || leaseOf(claim, position) != null
         ? null
@@ -150,7 +150,7 @@ public final class LockManager {
   }
 
   /** It must be the reader's turn. Reading it again does not make the lease longer. */
-  void lease(Footprint read, Claim claim, boolean shared) {
+  void lease(ReadWriteSet read, Claim claim, boolean shared) {
     long position = read.position(0);
     if (locks.first(
             position, hold -> hold.isLeaseOf(claim) && hold.footprint.readsAllOf(read, position))
@@ -163,7 +163,7 @@ public final class LockManager {
     }
   }
 
-  public void endLeases(Footprint footprint, Claim claim) {
+  public void endLeases(ReadWriteSet footprint, Claim claim) {
     for (int i = 0; i < footprint.size() && locks.hasLeases(); i++) {
       long position = footprint.position(i);
       for (Locks.Hold own = leaseOf(claim, position); own != null; own = leaseOf(claim, position)) {

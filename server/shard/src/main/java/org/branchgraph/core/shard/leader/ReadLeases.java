@@ -13,10 +13,10 @@ import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Stamped;
 import org.branchgraph.core.shard.StrongRead;
 import org.branchgraph.core.shard.TurnRequest;
-import org.branchgraph.core.shard.cache.Rows;
-import org.branchgraph.core.shard.cache.Side;
-import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.cache.ReplicaRows;
+import org.branchgraph.core.shard.cache.RowSide;
 import org.branchgraph.core.shard.state.Locks;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.jspecify.annotations.Nullable;
 
 /** How a leader gives strong readers leases on busy entities, and has them wait for the writers. */
@@ -26,7 +26,7 @@ public final class ReadLeases {
   private static final int LEASED_ENTITIES_MAX = 64;
 
   private final Replica replica;
-  private final Leader leader;
+  private final ShardLeader leader;
   private final LockManager manager;
   private final int layer;
   private final List<Span> leased = new ArrayList<>(0);
@@ -73,7 +73,7 @@ public final class ReadLeases {
     Span span = Span.of(request.getReads().getSpans(0));
     replica.requireHolds(span.position(layer));
     Deadline patience = replica.lane.deadline(request.getWaitMillis());
-    if (!manager.awaitLease(Footprint.ofLease(layer, span), request, patience)) {
+    if (!manager.awaitLease(ReadWriteSet.ofLease(layer, span), request, patience)) {
       return Stamped.getDefaultInstance();
     }
     awaitWriters(span);
@@ -100,7 +100,7 @@ public final class ReadLeases {
         long position = span.position(layer);
         // Before any look at the cache, which must hold only this shard's rows.
         replica.requireHolds(position);
-        Footprint footprint = Footprint.ofLease(layer, span);
+        ReadWriteSet footprint = ReadWriteSet.ofLease(layer, span);
         boolean shared = read.getSharedList().contains(span.hash());
         if (!manager.isFree(footprint, claim, shared)) {
           Locks.Hold lease = manager.leaseInTheWay(footprint, claim, shared);
@@ -116,7 +116,9 @@ public final class ReadLeases {
     leased.forEach(
         span ->
             manager.lease(
-                Footprint.ofLease(layer, span), claim, read.getSharedList().contains(span.hash())));
+                ReadWriteSet.ofLease(layer, span),
+                claim,
+                read.getSharedList().contains(span.hash())));
     return null;
   }
 
@@ -136,7 +138,7 @@ public final class ReadLeases {
 
   private Locks.@Nullable Hold writer(Span span, Predicate<Locks.Hold> counts) {
     long position = span.position(layer);
-    Footprint read = Footprint.ofLease(layer, span);
+    ReadWriteSet read = ReadWriteSet.ofLease(layer, span);
     return replica.locks.first(
         position, hold -> read.readsWritesOf(hold.footprint, position) && counts.test(hold));
   }
@@ -145,10 +147,11 @@ public final class ReadLeases {
   private boolean isBusy(Span span) {
     if (writer(span, unused -> true) != null) {
       return true;
-    } else if ((span.parts() & Side.STATE.parts()) == 0) {
+    } else if ((span.parts() & RowSide.STATE.parts()) == 0) {
       return false;
     }
-    Rows.Present recent = replica.rows.read(layer, span, leader.proposer.now() - RECENTLY, 1);
+    ReplicaRows.Present recent =
+        replica.rows.read(layer, span, leader.proposer.now() - RECENTLY, 1);
     return recent == null || recent.newest() != 0;
   }
 }

@@ -43,13 +43,13 @@ final class SumLine {
   private record Place(long committedAt, long preparedAt) {}
 
   private final Replica replica;
-  private final Leader leader;
+  private final ShardLeader leader;
   private final NavigableMap<Place, Entry> entries =
       new TreeMap<>(
           Comparator.comparingLong(Place::committedAt).thenComparingLong(Place::preparedAt));
   private boolean advanceDue;
 
-  SumLine(Replica replica, Leader leader) {
+  SumLine(Replica replica, ShardLeader leader) {
     this.replica = replica;
     this.leader = leader;
   }

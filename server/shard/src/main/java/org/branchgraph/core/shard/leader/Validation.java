@@ -29,7 +29,7 @@ import org.branchgraph.core.shard.leader.Presences.Presence;
 import org.branchgraph.core.shard.read.LayerScan;
 import org.branchgraph.core.shard.read.ReadWatch;
 import org.branchgraph.core.shard.read.Watches;
-import org.branchgraph.core.shard.state.Footprint;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ final class Validation implements AutoCloseable {
 
   private final Replica replica;
   private final CommitRequest request;
-  private final Footprint footprint;
+  private final ReadWriteSet footprint;
   private final int layer;
   private final boolean mayScan;
 
@@ -57,7 +57,7 @@ final class Validation implements AutoCloseable {
   /**
    * @param mayScan if not, its checks throw {@link CacheMiss} where the rows in memory cannot tell
    */
-  Validation(Replica replica, CommitRequest request, Footprint footprint, boolean mayScan) {
+  Validation(Replica replica, CommitRequest request, ReadWriteSet footprint, boolean mayScan) {
     this.replica = replica;
     this.request = request;
     this.footprint = footprint;

@@ -28,7 +28,7 @@ import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.Skips;
 import org.branchgraph.core.shard.StoredValues;
-import org.branchgraph.core.shard.cache.Rows;
+import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.state.StagedRecords;
 import org.branchgraph.core.store.CacheMiss;
 import org.branchgraph.core.store.Column;
@@ -139,7 +139,7 @@ public final class LayerScan {
   public static Page get(
       Replica replica, int layer, Span span, long since, long stamp, int limit, int bytesMax) {
     int most = limit > 0 ? Math.min(limit, REPLY_RECORDS_VISITED) : REPLY_RECORDS_VISITED;
-    Rows.Present present =
+    ReplicaRows.Present present =
         replica.state.stages.committed(layer).isEmpty()
             ? replica.rows.read(
                 layer, span, since, most, bytesMax, replica.store::scanWithoutWaiting)
@@ -286,7 +286,7 @@ public final class LayerScan {
     }
     since = Math.max(spec.getSince(), span.since());
     long counted = Fiber.recordsCounted();
-    Rows.Present present =
+    ReplicaRows.Present present =
         usesRows
             ? replica.rows.read(spec.getLayer(), span, since, room(), bytesLeft(), this::scan)
             : null;
@@ -312,7 +312,7 @@ public final class LayerScan {
    * Whether looking up the newer records beats a scan. With a fixed bound, reads of a long and busy
    * entity would all become scans once they ran late, and so stay late.
    */
-  private boolean isWorthRewinding(Rows.Present present) {
+  private boolean isWorthRewinding(ReplicaRows.Present present) {
     if (spec.getPinned()) {
       // Only the store can say for how long the answer holds, and gateways cache it by that.
       return false;

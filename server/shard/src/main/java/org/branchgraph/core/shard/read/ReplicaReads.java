@@ -30,9 +30,9 @@ import org.branchgraph.core.shard.ScanLayerRequest;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ReadLeases;
-import org.branchgraph.core.shard.state.Footprint;
 import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.Locks;
+import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
 
@@ -264,7 +264,7 @@ public final class ReplicaReads {
     }
     long stamp = request.getLatest() ? new ReadLeases(replica, layer).latest() : request.getStamp();
     awaitSettled(layer, spans, stamp);
-    replica.requireHolds(Footprint.ofReads(layer, spans));
+    replica.requireHolds(ReadWriteSet.ofReads(layer, spans));
     requireReadable(layer, spans, reads.getSince(), false);
     // A prepare that was waited for may have been decided at a higher stamp.
     if (hasChanged(layer, reads, request.getLatest() ? Long.MAX_VALUE : stamp)) {
@@ -290,7 +290,7 @@ public final class ReplicaReads {
       return;
     }
     LayerHolds.requireReadable(replica.state.layer(layer), stamp);
-    Footprint footprint = Footprint.ofReads(layer, spans);
+    ReadWriteSet footprint = ReadWriteSet.ofReads(layer, spans);
     Deadline patience = null;
     while (true) {
       while (!promises(stamp)) {
@@ -314,7 +314,7 @@ public final class ReplicaReads {
       return true;
     }
     LayerHolds.requireReadable(replica.state.layer(layer), stamp);
-    return promises(stamp) && pendingAt(Footprint.ofReads(layer, spans), stamp) == null;
+    return promises(stamp) && pendingAt(ReadWriteSet.ofReads(layer, spans), stamp) == null;
   }
 
   /** Stamps no more commits at or below the stamp, and says whether a later leader will know. */
@@ -329,7 +329,7 @@ public final class ReplicaReads {
             || stamp <= replica.log().ceilingAtRest());
   }
 
-  private Locks.@Nullable Hold pendingAt(Footprint read, long stamp) {
+  private Locks.@Nullable Hold pendingAt(ReadWriteSet read, long stamp) {
     return replica.locks.hasCommits()
         ? replica.locks.clashing(read, hold -> hold.stamp <= stamp)
         : null;

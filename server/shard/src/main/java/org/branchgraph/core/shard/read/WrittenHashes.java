@@ -5,7 +5,7 @@ import java.util.stream.LongStream;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Replica;
-import org.branchgraph.core.shard.state.Changes;
+import org.branchgraph.core.shard.state.ChangedPositions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ final class WrittenHashes {
   /** Reads the next stretch. Returns the sorted hashes once it has them all, and else null. */
   long @Nullable [] readOn() {
     if (!useless && reached < until) {
-      Changes changes =
+      ChangedPositions changes =
           replica.changes(reached, Math.min(until, reached + stretch), POSITIONS_PER_STRETCH);
       stretch *= changes.until() == reached + stretch ? 2 : 1;
       reached = changes.until();

@@ -48,7 +48,7 @@ public final class Bundles {
             ShardCalls.DECIDE,
             ShardCalls.REFUSE,
             ShardCalls.LEADER_STATUS,
-            ShardCalls.UPKEEP)
+            ShardCalls.ADMIN_COMMAND)
         .forEach(
             method -> rpc.serve(bundled(method), (slot, bundle) -> answer(rpc, method, bundle)));
   }

@@ -1,19 +1,20 @@
 package org.branchgraph.core.shard.route;
 
 import java.util.List;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
 
 /** Tells shards what has become of a layer: deleted, restored, erased, or taken over by a job. */
 public final class LayerStates {
   /** What the shards may not have heard yet. Keyed by the decimal layer. */
-  public static final Table<LayerState> UNTOLD = new Table<>("untold", LayerState.parser());
+  public static final CatalogTable<LayerState> UNTOLD =
+      new CatalogTable<>("untold", LayerState.parser());
 
   private LayerStates() {}
 
@@ -30,8 +31,9 @@ public final class LayerStates {
 
   private static ReplicaStatus tell(
       Router router, Shard shard, LayerState state, Deadline deadline) {
-    Upkeep upkeep = Upkeep.newBuilder().setLayer(state).build();
-    ReplicaStatus told = router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline);
+    AdminCommand adminCommand = AdminCommand.newBuilder().setLayer(state).build();
+    ReplicaStatus told =
+        router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline);
     return Router.requireUnsplit(state.getLayer(), shard, told);
   }
 }

@@ -4,8 +4,8 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -67,7 +67,7 @@ final class LeaderSearch {
     }
     if (lastedNanos >= RELAY_AFTER_NANOS && listed.size() == 1) {
       // A shard's only replica has no other to speak for it, so any node is tried as the way.
-      Set<String> nodes = catalog.view().rows(Table.NODES, "").keySet();
+      Set<String> nodes = catalog.view().rows(CatalogTable.NODES, "").keySet();
       String via = Iterables.get(nodes, lane.random().nextInt(nodes.size()));
       rpc.relays().consider(listed.getFirst().node, via);
     } else if (lastedNanos >= RELAY_AFTER_NANOS && rumour != null) {

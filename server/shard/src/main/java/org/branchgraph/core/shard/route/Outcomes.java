@@ -11,7 +11,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Fate;
@@ -54,7 +54,8 @@ public final class Outcomes {
   }
 
   /** Settles one attempt, which cannot have committed below the given stamp. */
-  public long settle(Attempt attempt, List<Integer> participants, long since, Deadline deadline) {
+  public long settle(
+      CommitAttempt attempt, List<Integer> participants, long since, Deadline deadline) {
     long stamp = ask(attempt.refusal(BIND, since), participants, deadline).await().stamp();
     if (participants.size() > 1) {
       announce(attempt.decided(stamp), participants);
@@ -66,7 +67,7 @@ public final class Outcomes {
   public long settle(Prepared prepared, Deadline deadline) {
     CommitRequest request = prepared.getRequest();
     Invariants.check(!request.getOnlyKeepers(), "only all participants together commit an attempt");
-    Attempt attempt = Attempt.of(request);
+    CommitAttempt attempt = CommitAttempt.of(request);
     long stamp = settle(attempt, request.getParticipantsList(), prepared.getStamp(), deadline);
     if (request.getParticipantsCount() == 1) {
       // A leader prepared it on its own account, and did not get to log the decision.
@@ -90,7 +91,7 @@ public final class Outcomes {
   /** Settles all attempts of a commit. Each of them had the holder of the anchor take part. */
   public long resolve(CommitId id, long anchor, Deadline deadline) {
     Refusal refusal =
-        Refusal.newBuilder().setId(id).setAttempt(Attempt.ALL).setSince(id.getSent()).build();
+        Refusal.newBuilder().setId(id).setAttempt(CommitAttempt.ALL).setSince(id.getSent()).build();
     Refusal anchored = refusal.toBuilder().setAnchor(anchor).build();
     Fate fate =
         router.routed(
@@ -119,7 +120,7 @@ public final class Outcomes {
     if (prepareOf(fate, request.getAttempt()) instanceof Prepared listing) {
       return settle(listing, deadline);
     }
-    Refusal ofAttempt = Attempt.of(request).refusal(BIND, ofAll.getSince());
+    Refusal ofAttempt = CommitAttempt.of(request).refusal(BIND, ofAll.getSince());
     Finding finding = ask(ofAttempt, List.of(keeper), deadline).await();
     Invariants.check(finding.decided(), "a refused attempt does not prepare");
     return finding.stamp();

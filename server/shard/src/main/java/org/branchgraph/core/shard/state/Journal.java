@@ -14,7 +14,7 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.JournalRecord;
@@ -66,7 +66,7 @@ public final class Journal {
             for (Search each : wanted.get(new Name(record.getClients(i), record.getSequences(i)))) {
               long stamp = record.getStamps(i);
               if (stamp >= each.since) {
-                found.put(each, new Attempt(each.id, record.getAttempts(i)).decided(stamp));
+                found.put(each, new CommitAttempt(each.id, record.getAttempts(i)).decided(stamp));
               }
             }
           }
@@ -115,7 +115,7 @@ public final class Journal {
     return store.approximateBytes(from(since + 1));
   }
 
-  public Changes changes(long after, long until, int positionsMax) {
+  public ChangedPositions changes(long after, long until, int positionsMax) {
     LongSet positions = new LongOpenHashSet();
     long reached = until;
     KeyRange range = new KeyRange(Column.META, keys.journal(after + 1), keys.journal(until + 1));
@@ -127,7 +127,7 @@ public final class Journal {
     }
     long[] sorted = positions.toLongArray();
     Arrays.sort(sorted);
-    return new Changes(sorted, reached);
+    return new ChangedPositions(sorted, reached);
   }
 
   public static boolean isAhead(Entry entry) {

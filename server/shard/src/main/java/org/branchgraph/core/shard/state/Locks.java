@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Locks {
   /** One commit's locks, or one lease. */
   public static final class Hold extends Bag.Member {
-    public final Footprint footprint;
+    public final ReadWriteSet footprint;
     public final long stamp;
 
     /** Present for a prepare or a lease, whose owner may be waiting for other shards. */
@@ -47,7 +47,7 @@ public final class Locks {
     /** Made only for a prepare whose place somebody waits for. */
     private @Nullable Promise<Done> placed;
 
-    private Hold(Footprint footprint, long stamp, @Nullable Claim claim, boolean isLease) {
+    private Hold(ReadWriteSet footprint, long stamp, @Nullable Claim claim, boolean isLease) {
       this.isLease = isLease;
       this.footprint = footprint;
       this.stamp = stamp;
@@ -122,17 +122,17 @@ public final class Locks {
 
   private int leases;
 
-  public Hold take(CommitRequest request, Footprint footprint, long stamp) {
+  public Hold take(CommitRequest request, ReadWriteSet footprint, long stamp) {
     Claim claim = request.getParticipantsCount() > 0 ? request.getClaim() : null;
     return add(new Hold(footprint, stamp, claim, false));
   }
 
-  public Hold lease(Footprint read, Claim claim) {
+  public Hold lease(ReadWriteSet read, Claim claim) {
     return add(new Hold(read, Long.MAX_VALUE, claim, true));
   }
 
   private Hold add(Hold hold) {
-    Footprint footprint = hold.footprint;
+    ReadWriteSet footprint = hold.footprint;
     all.add(hold);
     leases += hold.isLease ? 1 : 0;
     if (footprint.isTotal()) {
@@ -183,7 +183,7 @@ public final class Locks {
   }
 
   /** A hold that passes the test and writes what the footprint reads, or guards what it writes. */
-  public @Nullable Hold clashing(Footprint footprint, Predicate<Hold> counts) {
+  public @Nullable Hold clashing(ReadWriteSet footprint, Predicate<Hold> counts) {
     if (footprint.isTotal() || !total.isEmpty()) {
       for (Hold hold : footprint.isTotal() ? all : total) {
         if (!hold.isLease && footprint.sharesLayerWith(hold.footprint) && counts.test(hold)) {
@@ -213,7 +213,7 @@ public final class Locks {
   }
 
   /** Whether an undecided prepare at or below the stamp writes one of the same records. */
-  public boolean overwritesPrepare(Footprint footprint, long upTo) {
+  public boolean overwritesPrepare(ReadWriteSet footprint, long upTo) {
     for (int i = 0; i < footprint.size(); i++) {
       long position = footprint.position(i);
       for (Hold hold : at(position)) {
@@ -227,7 +227,7 @@ public final class Locks {
     return false;
   }
 
-  private static boolean clashesAt(long position, Footprint footprint, Hold hold) {
+  private static boolean clashesAt(long position, ReadWriteSet footprint, Hold hold) {
     return footprint.readsWritesOf(hold.footprint, position)
         || (hold.claim != null && footprint.operatesOnWritesOf(hold.footprint, position))
         || (hold.guardsReads()

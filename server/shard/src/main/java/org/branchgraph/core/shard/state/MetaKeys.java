@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 
@@ -69,7 +69,7 @@ public record MetaKeys(int shard) {
     return start(ACTIVITY, 4).putInt(layer).array();
   }
 
-  byte[] prepared(Attempt attempt) {
+  byte[] prepared(CommitAttempt attempt) {
     return withId(PREPARED, attempt.id(), 4).putInt(attempt.number()).array();
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Prepared;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class Prepares {
   public record Undecided(Prepared prepared, Locks.Hold hold) {}
 
   private final Locks locks;
-  private final Map<Attempt, Undecided> byAttempt = new LinkedHashMap<>();
+  private final Map<CommitAttempt, Undecided> byAttempt = new LinkedHashMap<>();
   private final ListMultimap<CommitId, Prepared> byCommit = ArrayListMultimap.create(0, 1);
   private final Int2ObjectMap<SortedMultiset<Long>> stampsByLayer = new Int2ObjectOpenHashMap<>();
 
@@ -36,8 +36,8 @@ public final class Prepares {
   /** Takes its locks. */
   void add(Prepared prepared) {
     CommitRequest request = prepared.getRequest();
-    Locks.Hold hold = locks.take(request, Footprint.of(request), prepared.getStamp());
-    Undecided earlier = byAttempt.put(Attempt.of(request), new Undecided(prepared, hold));
+    Locks.Hold hold = locks.take(request, ReadWriteSet.of(request), prepared.getStamp());
+    Undecided earlier = byAttempt.put(CommitAttempt.of(request), new Undecided(prepared, hold));
     Invariants.check(earlier == null, "an attempt is prepared once");
     byCommit.put(request.getId(), prepared);
     stampsByLayer
@@ -46,7 +46,7 @@ public final class Prepares {
   }
 
   /** Releases its locks; null if it is not here. */
-  @Nullable Prepared remove(Attempt attempt) {
+  @Nullable Prepared remove(CommitAttempt attempt) {
     Undecided removed = byAttempt.remove(attempt);
     if (removed == null) {
       return null;
@@ -64,7 +64,7 @@ public final class Prepares {
     return prepared;
   }
 
-  public @Nullable Undecided get(Attempt attempt) {
+  public @Nullable Undecided get(CommitAttempt attempt) {
     return byAttempt.get(attempt);
   }
 

@@ -18,9 +18,10 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Invariants;
-import org.branchgraph.core.shard.Attempt;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.Command;
 import org.branchgraph.core.shard.Commit;
+import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.Horizon;
@@ -32,7 +33,6 @@ import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.Stage;
 import org.branchgraph.core.shard.StoredValues;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.Writes;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -211,7 +211,7 @@ public final class ShardState {
         case PREPARE -> prepare(command.getPrepare());
         case DECISION -> decide(command.getDecision());
         case REFUSAL -> refuse(command.getRefusal());
-        case UPKEEP -> upkeep(command.getUpkeep());
+        case ADMIN_COMMAND -> adminCommand(command.getAdminCommand());
         case KIND_NOT_SET -> throw ofLaterRelease();
       }
     }
@@ -277,12 +277,12 @@ public final class ShardState {
       requireNew(prepared.getStamp());
       noteStamp(prepared.getRequest().getLayer(), prepared.getStamp());
       prepares.add(prepared);
-      Attempt attempt = Attempt.of(prepared.getRequest());
+      CommitAttempt attempt = CommitAttempt.of(prepared.getRequest());
       batch.put(Column.META, keys.prepared(attempt), prepared.toByteArray());
     }
 
     private void decide(Decision decision) {
-      Attempt attempt = new Attempt(decision.getId(), decision.getAttempt());
+      CommitAttempt attempt = new CommitAttempt(decision.getId(), decision.getAttempt());
       Prepared decided = prepares.remove(attempt);
       if (decided == null) {
         return;
@@ -312,25 +312,25 @@ public final class ShardState {
 
     /** Looks once a minute or so, at entries that every replica picks alike. */
     private void expireRefusals() {
-      long period = Attempt.ADMISSION_WINDOW / 5;
+      long period = CommitAttempt.ADMISSION_WINDOW / 5;
       if (next.getClosed() / period == progress.getClosed() / period) {
         return;
       }
       for (CommitId id : List.copyOf(refusals.keySet())) {
-        if (id.getSent() + Attempt.ADMISSION_WINDOW < next.getClosed()) {
+        if (id.getSent() + CommitAttempt.ADMISSION_WINDOW < next.getClosed()) {
           refusals.remove(id);
           batch.delete(Column.META, keys.refusal(id));
         }
       }
     }
 
-    private void upkeep(Upkeep upkeep) {
-      switch (upkeep.getKindCase()) {
-        case REWRITE -> rewrite(upkeep.getRewrite());
-        case LAYER -> setLayer(upkeep.getLayer());
-        case HORIZON -> raiseHorizon(upkeep.getHorizon());
-        case SPLIT -> split(upkeep.getSplit().getChild());
-        case STAGING -> stages.apply(upkeep.getStaging(), next.getClosed(), batch);
+    private void adminCommand(AdminCommand adminCommand) {
+      switch (adminCommand.getKindCase()) {
+        case REWRITE -> rewrite(adminCommand.getRewrite());
+        case LAYER -> setLayer(adminCommand.getLayer());
+        case HORIZON -> raiseHorizon(adminCommand.getHorizon());
+        case SPLIT -> split(adminCommand.getSplit().getChild());
+        case STAGING -> stages.apply(adminCommand.getStaging(), next.getClosed(), batch);
         case DRAIN ->
             stages.drain(
                 batch,
@@ -340,13 +340,13 @@ public final class ShardState {
                             .addTo(piece(stage.getLayer(), stage.getId(), stage.getStamp()))
                             .build()));
         case SENT -> {
-          if (next.getSent() >= upkeep.getSent().getExpected()) {
-            next.setSent(Math.max(next.getSent(), upkeep.getSent().getStamp()));
+          if (next.getSent() >= adminCommand.getSent().getExpected()) {
+            next.setSent(Math.max(next.getSent(), adminCommand.getSent().getStamp()));
           }
         }
         case VERSION -> {
-          ClusterVersion.SPOKEN.requireKnown(upkeep.getVersion());
-          next.setVersion(Math.max(next.getVersion(), upkeep.getVersion()));
+          ClusterVersion.SPOKEN.requireKnown(adminCommand.getVersion());
+          next.setVersion(Math.max(next.getVersion(), adminCommand.getVersion()));
         }
         case CLOSE -> {}
         case KIND_NOT_SET -> throw ofLaterRelease();

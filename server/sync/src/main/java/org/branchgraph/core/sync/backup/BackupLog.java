@@ -6,14 +6,15 @@ import java.util.HexFormat;
 import java.util.List;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.sync.BackupContents;
 
 /** The source's record of what its last backups hold, by their stamps. */
 public final class BackupLog {
-  private static final Table<BackupContents> TABLE = new Table<>("backup", BackupContents.parser());
+  private static final CatalogTable<BackupContents> TABLE =
+      new CatalogTable<>("backup", BackupContents.parser());
   private static final int BACKUPS_KEPT = 32;
 
   private BackupLog() {}

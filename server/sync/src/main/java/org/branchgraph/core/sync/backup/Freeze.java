@@ -7,7 +7,7 @@ import java.util.Set;
 import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.Table;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.sync.chunk.Retries;
@@ -19,7 +19,8 @@ import org.branchgraph.core.transaction.Gateway;
  */
 public record Freeze(Gateway gateway) {
   /** Keyed by decimal branch id: when it began. */
-  private static final Table<Int64Value> TABLE = new Table<>("frozen", Int64Value.parser());
+  private static final CatalogTable<Int64Value> TABLE =
+      new CatalogTable<>("frozen", Int64Value.parser());
 
   /** Returns, once the branch's shards refuse commits, the epoch under which they do. */
   long begin(Branch seen, Deadline deadline) {

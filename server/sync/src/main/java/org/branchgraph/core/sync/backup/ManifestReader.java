@@ -15,9 +15,9 @@ import org.branchgraph.api.Manifest;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Copies;
@@ -95,7 +95,7 @@ final class ManifestReader {
             && copies.get(pin.getHolder()).stream()
                 .anyMatch(each -> each.layer() == holder && each.has(pin.getStamp()));
     if (stored) {
-      update.put(Table.PINS, key, Pins.tag(copy.layer(), pin.getStamp(), pin.getTagger()));
+      update.put(CatalogTable.PINS, key, Pins.tag(copy.layer(), pin.getStamp(), pin.getTagger()));
     }
     return stored;
   }

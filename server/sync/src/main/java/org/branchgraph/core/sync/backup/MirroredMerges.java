@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Retained;
@@ -95,6 +95,6 @@ public final class MirroredMerges {
     return retained.holds(branch, stamp)
         && (branch.getDeletedAt() == 0
             || !retained.forkPoints(branch).isEmpty()
-            || !catalog.rows(Table.PINS, branch.getId() + Pins.MERGE).isEmpty());
+            || !catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty());
   }
 }

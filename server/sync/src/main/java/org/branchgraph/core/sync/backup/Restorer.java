@@ -14,9 +14,9 @@ import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.RestoreResult;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.BranchNames;
 import org.branchgraph.core.branch.ForeignStamps;
 import org.branchgraph.core.branch.Lifecycle;
-import org.branchgraph.core.branch.Names;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
@@ -26,9 +26,9 @@ import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.cluster.Charter;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -39,9 +39,9 @@ import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.HeardHistories;
-import org.branchgraph.core.sync.lineage.Mark;
 import org.branchgraph.core.sync.lineage.Predecessors;
 import org.branchgraph.core.sync.lineage.SyncPins;
+import org.branchgraph.core.sync.lineage.TimelineStamp;
 import org.branchgraph.core.sync.receive.Arrival;
 import org.branchgraph.core.sync.receive.Bookings;
 import org.branchgraph.core.transaction.Gateway;
@@ -103,7 +103,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
     View view = Snapshots.view(gateway.catalog().view(), main, stamp);
     for (Span span = Spans.all(); span != null; ) {
       Difference.Slice slice =
-          new Difference(gateway, Delta.NOTHING, view).page(span, 16, deadline);
+          new Difference(gateway, ViewDiff.NOTHING, view).page(span, 16, deadline);
       if (!slice.links().isEmpty() || !slice.entities().stream().allMatch(Restorer::isBareRoot)) {
         throw ALREADY_EXISTS.because(
             "'main' holds data; restore into a new cluster, or use `sync --apply` for mirrors");
@@ -212,7 +212,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
         .setDescent(new Descents(update.unguarded()).of(copy.branch()))
         .setRestoredAt(copy.last())
         .setRebasedAt(entry.getRebasedAt())
-        .setRestoredFrom(Mark.in(copy.branch(), copy.last()).timeline())
+        .setRestoredFrom(TimelineStamp.in(copy.branch(), copy.last()).timeline())
         .setMirror(false)
         .setCopiedFrom(entry.getOrigin())
         .addAllCopied(entry.getOrigin().isEmpty() ? List.of() : copy.branch().getPublishedList())
@@ -221,7 +221,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
   }
 
   private void takeName(Catalog.Update update, String name) {
-    Names.check("branch", name);
+    BranchNames.check("branch", name);
     Branch holder = update.branchNamed(name);
     if (holder != null && !name.equals(Charter.MAIN)) {
       throw ALREADY_EXISTS.because("the branch '" + name + "' exists; restore into a new cluster");

@@ -22,7 +22,7 @@ import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
@@ -170,7 +170,7 @@ public final class Carrier {
 
   private Carried advice() {
     int lanes =
-        Roster.staying(gateway.catalog().view()).stream()
+        NodeRoster.staying(gateway.catalog().view()).stream()
             .mapToInt(node -> Math.max(1, node.getShardLanes()))
             .sum();
     return Carried.newBuilder().setCallsMax(CALLS_ADVISED_PER_LANE * lanes).build();

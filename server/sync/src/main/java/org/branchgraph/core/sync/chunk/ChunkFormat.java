@@ -21,7 +21,7 @@ import org.branchgraph.api.ChunkHead;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.Value;
-import org.branchgraph.core.compare.Ranges;
+import org.branchgraph.core.compare.ApiRanges;
 import org.branchgraph.core.compare.Sum;
 import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.ContentRef;
@@ -108,7 +108,9 @@ public final class ChunkFormat {
       Chunk chunk = Chunk.parseFrom(bytes.substring(ChunkHead.BYTES));
       Runs.check(chunk.getRun());
       long size = cargoBytes(chunk);
-      if (!Bounds.span(Ranges.of(Span.of(chunk.getSpan()))).toMessage().equals(chunk.getSpan())
+      if (!ChunkBounds.span(ApiRanges.of(Span.of(chunk.getSpan())))
+              .toMessage()
+              .equals(chunk.getSpan())
           || size < 0
           || size > cargoBytesMax) {
         throw INVALID_ARGUMENT.because("its range or size is impossible");
@@ -196,9 +198,9 @@ public final class ChunkFormat {
   }
 
   private static boolean isInSpan(Version record, Chunk chunk) {
-    ByteString piece = Bounds.pieceKey(chunk.getSpan().getTo());
+    ByteString piece = ChunkBounds.pieceKey(chunk.getSpan().getTo());
     return (piece == null || piece.equals(record.getKey()))
-        && Spans.contains(Span.of(chunk.getSpan()), Bounds.of(record));
+        && Spans.contains(Span.of(chunk.getSpan()), ChunkBounds.of(record));
   }
 
   private static boolean isInRun(long stamp, Chunk chunk) {

@@ -15,11 +15,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.ChangePage;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.ContentRef;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -48,8 +48,8 @@ public final class Cutter {
   public record Cut(Span span, Cargo cargo) {}
 
   /** The trails of a span's first records, and where they end. */
-  private record Trails(List<Trail> list, ByteString end, boolean beforeLongTrail) {
-    Trails(List<Trail> list, ByteString end) {
+  private record Trails(List<VersionTrail> list, ByteString end, boolean beforeLongTrail) {
+    Trails(List<VersionTrail> list, ByteString end) {
       this(list, end, false);
     }
   }
@@ -84,11 +84,11 @@ public final class Cutter {
   /** The chunk that starts where the span does. */
   public Cut cut(Span span, int recordsMax, Deadline deadline) {
     SortedMap<Long, Long> committed = new TreeMap<>();
-    Span wanted = Bounds.records(span);
+    Span wanted = ChunkBounds.records(span);
     ByteString first = wanted.getFrom();
-    ByteString last = Bounds.pieceKey(span.getTo());
+    ByteString last = ChunkBounds.pieceKey(span.getTo());
     Trails found =
-        first.equals(Bounds.pieceKey(span.getFrom())) || first.equals(last)
+        first.equals(ChunkBounds.pieceKey(span.getFrom())) || first.equals(last)
             ? new Trails(List.of(), first, true)
             : trails(
                 last == null ? wanted : Spans.between(first, last),
@@ -97,7 +97,7 @@ public final class Cutter {
                 deadline);
     boolean piece = found.beforeLongTrail() && found.end().equals(first);
     if (piece) {
-      found = piece(first, Bounds.firstStamp(span, first), committed, deadline);
+      found = piece(first, ChunkBounds.firstStamp(span, first), committed, deadline);
     }
     Span within =
         Spans.between(span.getFrom(), Comparators.min(found.end(), span.getTo(), Spans.ORDER));
@@ -114,20 +114,20 @@ public final class Cutter {
     Cargo.Builder cargo =
         Cargo.newBuilder().addAllRecords(records).addAllUnchangedStops(committed.values());
     cargo.setSampled(sampled);
-    List<Trail> hashed =
+    List<VersionTrail> hashed =
         sampled
             ? taken.list().stream().map(each -> Probes.sampled(each, stops.getFirst())).toList()
             : taken.list();
     gateway
         .lane()
-        .offload(() -> Trail.hashSteps(hashed, stops))
+        .offload(() -> VersionTrail.hashSteps(hashed, stops))
         .await()
         .forEach(step -> cargo.addHashSteps(step.amount().toBytes()));
     return new Cut(Spans.between(span.getFrom(), taken.end()), cargo.build());
   }
 
   /** Merges on the copy need markers, but no receipts. */
-  private static List<Trail> withoutLocal(List<Trail> trails) {
+  private static List<VersionTrail> withoutLocal(List<VersionTrail> trails) {
     return trails.stream()
         .filter(trail -> Keys.part(trail.key()) != Part.MERGED || Markers.isMarker(trail.key()))
         .toList();
@@ -142,22 +142,22 @@ public final class Cutter {
   }
 
   /** As many of the versions in the span as a chunk may hold. */
-  private static Trails fill(List<Trail> trails, Span span, int recordsMax, boolean piece) {
-    List<Trail> taken = new ArrayList<>(trails.size());
+  private static Trails fill(List<VersionTrail> trails, Span span, int recordsMax, boolean piece) {
+    List<VersionTrail> taken = new ArrayList<>(trails.size());
     int records = 0;
     long bytes = 0;
-    for (Trail trail : trails) {
+    for (VersionTrail trail : trails) {
       if (records > 0 && (bytes >= CHUNK_BYTES || records + trail.versions().size() > recordsMax)) {
         return new Trails(taken, trail.key());
       }
       boolean content = Keys.part(trail.key()) == Part.CONTENT;
       boolean divisible = content || piece;
       List<Version> versions = new ArrayList<>(trail.versions().size());
-      taken.add(new Trail(trail.key(), trail.before(), versions));
+      taken.add(new VersionTrail(trail.key(), trail.before(), versions));
       for (Version version : trail.versions()) {
-        if (!divisible || Spans.contains(span, Bounds.of(version))) {
+        if (!divisible || Spans.contains(span, ChunkBounds.of(version))) {
           if (divisible && bytes >= CHUNK_BYTES) {
-            return new Trails(taken, Bounds.of(version));
+            return new Trails(taken, ChunkBounds.of(version));
           }
           versions.add(version);
           records++;
@@ -191,7 +191,8 @@ public final class Cutter {
     int passed = Math.max(1, (int) stops.stream().filter(stop -> stop < from).count());
     long reached = stops.get(passed - 1);
     Version was = lookups.newest(viewAt.apply(reached), List.of(key), deadline).next();
-    Trail trail = new Trail(key, lookups.values(base, List.of(key), deadline).next(), List.of());
+    VersionTrail trail =
+        new VersionTrail(key, lookups.values(base, List.of(key), deadline).next(), List.of());
     if (from <= stops.getFirst()) {
       for (Span span = Spans.of(key); !Spans.of(key).getTo().equals(span.getFrom()); ) {
         Trails started = upToFirstStop(span, 1, committed, deadline);
@@ -201,14 +202,14 @@ public final class Cutter {
     }
     LongTrail later = longTrail(key, reached, stops.subList(passed, stops.size()), deadline);
     while (later.hasNext()) {
-      Trail more = new Trail(key, null, later.next());
+      VersionTrail more = new VersionTrail(key, null, later.next());
       noteCommits(more, committed);
       trail = atStops(trail, was, more);
       if (LongTrail.isCutShort(trail.versions())) {
-        return new Trails(List.of(trail), Bounds.of(trail.versions().getLast()));
+        return new Trails(List.of(trail), ChunkBounds.of(trail.versions().getLast()));
       }
     }
-    return new Trails(List.of(trail), Bounds.past(key));
+    return new Trails(List.of(trail), ChunkBounds.past(key));
   }
 
   private LongTrail longTrail(ByteString key, long after, List<Long> later, Deadline deadline) {
@@ -226,7 +227,7 @@ public final class Cutter {
       Span span, int limit, SortedMap<Long, Long> committed, Deadline deadline) {
     long firstStop = stops.getFirst();
     ChangePage changes =
-        new Delta(gateway, lookups, base, viewAt.apply(firstStop), Part::isMerged)
+        new ViewDiff(gateway, lookups, base, viewAt.apply(firstStop), Part::isMerged)
             .withRemains()
             .lookingUpOnly(record -> !sampled || Probes.includes(record, firstStop))
             .page(span, limit, deadline);
@@ -234,48 +235,50 @@ public final class Cutter {
       committed.put(firstStop, changes.lastCommit());
     }
     ByteString end = changes.resume().isEmpty() ? span.getTo() : changes.resume();
-    List<Trail> trails = new ArrayList<>(changes.list().size());
-    for (Change change : changes.list()) {
+    List<VersionTrail> trails = new ArrayList<>(changes.list().size());
+    for (RecordChange change : changes.list()) {
       if (!isPruning(change)) {
-        trails.add(new Trail(change.key(), change.before(), List.of(version(change))));
+        trails.add(new VersionTrail(change.key(), change.before(), List.of(version(change))));
       }
     }
     return new Trails(trails, end);
   }
 
   /** Another copy of the branch may lack old remains. A tombstone would say that a user did it. */
-  private boolean isPruning(Change change) {
+  private boolean isPruning(RecordChange change) {
     return since != 0 && change.before() == null && change.stamp() == 0;
   }
 
   private Trails extend(
-      List<Trail> started,
+      List<VersionTrail> started,
       Span span,
       int limit,
       SortedMap<Long, Long> committed,
       Deadline deadline) {
     Page history = history(span, limit, deadline);
     ByteString end = Spans.covered(span, history).getTo();
-    NavigableMap<ByteString, Trail> trails = new TreeMap<>(Spans.ORDER);
+    NavigableMap<ByteString, VersionTrail> trails = new TreeMap<>(Spans.ORDER);
     started.forEach(trail -> trails.put(trail.key(), trail));
-    List<Trail> later = Trail.of(Pages.versions(history));
+    List<VersionTrail> later = VersionTrail.of(Pages.versions(history));
     List<ByteString> fresh =
-        later.stream().map(Trail::key).filter(key -> !trails.containsKey(key)).toList();
+        later.stream().map(VersionTrail::key).filter(key -> !trails.containsKey(key)).toList();
     Iterator<Version> before = lookups.newest(base, fresh, deadline);
     long bytes = 0;
-    for (Trail read : later) {
+    for (VersionTrail read : later) {
       boolean isLong = LongTrail.isCutShort(read.versions());
-      if (bytes >= CHUNK_BYTES || (isLong && Bounds.mayGoInPieces(read.key()))) {
+      if (bytes >= CHUNK_BYTES || (isLong && ChunkBounds.mayGoInPieces(read.key()))) {
         return new Trails(
             List.copyOf(trails.headMap(read.key()).values()), read.key(), bytes < CHUNK_BYTES);
       }
-      Trail more = isLong ? inFull(read.key(), deadline) : read;
+      VersionTrail more = isLong ? inFull(read.key(), deadline) : read;
       noteCommits(more, committed);
-      Trail start = trails.get(more.key());
+      VersionTrail start = trails.get(more.key());
       Version was = start == null ? before.next() : start.versions().getLast();
-      Trail whole =
+      VersionTrail whole =
           atStops(
-              start == null ? new Trail(more.key(), Change.valueOf(was), List.of()) : start,
+              start == null
+                  ? new VersionTrail(more.key(), RecordChange.valueOf(was), List.of())
+                  : start,
               was,
               more);
       bytes += start == null ? was.getValue().size() : 0;
@@ -287,14 +290,14 @@ public final class Cutter {
   }
 
   /** For a record with small versions, but very many. */
-  private Trail inFull(ByteString key, Deadline deadline) {
+  private VersionTrail inFull(ByteString key, Deadline deadline) {
     List<Version> versions = new ArrayList<>();
     longTrail(key, stops.getFirst(), stops.subList(1, stops.size()), deadline)
         .forEachRemaining(versions::addAll);
-    return new Trail(key, null, versions);
+    return new VersionTrail(key, null, versions);
   }
 
-  private void noteCommits(Trail trail, SortedMap<Long, Long> committed) {
+  private void noteCommits(VersionTrail trail, SortedMap<Long, Long> committed) {
     trail.versions().stream()
         .mapToLong(Remains::writtenAt)
         .filter(stamp -> stamp > since)
@@ -307,7 +310,7 @@ public final class Cutter {
     }
     ScanSpec.Builder spec = viewAt.apply(until).top().spec(0, false);
     spec.setSince(from).addAllStops(stops).setHistoryBytes(LongTrail.BYTES_MAX);
-    return Delta.history(gateway, spec, span, deadline);
+    return ViewDiff.history(gateway, spec, span, deadline);
   }
 
   private Page history(Span whole, int limit, Deadline deadline) {
@@ -324,7 +327,7 @@ public final class Cutter {
   }
 
   /** Goes on with the value that the record has at each later stop, where that is a change. */
-  private Trail atStops(Trail start, Version atStart, Trail later) {
+  private VersionTrail atStops(VersionTrail start, Version atStart, VersionTrail later) {
     SortedMap<Long, Version> newest = new TreeMap<>();
     for (Version version : later.versions()) {
       newest.put(Runs.stopOf(stops, version.getStamp()), version);
@@ -332,19 +335,20 @@ public final class Cutter {
     List<Version> versions = new ArrayList<>(start.versions());
     newest.forEach(
         (stop, version) -> {
-          Change change =
-              Change.between(
+          RecordChange change =
+              RecordChange.between(
                   start.key(), versions.isEmpty() ? atStart : versions.getLast(), version);
           if (change.differs()) {
             versions.add(version(change));
           }
         });
-    return new Trail(start.key(), start.before(), versions);
+    return new VersionTrail(start.key(), start.before(), versions);
   }
 
   /** Remains need not bring the content that the copy has at the base. */
-  private Version withContent(Version remains, Map<ByteString, Trail> trails, Deadline deadline) {
-    Trail trail = Objects.requireNonNull(trails.get(remains.getKey()));
+  private Version withContent(
+      Version remains, Map<ByteString, VersionTrail> trails, Deadline deadline) {
+    VersionTrail trail = Objects.requireNonNull(trails.get(remains.getKey()));
     if (remains.equals(trail.versions().getFirst())
         && Remains.value(remains.getRemains()).equals(trail.before())) {
       return remains;
@@ -359,11 +363,11 @@ public final class Cutter {
         .build();
   }
 
-  private void addContent(List<Version> records, List<Trail> trails, Deadline deadline) {
-    Map<ByteString, Trail> ofContent =
+  private void addContent(List<Version> records, List<VersionTrail> trails, Deadline deadline) {
+    Map<ByteString, VersionTrail> ofContent =
         trails.stream()
             .filter(trail -> Keys.part(trail.key()) == Part.CONTENT)
-            .collect(Collectors.toMap(Trail::key, trail -> trail));
+            .collect(Collectors.toMap(VersionTrail::key, trail -> trail));
     records.replaceAll(
         each ->
             Remains.areIn(each) && ofContent.containsKey(each.getKey())
@@ -404,7 +408,7 @@ public final class Cutter {
   }
 
   /** What the change leaves. */
-  private Version version(Change change) {
+  private Version version(RecordChange change) {
     long stamp = Math.max(since + 1, change.stamp());
     Version.Builder version = Version.newBuilder().setKey(change.key()).setStamp(stamp);
     return (change.after() == null

@@ -44,7 +44,7 @@ public final class LongTrail extends AbstractIterator<List<Version>> {
       since = until;
       stops = stops.subList(width, stops.size());
       if (!versions.isEmpty()) {
-        return Trail.of(versions).getFirst().versions();
+        return VersionTrail.of(versions).getFirst().versions();
       }
       width *= 2;
     }

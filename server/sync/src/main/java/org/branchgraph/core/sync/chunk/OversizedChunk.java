@@ -61,25 +61,26 @@ public final class OversizedChunk {
     Chunk chunk = ChunkFormat.read(bytes, label, Integer.MAX_VALUE);
     PackedCargo whole = ChunkFormat.unpack(chunk, label);
     OversizedChunk cuts = new OversizedChunk(chunk, sink);
-    Trail.of(Pages.versions(whole.records())).forEach(cuts::add);
+    VersionTrail.of(Pages.versions(whole.records())).forEach(cuts::add);
     cuts.cargo.addAllUnchangedStops(whole.terms().getUnchangedStopsList());
     cuts.endAt(chunk.getSpan().getTo());
   }
 
-  private void add(Trail trail) {
-    boolean inPieces = Bounds.mayGoInPieces(trail.key()) && LongTrail.isCutShort(trail.versions());
+  private void add(VersionTrail trail) {
+    boolean inPieces =
+        ChunkBounds.mayGoInPieces(trail.key()) && LongTrail.isCutShort(trail.versions());
     if (inPieces || bytes >= LongTrail.BYTES_MAX) {
       endAt(trail.key());
     }
     for (Version version : trail.versions()) {
       if (bytes >= LongTrail.BYTES_MAX && (inPieces || Keys.part(trail.key()) == Part.CONTENT)) {
-        endAt(Bounds.of(version));
+        endAt(ChunkBounds.of(version));
       }
       cargo.addRecords(version);
       bytes += version.getSerializedSize();
     }
     if (inPieces) {
-      endAt(Bounds.past(trail.key()));
+      endAt(ChunkBounds.past(trail.key()));
     }
   }
 

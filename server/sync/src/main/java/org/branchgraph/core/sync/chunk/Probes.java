@@ -27,12 +27,12 @@ public final class Probes {
   }
 
   /** For a trail of a run with one stop. */
-  private static boolean includes(Trail trail, long stop) {
+  private static boolean includes(VersionTrail trail, long stop) {
     return !trail.versions().isEmpty() && includes(trail.versions().getLast(), stop);
   }
 
   /** The trail as a chunk's hash steps count it. */
-  public static Trail sampled(Trail trail, long stop) {
-    return includes(trail, stop) ? trail : new Trail(trail.key(), null, trail.versions());
+  public static VersionTrail sampled(VersionTrail trail, long stop) {
+    return includes(trail, stop) ? trail : new VersionTrail(trail.key(), null, trail.versions());
   }
 }

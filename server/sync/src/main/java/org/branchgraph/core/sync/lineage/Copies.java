@@ -9,11 +9,11 @@ import org.branchgraph.api.Run;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.PublishedStamps;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.sync.Copy;
@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copies {
   /** Keyed by decimal layer. */
-  public static final Table<Copy> TABLE = new Table<>("copy", Copy.parser());
+  public static final CatalogTable<Copy> TABLE = new CatalogTable<>("copy", Copy.parser());
 
   /** Keyed by {@code origin/source/layer}. */
-  private static final Table<UInt32Value> BY_SOURCE = new Table<>("copyof", UInt32Value.parser());
+  private static final CatalogTable<UInt32Value> BY_SOURCE =
+      new CatalogTable<>("copyof", UInt32Value.parser());
 
   /** A copy's two rows. */
   public record Held(Branch branch, Copy copy) {
@@ -84,10 +85,10 @@ public final class Copies {
     }
 
     private boolean isInHistoryOf(CatalogView catalog, Run run, long cluster) {
-      History told = History.toldBy(run, cluster);
+      TimelineTree told = TimelineTree.toldBy(run, cluster);
       long present = told.newest();
       return HeardHistories.addTo(told, catalog, copy.getOrigin(), cluster)
-          .includes(present, Mark.in(branch, last()));
+          .includes(present, TimelineStamp.in(branch, last()));
     }
 
     /** As opposed to passed on by it. Chunks of format 1 do not say. */
@@ -125,14 +126,14 @@ public final class Copies {
       if (!has(stamp) || !isMadeBy(cluster, stamp)) {
         return has(stamp);
       }
-      Mark mark = Mark.in(branch, stamp);
+      TimelineStamp mark = TimelineStamp.in(branch, stamp);
       if (mark.timeline() != 0 && mark.timeline() == run.getTimelineOfOrDefault(stamp, 0)) {
         return true;
       }
-      History told = History.toldBy(run, cluster);
+      TimelineTree told = TimelineTree.toldBy(run, cluster);
       // A run without timelines can judge only by its ranges.
       return told.includes(
-          told.newest(), told.newest() == 0 ? new Mark(stamp, 0, mark.plannedAt()) : mark);
+          told.newest(), told.newest() == 0 ? new TimelineStamp(stamp, 0, mark.plannedAt()) : mark);
     }
 
     public @Nullable Published published(long stamp) {

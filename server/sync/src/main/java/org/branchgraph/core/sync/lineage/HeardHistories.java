@@ -14,8 +14,8 @@ import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 
 /**
  * Stores what runs and backups tell of clusters' timelines. It goes on in this cluster's runs and
@@ -26,13 +26,15 @@ public final class HeardHistories {
   private static final String ANY_ORIGIN = "";
 
   /** Keyed by {@code origin/cluster/}. */
-  private static final Table<ClusterHistory> TABLE =
-      new Table<>("history", ClusterHistory.parser());
+  private static final CatalogTable<ClusterHistory> TABLE =
+      new CatalogTable<>("history", ClusterHistory.parser());
 
   /** As data format 4 left them, with a range's start added to the key. */
-  private static final Table<Int64Value> PLANS = new Table<>("lost-plans", Int64Value.parser());
+  private static final CatalogTable<Int64Value> PLANS =
+      new CatalogTable<>("lost-plans", Int64Value.parser());
 
-  private static final Table<Int64Value> STAMPS = new Table<>("given-up", Int64Value.parser());
+  private static final CatalogTable<Int64Value> STAMPS =
+      new CatalogTable<>("given-up", Int64Value.parser());
 
   private final Catalog.Update update;
 
@@ -54,7 +56,7 @@ public final class HeardHistories {
     Stream.concat(
             run.getHistoriesList().stream().map(ClusterHistory::getCluster),
             Stream.of(run.getBranch().getCluster()))
-        .map(cluster -> History.toldBy(run, cluster).message())
+        .map(cluster -> TimelineTree.toldBy(run, cluster).message())
         .map(told -> told.setOrigin(caller.role() == Caller.Role.ADMIN ? ANY_ORIGIN : origin))
         .forEach(told -> hear(told.build()));
   }
@@ -65,7 +67,8 @@ public final class HeardHistories {
     }
     String key = key(told.getOrigin(), told.getCluster());
     ClusterHistory known = written.getOrDefault(key, row(update.unguarded(), key));
-    ClusterHistory both = new History(told.getCluster()).add(known).add(told).message().build();
+    ClusterHistory both =
+        new TimelineTree(told.getCluster()).add(known).add(told).message().build();
     if (!both.equals(known)) {
       // Only a change rests on the row, so that other syncs do not hold this one up.
       update.get(TABLE, key);
@@ -79,7 +82,8 @@ public final class HeardHistories {
   }
 
   /** Adds what holds of the cluster's snapshots in that origin's copies. */
-  static History addTo(History history, CatalogView catalog, String origin, long cluster) {
+  static TimelineTree addTo(
+      TimelineTree history, CatalogView catalog, String origin, long cluster) {
     return history
         .add(stored(catalog, key(ANY_ORIGIN, cluster)))
         .add(stored(catalog, key(origin, cluster)));
@@ -116,7 +120,8 @@ public final class HeardHistories {
   }
 
   /** Each is from above the stamp in its key up to its value. */
-  static Map<Long, Long> ranges(CatalogView catalog, Table<Int64Value> table, String prefix) {
+  static Map<Long, Long> ranges(
+      CatalogView catalog, CatalogTable<Int64Value> table, String prefix) {
     Map<Long, Long> ranges = new TreeMap<>();
     catalog
         .rows(table, prefix)

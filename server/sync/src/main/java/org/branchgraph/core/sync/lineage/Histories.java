@@ -28,7 +28,7 @@ public final class Histories {
    * @param origin that of the copy, whose word on the history counts
    * @param original it is read from the branch that made it
    */
-  public record Placed(GlobalSnapshot name, Mark mark, String origin, boolean original) {}
+  public record Placed(GlobalSnapshot name, TimelineStamp mark, String origin, boolean original) {}
 
   private record Source(String origin, long cluster) {}
 
@@ -36,7 +36,7 @@ public final class Histories {
   private final Descents descents;
   private final Timelines timelines;
   private final Supplier<OwnHistory> own;
-  private final Map<Source, History> trees = new HashMap<>();
+  private final Map<Source, TimelineTree> trees = new HashMap<>();
   private final Map<Source, Long> newest = new HashMap<>();
 
   public Histories(CatalogView catalog) {
@@ -60,7 +60,7 @@ public final class Histories {
   }
 
   /** Whether a partner's copy of this cluster's branch, which may be gone, is as it is here. */
-  public boolean vouchesFor(@Nullable Branch branch, Mark sent) {
+  public boolean vouchesFor(@Nullable Branch branch, TimelineStamp sent) {
     return (branch != null && !isOriginal(branch, sent.stamp())) || own().includes(branch, sent);
   }
 
@@ -69,10 +69,10 @@ public final class Histories {
   }
 
   /** As a run names the branch's snapshot. */
-  public Mark markOf(Branch branch, long stamp) {
+  public TimelineStamp markOf(Branch branch, long stamp) {
     return isOriginal(branch, stamp)
-        ? new Mark(stamp, timelines.nameOf(stamp), 0)
-        : Mark.in(branch, stamp);
+        ? new TimelineStamp(stamp, timelines.nameOf(stamp), 0)
+        : TimelineStamp.in(branch, stamp);
   }
 
   public Placed place(Layer layer) {
@@ -82,8 +82,9 @@ public final class Histories {
   Placed place(Branch branch, GlobalSnapshot name) {
     long stamp = name.getStamp();
     return isOriginal(branch, stamp)
-        ? new Placed(name, new Mark(stamp, timelines.present(), 0), "", true)
-        : new Placed(name, Mark.in(branch, stamp), Copies.originOf(catalog, branch), false);
+        ? new Placed(name, new TimelineStamp(stamp, timelines.present(), 0), "", true)
+        : new Placed(
+            name, TimelineStamp.in(branch, stamp), Copies.originOf(catalog, branch), false);
   }
 
   /** The last snapshot of each branch that the view descends from. */
@@ -97,8 +98,8 @@ public final class Histories {
       if (descent.getTimelineOfCount() > 0) {
         for (GlobalSnapshot name : descent.getAncestorsList()) {
           long stamp = name.getStamp();
-          Mark mark =
-              new Mark(
+          TimelineStamp mark =
+              new TimelineStamp(
                   stamp,
                   descent.getTimelineOfOrDefault(stamp, 0),
                   descent.getPlannedAtOrDefault(stamp, 0));
@@ -123,7 +124,7 @@ public final class Histories {
       return !own().includes(catalog.branch(id), snapshot.mark());
     }
     Source source = new Source(snapshot.origin(), snapshot.name().getCluster());
-    History tree = tree(source);
+    TimelineTree tree = tree(source);
     return !tree.includes(newest.computeIfAbsent(source, unused -> tree.newest()), snapshot.mark());
   }
 
@@ -136,7 +137,7 @@ public final class Histories {
     if (holder.mark().timeline() == 0 || other.mark().timeline() == 0) {
       return holdsWithoutTimeline(holder, other) ? Long.MAX_VALUE : 0;
     }
-    History tree = treeOf(holder, other);
+    TimelineTree tree = treeOf(holder, other);
     boolean shared =
         !holder.original() && tree.wasRolledBack(holder.mark())
             ? !other.original() && tree.wasRolledBack(other.mark())
@@ -162,7 +163,7 @@ public final class Histories {
         && treeOf(holder, other).includes(holder.mark().timeline(), other.mark());
   }
 
-  private History treeOf(Placed one, Placed other) {
+  private TimelineTree treeOf(Placed one, Placed other) {
     long cluster = one.name().getCluster();
     if (one.origin().equals(other.origin()) || other.origin().isEmpty()) {
       return tree(new Source(one.origin(), cluster));
@@ -170,18 +171,19 @@ public final class Histories {
     return HeardHistories.addTo(read(one.origin(), cluster), catalog, other.origin(), cluster);
   }
 
-  History tree(String origin, long cluster) {
+  TimelineTree tree(String origin, long cluster) {
     return tree(new Source(origin, cluster));
   }
 
-  private History tree(Source source) {
+  private TimelineTree tree(Source source) {
     return trees.computeIfAbsent(source, unused -> read(source.origin(), source.cluster()));
   }
 
-  private History read(String origin, long cluster) {
-    History tree = new History(cluster);
+  private TimelineTree read(String origin, long cluster) {
+    TimelineTree tree = new TimelineTree(cluster);
     if (cluster == own().message.getCluster()) {
-      History heard = HeardHistories.addTo(new History(cluster), catalog, origin, cluster);
+      TimelineTree heard =
+          HeardHistories.addTo(new TimelineTree(cluster), catalog, origin, cluster);
       tree.add(own().message).add(new Rollbacks(catalog, timelines).shownBy(heard));
     }
     return HeardHistories.addTo(tree, catalog, origin, cluster);

@@ -5,10 +5,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.branchgraph.api.ClusterHistory;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.catalog.Timelines;
 import org.branchgraph.core.compare.Retained;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** Judges whether what was once sent from this cluster is of its present history. */
 final class OwnHistory {
   /** As data format 4 left them: the stretches between two plans in which the cluster stopped. */
-  private static final Table<Int64Value> PAUSES = new Table<>("pause", Int64Value.parser());
+  private static final CatalogTable<Int64Value> PAUSES =
+      new CatalogTable<>("pause", Int64Value.parser());
 
   final ClusterHistory message;
-  private final History history;
+  private final TimelineTree history;
   private final long present;
   private final long sentUntil;
   private final Map<Long, Long> pauses;
@@ -47,15 +48,15 @@ final class OwnHistory {
             .putAllLostPlans(lostPlans)
             .putAllLostStamps(revivals)
             .build();
-    history = new History(message.getCluster()).add(message);
+    history = new TimelineTree(message.getCluster()).add(message);
   }
 
   /** The branch is null if it is gone. */
-  boolean includes(@Nullable Branch branch, Mark mark) {
+  boolean includes(@Nullable Branch branch, TimelineStamp mark) {
     boolean doubtful =
         mark.timeline() == 0
             && branch != null
-            && History.covers(pauses, mark)
+            && TimelineTree.covers(pauses, mark)
             && !retained.isPinned(branch, mark.stamp());
     return !doubtful && mark.stamp() <= sentUntil && history.includes(present, mark);
   }

@@ -9,15 +9,17 @@ import org.branchgraph.api.Descent;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 
 /** The clusters that this one was restored from, directly or not, and as of which stamps. */
 public final class Predecessors {
   /** Both are keyed by the cluster. A restore by release 0.2.0 recorded no stamp. */
-  private static final Table<Int64Value> CLUSTERS = new Table<>("predecessor", Int64Value.parser());
+  private static final CatalogTable<Int64Value> CLUSTERS =
+      new CatalogTable<>("predecessor", Int64Value.parser());
 
-  private static final Table<Int64Value> STAMPS = new Table<>("inherited", Int64Value.parser());
+  private static final CatalogTable<Int64Value> STAMPS =
+      new CatalogTable<>("inherited", Int64Value.parser());
 
   private Predecessors() {}
 

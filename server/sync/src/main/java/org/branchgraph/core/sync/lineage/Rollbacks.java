@@ -52,7 +52,7 @@ public final class Rollbacks {
   }
 
   /** The timelines with the rollbacks that a study's runs show, before any take-over. */
-  ClusterHistory shownBy(History heard) {
+  ClusterHistory shownBy(TimelineTree heard) {
     ClusterHistory.Builder found = ClusterHistory.newBuilder();
     for (Timeline own : timelines.list()) {
       Timeline told = heard.get(own.getId());

@@ -21,7 +21,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.RevivedMirrors;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.view.Layer;
 
@@ -61,7 +61,7 @@ public final class Runs {
 
   /** What this cluster is called in runs and holdings; never 0. */
   public static long cluster(CatalogView catalog) {
-    return Hashing.xxh3_64().hashBytesToLong(Roster.clusterId(catalog).getBytes(UTF_8)) | 1;
+    return Hashing.xxh3_64().hashBytesToLong(NodeRoster.clusterId(catalog).getBytes(UTF_8)) | 1;
   }
 
   public static SourceBranch identity(long cluster, Branch branch) {
@@ -93,7 +93,7 @@ public final class Runs {
     List<Long> stops = run.getStopsList();
     run.clearPlannedAt().clearTimelineOf().clearDamagedUntil();
     for (long stop : stops) {
-      Mark mark = Mark.in(copy, stop);
+      TimelineStamp mark = TimelineStamp.in(copy, stop);
       run.putTimelineOf(stop, mark.timeline());
       if (mark.timeline() == 0 && mark.plannedAt() != 0) {
         run.putPlannedAt(stop, mark.plannedAt());

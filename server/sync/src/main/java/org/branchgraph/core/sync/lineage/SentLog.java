@@ -15,16 +15,16 @@ import org.branchgraph.api.SyncPlan;
 import org.branchgraph.api.UnfinishedRun;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.sync.Sending;
 
 /** What the last syncs, exports and backups were planned to send, for `--since` to go on from. */
 public final class SentLog {
   /** Keyed by the plan's stamp. */
-  private static final Table<Sending> TABLE = new Table<>("sent", Sending.parser());
+  private static final CatalogTable<Sending> TABLE = new CatalogTable<>("sent", Sending.parser());
 
   private static final int PLANS_KEPT = 128;
 

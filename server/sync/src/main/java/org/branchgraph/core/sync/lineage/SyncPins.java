@@ -23,12 +23,12 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Revoked;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Stamps;
@@ -87,12 +87,12 @@ public final class SyncPins {
   }
 
   public static boolean everSent(CatalogView catalog, Branch branch) {
-    return !catalog.rows(Table.PINS, branch.getId() + OWNER).isEmpty();
+    return !catalog.rows(CatalogTable.PINS, branch.getId() + OWNER).isEmpty();
   }
 
   /** Where the last exports of all branches ended. */
   public static List<Snapshot> exported(CatalogView catalog) {
-    return catalog.rows(Table.PINS, "").entrySet().stream()
+    return catalog.rows(CatalogTable.PINS, "").entrySet().stream()
         .filter(row -> Pins.isOwnedBy(row.getKey(), OWNER + FILES + EXPORT))
         .map(row -> Snapshots.of(row.getValue().getBranch(), row.getValue().getStamp()))
         .filter(end -> catalog.branch(end.getBranch()) != null)
@@ -101,7 +101,7 @@ public final class SyncPins {
 
   /** Whether a run of the branch has ended at the stamp. A mirror's backups have its stamps too. */
   static boolean holdAsLastStop(CatalogView catalog, Branch branch, long stamp) {
-    return catalog.rows(Table.PINS, branch.getId() + OWNER).entrySet().stream()
+    return catalog.rows(CatalogTable.PINS, branch.getId() + OWNER).entrySet().stream()
         .filter(row -> !branch.getMirror() || Pins.isForPartner(row.getKey()))
         .anyMatch(row -> row.getValue().getStamp() == stamp && !kind(row.getKey()).equals(STOP));
   }
@@ -113,7 +113,7 @@ public final class SyncPins {
 
   /** The original may have gone on, and then its partners' forks last agree with it here. */
   public static void pinRestored(Catalog.Update update, int branch, long stamp) {
-    update.put(Table.PINS, restoredKey(branch, stamp), Pins.of(branch, stamp));
+    update.put(CatalogTable.PINS, restoredKey(branch, stamp), Pins.of(branch, stamp));
   }
 
   public static String restoredKey(int branch, long stamp) {
@@ -123,12 +123,12 @@ public final class SyncPins {
   /** The pins of each partner, by its id and then by their keys; if it has none, those abroad. */
   public static SortedMap<String, Map<String, Pin>> byPartner(CatalogView catalog) {
     SortedMap<String, Map<String, Pin>> partners = byPartner(catalog, Pins.ABROAD);
-    partners.putAll(byPartner(catalog, Table.PINS));
+    partners.putAll(byPartner(catalog, CatalogTable.PINS));
     return partners;
   }
 
   private static SortedMap<String, Map<String, Pin>> byPartner(
-      CatalogView catalog, Table<Pin> table) {
+      CatalogView catalog, CatalogTable<Pin> table) {
     SortedMap<String, Map<String, Pin>> partners = new TreeMap<>();
     for (Map.Entry<String, Pin> pin : catalog.rows(table, "").entrySet()) {
       String partner = Pins.partnerOf(pin.getKey());
@@ -143,7 +143,7 @@ public final class SyncPins {
   public static int releaseAll(ClientChange change, Catalog.Update update, String partner) {
     int count = byPartner(update.unguarded()).getOrDefault(partner, Map.of()).size();
     Map<Integer, Long> lastSent = new TreeMap<>();
-    for (Table<Pin> table : List.of(Table.PINS, Pins.ABROAD)) {
+    for (CatalogTable<Pin> table : List.of(CatalogTable.PINS, Pins.ABROAD)) {
       Map<String, Pin> pins = byPartner(update.unguarded(), table).getOrDefault(partner, Map.of());
       pins.keySet().forEach(key -> change.requireUnchanged(update, table, key));
       pins.keySet().forEach(key -> update.remove(table, key));
@@ -179,7 +179,7 @@ public final class SyncPins {
 
   /** It stays for as long as the partner names it as a base. */
   public void pinBase(Snapshot base) {
-    if (update.unguarded().rows(Table.PINS, base.getBranch() + infix).values().stream()
+    if (update.unguarded().rows(CatalogTable.PINS, base.getBranch() + infix).values().stream()
         .noneMatch(pin -> pin.getStamp() == base.getStamp())) {
       put(base.getBranch(), BASE, base.getStamp(), "");
     }
@@ -187,10 +187,10 @@ public final class SyncPins {
 
   /** Release 0.2.0 did not record who synced, so that is taken to be whoever does it next. */
   private void claimOwnerless(int branch) {
-    for (String key : update.unguarded().rows(Table.PINS, branch + infix).keySet()) {
-      Pin pin = update.get(Table.PINS, key);
+    for (String key : update.unguarded().rows(CatalogTable.PINS, branch + infix).keySet()) {
+      Pin pin = update.get(CatalogTable.PINS, key);
       if (pin != null && pin.getTagger().isEmpty()) {
-        update.put(Table.PINS, key, pin.toBuilder().setTagger(caller.user()).build());
+        update.put(CatalogTable.PINS, key, pin.toBuilder().setTagger(caller.user()).build());
       }
     }
   }
@@ -242,7 +242,7 @@ public final class SyncPins {
           && mayRelease(pin)
           && !needed.contains(Pins.of(pin.getBranch(), pin.getStamp()))
           && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
-        update.remove(Table.PINS, entry.getKey());
+        update.remove(CatalogTable.PINS, entry.getKey());
         released++;
         if (abroad.contains(Pins.of(pin.getBranch(), pin.getStamp()))) {
           update.put(Pins.ABROAD, entry.getKey(), pin);
@@ -255,7 +255,7 @@ public final class SyncPins {
   /** Makes the plan's pins those of all files. Returns all of this partner's. */
   private Map<String, Pin> afterFinishing(long plan) {
     Map<String, Pin> pins = new TreeMap<>();
-    for (Map.Entry<String, Pin> entry : mine(Table.PINS).entrySet()) {
+    for (Map.Entry<String, Pin> entry : mine(CatalogTable.PINS).entrySet()) {
       String key = entry.getKey();
       if (plan != 0 && unfinishedPlan(key) == plan) {
         key = key.substring(0, key.lastIndexOf(OF_PLAN));
@@ -282,7 +282,7 @@ public final class SyncPins {
     return mark > key.lastIndexOf('/') ? HexFormat.fromHexDigitsToLong(key.substring(mark + 1)) : 0;
   }
 
-  private Map<String, Pin> mine(Table<Pin> table) {
+  private Map<String, Pin> mine(CatalogTable<Pin> table) {
     return Maps.filterKeys(update.unguarded().rows(table, ""), key -> Pins.isOwnedBy(key, infix));
   }
 
@@ -320,9 +320,9 @@ public final class SyncPins {
 
   private void put(int branch, String kind, long stamp, String plan) {
     String key = branch + infix + kind + HexFormat.of().toHexDigits(stamp) + plan;
-    if (update.get(Table.PINS, key) == null) {
+    if (update.get(CatalogTable.PINS, key) == null) {
       update.put(
-          Table.PINS,
+          CatalogTable.PINS,
           key,
           isForFiles() ? Pins.of(branch, stamp) : Pins.tag(branch, stamp, caller.user()));
     }

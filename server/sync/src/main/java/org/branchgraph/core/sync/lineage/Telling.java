@@ -16,12 +16,12 @@ import org.branchgraph.core.sync.lineage.Histories.Placed;
 public final class Telling {
   private final CatalogView catalog;
   private final Histories histories;
-  private final History own;
+  private final TimelineTree own;
 
   public Telling(CatalogView catalog, Histories histories) {
     this.catalog = catalog;
     this.histories = histories;
-    own = new History(Runs.cluster(catalog)).add(histories.own().message);
+    own = new TimelineTree(Runs.cluster(catalog)).add(histories.own().message);
   }
 
   /** Gives the run its stops, and names their timelines and those of its listed ancestors. */
@@ -39,7 +39,7 @@ public final class Telling {
   }
 
   private void name(Placed ancestor, Descent.Builder descent) {
-    Mark mark = ancestor.mark();
+    TimelineStamp mark = ancestor.mark();
     long timeline =
         ancestor.original() ? histories.timelines().nameOf(mark.stamp()) : mark.timeline();
     descent.putTimelineOf(mark.stamp(), timeline);
@@ -60,11 +60,11 @@ public final class Telling {
       // A partner that has the base knows the way there, but a mirror to replace may be older.
       boolean placed =
           run.hasBase() && (!run.getSparesLostMirror() || run.getBase().equals(run.getBranch()));
-      run.addHistories(own.since(oldest, placed ? 0 : History.EARLIER_IN_RUNS));
+      run.addHistories(own.since(oldest, placed ? 0 : TimelineTree.EARLIER_IN_RUNS));
     }
     for (long cluster : others) {
-      History heard = histories.tree(Copies.originOf(catalog, branch), cluster);
-      ClusterHistory told = heard.since(oldest, History.EARLIER_IN_RUNS).build();
+      TimelineTree heard = histories.tree(Copies.originOf(catalog, branch), cluster);
+      ClusterHistory told = heard.since(oldest, TimelineTree.EARLIER_IN_RUNS).build();
       if (!HeardHistories.isEmpty(told)) {
         run.addHistories(told);
       }

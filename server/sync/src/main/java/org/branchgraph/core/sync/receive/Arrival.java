@@ -9,23 +9,25 @@ import java.util.Optional;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.Delivery;
-import org.branchgraph.core.sync.chunk.Bounds;
+import org.branchgraph.core.sync.chunk.ChunkBounds;
 import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.RunVerdict;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.lineage.Verdict;
 
 /** A run on its way in, as one version of the catalog has it. */
 public record Arrival(CatalogView catalog, Delivery delivery, String key) {
   /** Keyed by {@code origin/run}. */
-  static final Table<Delivery> DELIVERIES = new Table<>("delivery", Delivery.parser());
+  static final CatalogTable<Delivery> DELIVERIES =
+      new CatalogTable<>("delivery", Delivery.parser());
 
   /** Keyed by {@code origin/run/epoch/span}. */
-  static final Table<ChunkReceipt> RECEIPTS = new Table<>("chunk", ChunkReceipt.parser());
+  static final CatalogTable<ChunkReceipt> RECEIPTS =
+      new CatalogTable<>("chunk", ChunkReceipt.parser());
 
   /** The epoch of chunks in the spool. */
   static final long SPOOLED = 0;
@@ -62,8 +64,8 @@ public record Arrival(CatalogView catalog, Delivery delivery, String key) {
         .map(run -> catalog.branchNamed(Runs.mirrorName(delivery.getOrigin(), run)));
   }
 
-  Verdict verdict() {
-    return Verdict.on(catalog, delivery.getOrigin(), run());
+  RunVerdict verdict() {
+    return RunVerdict.on(catalog, delivery.getOrigin(), run());
   }
 
   /** Whether it has a layer that no other run, deletion or revival has taken from it. */
@@ -100,7 +102,7 @@ public record Arrival(CatalogView catalog, Delivery delivery, String key) {
   }
 
   static List<Span> gaps(Collection<ChunkReceipt> receipts) {
-    return Bounds.gaps(receipts.stream().map(each -> Span.of(each.getSpan())).toList());
+    return ChunkBounds.gaps(receipts.stream().map(each -> Span.of(each.getSpan())).toList());
   }
 
   boolean has(long epoch, Span span) {
@@ -115,7 +117,7 @@ public record Arrival(CatalogView catalog, Delivery delivery, String key) {
 
   boolean isOutdated() {
     return mirror()
-        .filter(holder -> Verdict.isOutdated(catalog, delivery.getOrigin(), run(), holder))
+        .filter(holder -> RunVerdict.isOutdated(catalog, delivery.getOrigin(), run(), holder))
         .isPresent();
   }
 
@@ -124,16 +126,16 @@ public record Arrival(CatalogView catalog, Delivery delivery, String key) {
         Runs.isNamed(run())
             ? "'" + Runs.mirrorName(delivery.getOrigin(), run()) + "'"
             : "a parent of the branches sent";
-    return switch (isOutdated() ? new Verdict.Published() : verdict()) {
-      case Verdict.Published() -> RunStatus.getDefaultInstance();
-      case Verdict.Clash(String reason) -> status(RunStatus.State.REFUSED, reason);
-      case Verdict.Overtaken(String reason) -> status(RunStatus.State.REFUSED, reason);
-      case Verdict.Early() ->
+    return switch (isOutdated() ? new RunVerdict.Published() : verdict()) {
+      case RunVerdict.Published() -> RunStatus.getDefaultInstance();
+      case RunVerdict.Clash(String reason) -> status(RunStatus.State.REFUSED, reason);
+      case RunVerdict.Overtaken(String reason) -> status(RunStatus.State.REFUSED, reason);
+      case RunVerdict.Early() ->
           status(
               RunStatus.State.EARLY,
               "%s is waiting for the set that brings stamp %s"
                   .formatted(what, run().getBaseStamp()));
-      case Verdict.Owed _, Verdict.Extend _, Verdict.Found _ ->
+      case RunVerdict.Owed _, RunVerdict.Extend _, RunVerdict.Found _ ->
           status(
               RunStatus.State.INCOMPLETE,
               "%s is waiting for more chunks of stamp %s; %s are in"

@@ -28,9 +28,9 @@ import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.HeardHistories;
 import org.branchgraph.core.sync.lineage.KeptBases;
-import org.branchgraph.core.sync.lineage.Mark;
+import org.branchgraph.core.sync.lineage.RunVerdict;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.lineage.Verdict;
+import org.branchgraph.core.sync.lineage.TimelineStamp;
 import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
 
@@ -78,12 +78,12 @@ public final class Bookings {
     if (arrival.isWritable()) {
       return;
     }
-    Verdict verdict = arrival.verdict();
-    if (verdict instanceof Verdict.Clash(String reason)) {
+    RunVerdict verdict = arrival.verdict();
+    if (verdict instanceof RunVerdict.Clash(String reason)) {
       throw INVALID_ARGUMENT.because(reason);
     }
     histories.hear(caller, arrival.delivery().getOrigin(), arrival.run());
-    boolean free = verdict instanceof Verdict.Extend(Copies.Held held) && isClean(held);
+    boolean free = verdict instanceof RunVerdict.Extend(Copies.Held held) && isClean(held);
     boolean placed = !arrival.isPlaced() && place(arrival, verdict, whole && free);
     if (verdict.isWanted() && !placed && arrival.delivery().getSpool() == 0) {
       int spool = freeLayers.get().next();
@@ -98,9 +98,9 @@ public final class Bookings {
    *
    * @param complete it can be finished, so it may displace a run that cannot
    */
-  static boolean mayPlace(Arrival arrival, Verdict verdict, boolean complete) {
-    if (!(verdict instanceof Verdict.Extend(Copies.Held held))) {
-      return verdict instanceof Verdict.Found;
+  static boolean mayPlace(Arrival arrival, RunVerdict verdict, boolean complete) {
+    if (!(verdict instanceof RunVerdict.Extend(Copies.Held held))) {
+      return verdict instanceof RunVerdict.Found;
     } else if (!complete
         && !arrival.run().getDirect()
         && !Origins.isRestoring(arrival.delivery().getOrigin())) {
@@ -114,12 +114,13 @@ public final class Bookings {
         || (complete && (rival == null || !rival.isPlaced() || !rival.missing().isEmpty()));
   }
 
-  boolean place(Arrival arrival, Verdict verdict, boolean complete) {
+  boolean place(Arrival arrival, RunVerdict verdict, boolean complete) {
     if (!mayPlace(arrival, verdict, complete)) {
       return false;
-    } else if (verdict instanceof Verdict.Found(Copies.Held parent)) {
+    } else if (verdict instanceof RunVerdict.Found(Copies.Held parent)) {
       found(arrival, parent);
-    } else if (verdict instanceof Verdict.Extend(Copies.Held held) && touched.add(held.layer())) {
+    } else if (verdict instanceof RunVerdict.Extend(Copies.Held held)
+        && touched.add(held.layer())) {
       long epoch = Math.max(now, held.branch().getEpoch() + 2);
       update.put(held.branch().toBuilder().setEpoch(epoch));
       Copies.put(update, held.layer(), givenTo(arrival, held.copy().toBuilder()));
@@ -145,7 +146,7 @@ public final class Bookings {
     Arrival arrival = current(seen);
     Copies.Held mirror = Copies.at(update, layer);
     if (mirror != null && mirror.last() == seen.run().getBaseStamp() && !arrival.isPlaced()) {
-      place(arrival, new Verdict.Extend(mirror), true);
+      place(arrival, new RunVerdict.Extend(mirror), true);
     }
   }
 
@@ -244,7 +245,9 @@ public final class Bookings {
           || bases.get().include(held.copy(), each.getStamp())) {
         // That a mirror ended at the stamp is all that an old one knows of its plan.
         long plan =
-            each.getTimeline() == 0 ? Mark.in(held.branch(), each.getStamp()).plannedAt() : 0;
+            each.getTimeline() == 0
+                ? TimelineStamp.in(held.branch(), each.getStamp()).plannedAt()
+                : 0;
         branch.addPublished(each.toBuilder().setPlannedAt(plan));
       } else {
         copy.setDroppedUntil(Math.max(copy.getDroppedUntil(), each.getStamp()));

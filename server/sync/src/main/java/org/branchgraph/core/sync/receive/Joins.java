@@ -9,8 +9,8 @@ import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.RunVerdict;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.lineage.Verdict;
 
 /**
  * Makes one layer of a branch whose snapshots lie in backups that do not go on from each other.
@@ -30,8 +30,8 @@ final class Joins {
       if (step == null) {
         break;
       }
-      Verdict verdict = Verdict.on(catalog, origin, step.run());
-      if (verdict instanceof Verdict.Found || verdict instanceof Verdict.Extend) {
+      RunVerdict verdict = RunVerdict.on(catalog, origin, step.run());
+      if (verdict instanceof RunVerdict.Found || verdict instanceof RunVerdict.Extend) {
         return Optional.of(step);
       }
       rest =

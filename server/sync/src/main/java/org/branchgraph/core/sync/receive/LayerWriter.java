@@ -21,11 +21,11 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.shard.Upkeep;
 import org.branchgraph.core.shard.route.LayerStates;
 import org.branchgraph.core.shard.route.Router;
 
@@ -74,13 +74,14 @@ public final class LayerWriter {
 
   /** Makes a stage's records pieces of the commit. False if some shard no longer has them. */
   public boolean adopt(long stage, Deadline deadline) {
-    Upkeep upkeep = Upkeep.newBuilder().setRewrite(rewrite().setStage(stage)).build();
+    AdminCommand adminCommand =
+        AdminCommand.newBuilder().setRewrite(rewrite().setStage(stage)).build();
     Function<Shard, ReplicaStatus> send =
         shard ->
             Router.requireUnsplit(
                 layer,
                 shard,
-                router.leaderCall(shard.getId(), ShardCalls.UPKEEP, upkeep, deadline));
+                router.leaderCall(shard.getId(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline));
     try {
       router.routed(
           deadline,
@@ -122,9 +123,11 @@ public final class LayerWriter {
       Page records, BiFunction<Rewrite.Builder, Page, Rewrite.Builder> fill, Deadline deadline) {
     Function<Batch, Long> send =
         batch -> {
-          Upkeep upkeep =
-              Upkeep.newBuilder().setRewrite(fill.apply(rewrite(), batch.records())).build();
-          return router.leaderCall(batch.shard(), ShardCalls.UPKEEP, upkeep, deadline).getClock();
+          AdminCommand adminCommand =
+              AdminCommand.newBuilder().setRewrite(fill.apply(rewrite(), batch.records())).build();
+          return router
+              .leaderCall(batch.shard(), ShardCalls.ADMIN_COMMAND, adminCommand, deadline)
+              .getClock();
         };
     try {
       return router

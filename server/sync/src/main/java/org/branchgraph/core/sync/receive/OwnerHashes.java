@@ -10,8 +10,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.branchgraph.core.compare.Change;
 import org.branchgraph.core.compare.OwnHashes;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.compare.Sum;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -122,7 +122,7 @@ final class OwnerHashes {
     Sum atSource = probed ? inherited.apply(key) : Sum.ZERO;
     Sum here = terms.ownOnly() ? Sum.ZERO : inherited.apply(key);
     for (Version version : oldestFirst) {
-      Sum next = Sum.of(key, Change.valueOf(version));
+      Sum next = Sum.of(key, RecordChange.valueOf(version));
       boolean hides =
           terms.ownOnly() && !version.hasValue() && !inherited.apply(key).equals(Sum.ZERO);
       Sum nextHere = hides ? Sum.of(key, OwnHashes.HIDDEN) : next;

@@ -8,9 +8,9 @@ import org.branchgraph.api.Pruned;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Revoked;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.sync.lineage.Copies;
 
 /** Deletes mirrors for their source, apart from those that the partner has tagged or protected. */
@@ -47,6 +47,6 @@ public record Pruning(Caller caller, String origin, long now) {
 
   private boolean mayGo(Catalog.Update update, Branch mirror) {
     return caller.isAdmittedBy(mirror)
-        && update.rows(Table.PINS, mirror.getId() + Pins.TAG).isEmpty();
+        && update.rows(CatalogTable.PINS, mirror.getId() + Pins.TAG).isEmpty();
   }
 }

@@ -4,8 +4,8 @@ import java.util.List;
 import org.branchgraph.api.Descent;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.lineage.Copies;
 
@@ -19,7 +19,7 @@ record Replacement(Catalog.Update update, Copies.Held mirror) {
 
   /** Returns whether the name is free now. If not, the mirror is to catch up with the heir. */
   boolean frees(Branch.Builder heir, Copy.Builder copy, long now) {
-    boolean tagged = !update.rows(Table.PINS, mirror.layer() + Pins.TAG).isEmpty();
+    boolean tagged = !update.rows(CatalogTable.PINS, mirror.layer() + Pins.TAG).isEmpty();
     if (tagged && goesOnIn(heir)) {
       follow(heir.getDescent(), copy);
       return false;

@@ -22,12 +22,12 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.compare.Change;
-import org.branchgraph.core.compare.Delta;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.OwnHashes;
+import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Sum;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -43,10 +43,10 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.Delivery;
-import org.branchgraph.core.sync.chunk.Bounds;
+import org.branchgraph.core.sync.chunk.ChunkBounds;
 import org.branchgraph.core.sync.chunk.LongTrail;
 import org.branchgraph.core.sync.chunk.PackedCargo;
-import org.branchgraph.core.sync.chunk.Trail;
+import org.branchgraph.core.sync.chunk.VersionTrail;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.transaction.Gateway;
@@ -84,7 +84,7 @@ final class RunWriter {
     published = branch.getPublishedCount() == 0 ? 0 : Snapshots.lastPublished(branch);
     inherited = Snapshots.inherited(catalog, branch);
     base = published == 0 ? inherited : Snapshots.view(catalog, branch, published);
-    hashedBelow = branch.getOwnHashes() ? Delta.NOTHING : inherited;
+    hashedBelow = branch.getOwnHashes() ? ViewDiff.NOTHING : inherited;
     this.lookups = lookups;
     writer = new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch());
   }
@@ -118,8 +118,8 @@ final class RunWriter {
   }
 
   private OwnerHashes hash(Span span, Page stored, boolean sampled, Deadline deadline) {
-    boolean cutsFirst = Bounds.cutsOwner(span.getFrom());
-    boolean cutsLast = Bounds.cutsOwner(span.getTo());
+    boolean cutsFirst = ChunkBounds.cutsOwner(span.getFrom());
+    boolean cutsLast = ChunkBounds.cutsOwner(span.getTo());
     ByteString from = span.getFrom();
     ByteString to = span.getTo();
     Predicate<ByteString> isWhole =
@@ -148,7 +148,7 @@ final class RunWriter {
     return branch.getOwnHashes() ? OwnHashes.counted(stored, lookups, inherited, deadline) : stored;
   }
 
-  private List<Trail> hashed(List<Trail> read, Deadline deadline) {
+  private List<VersionTrail> hashed(List<VersionTrail> read, Deadline deadline) {
     return withBases(read, published, hashedBelow, trail -> true, deadline);
   }
 
@@ -179,14 +179,14 @@ final class RunWriter {
     Set<String> cut = new TreeSet<>();
     for (ChunkReceipt receipt : receipts) {
       Stream.of(receipt.getSpan().getFrom(), receipt.getSpan().getTo())
-          .filter(Bounds::cutsOwner)
+          .filter(ChunkBounds::cutsOwner)
           .forEach(bound -> cut.add(Keys.entity(bound)));
     }
     return cut;
   }
 
   private void storeHashes(Set<String> cut, long settled, Deadline deadline) {
-    List<Trail.HashStep> steps = new ArrayList<>();
+    List<VersionTrail.HashStep> steps = new ArrayList<>();
     Parallel.map(gateway.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
         .forEach(steps::addAll);
     steps.sort(Comparator.comparing(step -> step.last().key(), Spans.ORDER));
@@ -208,8 +208,8 @@ final class RunWriter {
           Lists.transform(Pages.versions(page), each -> each.toBuilder().clearValue().build()),
           deadline);
       boolean more =
-          Trail.of(Pages.versions(page)).stream()
-              .map(Trail::versions)
+          VersionTrail.of(Pages.versions(page)).stream()
+              .map(VersionTrail::versions)
               .anyMatch(LongTrail::isCutShort);
       span = more ? span : Spans.after(span, page);
     }
@@ -228,34 +228,35 @@ final class RunWriter {
             .formatted(Runs.mirrorName(delivery.getOrigin(), run)));
   }
 
-  private List<Trail.HashStep> hashSteps(String id, long settled, Deadline deadline) {
+  private List<VersionTrail.HashStep> hashSteps(String id, long settled, Deadline deadline) {
     SortedMap<Long, Sum> amounts = new TreeMap<>();
     for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
       Page page = readPage(unpublished(settled, Runs.stamp(run)), span, deadline);
       List<Version> ofShort = new ArrayList<>();
-      for (Trail trail : Trail.of(Pages.versions(page))) {
+      for (VersionTrail trail : VersionTrail.of(Pages.versions(page))) {
         if (LongTrail.isCutShort(trail.versions())) {
           addLong(trail, settled, amounts, deadline);
         } else {
           ofShort.addAll(trail.versions());
         }
       }
-      hashed(Trail.of(counted(ofShort, deadline)), deadline)
+      hashed(VersionTrail.of(counted(ofShort, deadline)), deadline)
           .forEach(trail -> trail.addTo(amounts, run.getStopsList()));
       span = Spans.after(span, page);
     }
     ByteString key = Keys.ownerHash(Keys.header(id));
     List<Layer> layers = new ArrayList<>(isFounding() ? List.of() : List.of(base.top()));
     layers.addAll(hashedBelow.layers());
-    Trail hash =
-        new Trail(key, lookups.values(new View(layers), List.of(key), deadline).next(), List.of());
-    List<Trail.HashStep> steps = new ArrayList<>();
-    amounts.forEach((stop, sum) -> steps.add(new Trail.HashStep(hash, stop, sum)));
+    VersionTrail hash =
+        new VersionTrail(
+            key, lookups.values(new View(layers), List.of(key), deadline).next(), List.of());
+    List<VersionTrail.HashStep> steps = new ArrayList<>();
+    amounts.forEach((stop, sum) -> steps.add(new VersionTrail.HashStep(hash, stop, sum)));
     return steps;
   }
 
   /** Adds how far the record moves its owner's hash, holding only a few versions at a time. */
-  private void addLong(Trail read, long settled, Map<Long, Sum> amounts, Deadline deadline) {
+  private void addLong(VersionTrail read, long settled, Map<Long, Sum> amounts, Deadline deadline) {
     List<Version> last =
         read.versions().stream().filter(each -> each.getStamp() <= published).toList();
     LongTrail later =
@@ -270,7 +271,8 @@ final class RunWriter {
     while (later.hasNext()) {
       List<Version> some = Stream.concat(last.stream(), later.next().stream()).toList();
       long since = last.isEmpty() ? published : last.getFirst().getStamp();
-      withBases(Trail.of(counted(some, deadline)), since, hashedBelow, trail -> true, deadline)
+      withBases(
+              VersionTrail.of(counted(some, deadline)), since, hashedBelow, trail -> true, deadline)
           .forEach(trail -> trail.addTo(amounts, run.getStopsList()));
       last = List.of(some.getLast());
     }
@@ -295,10 +297,10 @@ final class RunWriter {
   }
 
   /** The last trail of each step's owner must be that of its hash. */
-  private static List<Version> hashes(List<Trail.HashStep> steps) {
+  private static List<Version> hashes(List<VersionTrail.HashStep> steps) {
     List<Version> hashes = new ArrayList<>(steps.size());
     Sum hash = Sum.ZERO;
-    for (Trail.HashStep step : steps) {
+    for (VersionTrail.HashStep step : steps) {
       ByteString key = step.last().key();
       boolean sameOwner = !hashes.isEmpty() && hashes.getLast().getKey().equals(key);
       hash = (sameOwner ? hash : Sum.parse(step.last().before())).plus(step.amount());
@@ -312,14 +314,14 @@ final class RunWriter {
    * layer holds nothing but this run, so one scan does for all the keys.
    */
   private Page readBack(Span span, Page sent, long settled, Deadline deadline) {
-    ByteString piece = Bounds.pieceKey(span.getTo());
+    ByteString piece = ChunkBounds.pieceKey(span.getTo());
     if (piece != null) {
       return Pages.of(
           readBackPiece(piece, Pages.versions(sent), settled, deadline), ByteString.EMPTY);
     }
     List<Span> spans =
         isFounding()
-            ? List.of(Bounds.records(span))
+            ? List.of(ChunkBounds.records(span))
             : Lists.transform(OwnerHashes.withHashes(ownedKeys(sent)), Spans::of);
     ScanSpec.Builder spec = history(settled, Runs.stamp(run));
     if (!isFounding()) {
@@ -340,7 +342,7 @@ final class RunWriter {
   private boolean counts(PageCursor record, Span span) {
     Part part = record.part();
     return part == Part.CONTENT
-        ? record.stamp() <= published || Spans.contains(span, Bounds.of(record.version()))
+        ? record.stamp() <= published || Spans.contains(span, ChunkBounds.of(record.version()))
         : part.isOwned() || part == Part.OWNER_HASH;
   }
 
@@ -348,15 +350,19 @@ final class RunWriter {
    * Tells the versions above a stamp from those that they supersede, and looks up the wanted ones
    * below.
    */
-  private List<Trail> withBases(
-      List<Trail> read, long since, View below, Predicate<Trail> wanted, Deadline deadline) {
-    List<Trail> trails = new ArrayList<>(read);
+  private List<VersionTrail> withBases(
+      List<VersionTrail> read,
+      long since,
+      View below,
+      Predicate<VersionTrail> wanted,
+      Deadline deadline) {
+    List<VersionTrail> trails = new ArrayList<>(read);
     List<Integer> unknown = new ArrayList<>();
     for (int i = 0; i < trails.size(); i++) {
       List<Version> all = trails.get(i).versions();
       if (!all.isEmpty() && all.getFirst().getStamp() <= since) {
-        ByteString before = Change.valueOf(all.getFirst());
-        trails.set(i, new Trail(trails.get(i).key(), before, all.subList(1, all.size())));
+        ByteString before = RecordChange.valueOf(all.getFirst());
+        trails.set(i, new VersionTrail(trails.get(i).key(), before, all.subList(1, all.size())));
       } else if (!below.layers().isEmpty() && wanted.test(trails.get(i))) {
         unknown.add(i);
       }
@@ -364,7 +370,7 @@ final class RunWriter {
     List<ByteString> keys = unknown.stream().map(i -> trails.get(i).key()).toList();
     Iterator<@Nullable ByteString> before = lookups.values(below, keys, deadline);
     for (int i : unknown) {
-      trails.set(i, new Trail(trails.get(i).key(), before.next(), trails.get(i).versions()));
+      trails.set(i, new VersionTrail(trails.get(i).key(), before.next(), trails.get(i).versions()));
     }
     return trails;
   }

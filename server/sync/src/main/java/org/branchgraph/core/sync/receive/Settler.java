@@ -33,8 +33,8 @@ import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.chunk.Cutter;
 import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.RunVerdict;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.sync.lineage.Verdict;
 import org.branchgraph.core.sync.send.ShardMarker;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -54,7 +54,7 @@ public final class Settler {
 
   private final Gateway gateway;
   private final Caller caller;
-  private final Inbox inbox;
+  private final ChunkInbox inbox;
   private final CatalogView catalog;
   private final String origin;
   private final List<Arrival> arrivals;
@@ -65,7 +65,7 @@ public final class Settler {
     this.gateway = gateway;
     this.origin = origin;
     this.deadline = deadline;
-    inbox = new Inbox(gateway, caller);
+    inbox = new ChunkInbox(gateway, caller);
     catalog = gateway.catalog().refresh(deadline);
     // Those for a mirror that has been protected wait, and do not hold up the others.
     arrivals =
@@ -140,8 +140,8 @@ public final class Settler {
 
   /** A run that brings a mirror what it is owed has that verdict too. */
   private static boolean isPointless(Arrival arrival) {
-    Verdict verdict = arrival.verdict();
-    return !verdict.isWanted() && !(verdict instanceof Verdict.Owed);
+    RunVerdict verdict = arrival.verdict();
+    return !verdict.isWanted() && !(verdict instanceof RunVerdict.Owed);
   }
 
   private boolean place() {
@@ -177,7 +177,7 @@ public final class Settler {
   }
 
   /** A run whose chunk can never be written must not hold up the origin's others for ever. */
-  private Optional<Inbox.Stored> unspool(Spooled spooled) {
+  private Optional<ChunkInbox.Stored> unspool(Spooled spooled) {
     try {
       return inbox.unspool(spooled.arrival(), spooled.receipt(), deadline);
     } catch (Failure failure) {
@@ -286,13 +286,13 @@ public final class Settler {
             arrival.run().getStopsList(),
             stop -> Snapshots.view(catalog, from.branch(), stop));
     List<Span> missing = new ArrayList<>(arrival.missing());
-    List<Optional<Inbox.Stored>> stored = new ArrayList<>();
+    List<Optional<ChunkInbox.Stored>> stored = new ArrayList<>();
     while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {
       Span span = missing.removeLast();
       try (Account account = gateway.heap().open()) {
         Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline.chargedTo(account));
         ChunkReceipt receipt = writer.write(cut.span(), PackedCargo.of(cut.cargo()), deadline);
-        stored.add(Optional.of(new Inbox.Stored(arrival, receipt)));
+        stored.add(Optional.of(new ChunkInbox.Stored(arrival, receipt)));
         if (!cut.span().equals(span)) {
           missing.add(Spans.between(cut.span().getTo(), span.getTo()));
         }

@@ -10,7 +10,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Roster;
+import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.ShardIds;
 import org.branchgraph.core.cluster.hosting.Mover;
 import org.branchgraph.core.cluster.placement.Copysets;
@@ -45,16 +45,16 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
   /** Returns when they are spread, or that takes too long. It may be repeated. */
   public void spread(List<RunSize> runs) {
     CatalogView catalog = gateway.catalog().refresh(deadline);
-    if (!Roster.rules(catalog).getBalance()) {
+    if (!NodeRoster.rules(catalog).getBalance()) {
       return;
     }
     // Many runs are spread already, by starting on different shards.
     int shardsMax =
         Math.min(
-            SHARDS_PER_NODE * Roster.present(catalog).size(),
+            SHARDS_PER_NODE * NodeRoster.present(catalog).size(),
             Stamps.ISSUERS / 2 - catalog.shards().size());
     double total = runs.stream().mapToDouble(run -> shardsWorth(catalog, run)).sum();
-    List<Layout> layouts = new ArrayList<>();
+    List<ShardLayout> layouts = new ArrayList<>();
     Set<Integer> layers = new HashSet<>();
     List<List<String>> copysets = null;
     for (RunSize run : runs) {
@@ -64,14 +64,15 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
       if (shards > 1 && isNearlyEmpty(arrival, run) && layers.add(layer)) {
         copysets = copysets == null ? workingCopysets(catalog) : copysets;
         layouts.add(
-            Layout.of(catalog, layer, shards, shards < SHARDS_TO_MOVE_MIN ? List.of() : copysets));
+            ShardLayout.of(
+                catalog, layer, shards, shards < SHARDS_TO_MOVE_MIN ? List.of() : copysets));
       }
     }
     bringAbout(layouts);
   }
 
   private static double shardsWorth(CatalogView catalog, RunSize run) {
-    double bytesMin = SHARE_PER_SHARD_MIN * Roster.rules(catalog).getSplitBytes();
+    double bytesMin = SHARE_PER_SHARD_MIN * NodeRoster.rules(catalog).getSplitBytes();
     return Math.max(
         0, Math.max(run.getRecords() / RECORDS_PER_SHARD_MIN, run.getBytes() / bytesMin));
   }
@@ -89,7 +90,7 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
     List<List<String>> all =
         Copysets.of(catalog).stream()
             .map(set -> set.stream().map(NodeRow::getAddress).toList())
-            .filter(set -> set.size() >= Roster.rules(catalog).getReplicas())
+            .filter(set -> set.size() >= NodeRoster.rules(catalog).getReplicas())
             .toList();
     return Parallel.map(
             gateway.lane(),
@@ -108,7 +109,7 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
         == null;
   }
 
-  private void bringAbout(List<Layout> layouts) {
+  private void bringAbout(List<ShardLayout> layouts) {
     Deadline end = deadline.within(deadline.millisLeft() / 2);
     Deadline stall = end;
     List<Shard> seen = List.of();

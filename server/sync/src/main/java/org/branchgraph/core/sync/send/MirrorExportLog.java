@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
-import org.branchgraph.core.catalog.Table;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.MirrorExports;
 
@@ -19,8 +19,8 @@ import org.branchgraph.core.sync.MirrorExports;
  * newest, by which such an export is known, may be that of other exports too.
  */
 final class MirrorExportLog {
-  private static final Table<MirrorExports> TABLE =
-      new Table<>("mirror-export", MirrorExports.parser());
+  private static final CatalogTable<MirrorExports> TABLE =
+      new CatalogTable<>("mirror-export", MirrorExports.parser());
 
   private static final int STAMPS_KEPT = 32;
 

@@ -1,0 +1,85 @@
+package org.branchgraph.core.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.cluster.Absence;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.cluster.status.StatusReport;
+import org.branchgraph.core.cluster.status.Vitals;
+import org.branchgraph.core.runtime.Stamps;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's record of the nodes that stopped answering in the last day. */
+public final class NodeAbsences {
+  /** Keyed by peer address. */
+  private static final CatalogTable<Absence> TABLE =
+      new CatalogTable<>("absence", Absence.parser());
+
+  private NodeAbsences() {}
+
+  static void plan(Census census, Attendance attendance, Plan plan, long now) {
+    for (NodeRow node : census.nodes()) {
+      String key = node.getAddress();
+      Absence last = census.view.get(TABLE, key);
+      long silentMillis = attendance.silentMillis(key);
+      if (last != null && last.getUntil() == 0) {
+        if (census.report(key) != null) {
+          put(plan, node, "answers again", last, last.toBuilder().setUntil(now));
+        }
+      } else if (attendance.hasStopped(key) && !node.getAbsent() && !census.isRetired(node)) {
+        Absence.Builder next =
+            Absence.newBuilder().setCount(last == null ? 1 : last.getCount() + 1);
+        next.setSince(now - silentMillis * Stamps.MILLISECOND);
+        put(plan, node, "does not answer", last, next);
+      }
+    }
+    census.view.rows(TABLE, "").forEach((key, absence) -> expire(census, plan, key, absence, now));
+  }
+
+  private static void put(
+      Plan plan, NodeRow node, String news, @Nullable Absence last, Absence.Builder next) {
+    plan.note(
+        "Node " + node.getName() + " " + news,
+        isStill(node.getAddress(), last),
+        update -> update.put(TABLE, node.getAddress(), next.build()));
+  }
+
+  /** A steward that has just started may have planned on an old copy of the catalog. */
+  private static Predicate<CatalogView> isStill(String key, @Nullable Absence absence) {
+    return view -> Objects.equals(view.get(TABLE, key), absence);
+  }
+
+  private static void expire(Census census, Plan plan, String key, Absence absence, long now) {
+    NodeRow node = census.view.get(CatalogTable.NODES, key);
+    boolean lasts = absence.getUntil() == 0 && node != null && !census.isRetired(node);
+    if (!lasts && Math.max(absence.getSince(), absence.getUntil()) < now - Vitals.DAY) {
+      plan.note(
+          "Forgetting the absence of " + key,
+          isStill(key, absence),
+          update -> update.remove(TABLE, key));
+    }
+  }
+
+  public static List<String> describe(CatalogView view) {
+    List<String> lines = new ArrayList<>();
+    view.rows(TABLE, "").forEach((key, absence) -> lines.add(describe(view, key, absence)));
+    return lines;
+  }
+
+  private static String describe(CatalogView view, String key, Absence absence) {
+    NodeRow node = view.get(CatalogTable.NODES, key);
+    long seconds = Math.ceilDiv(absence.getUntil() - absence.getSince(), Stamps.SECOND);
+    return "%s (%s%s %s%s)"
+        .formatted(
+            node == null ? key : node.getName(),
+            absence.getCount() > 1 ? absence.getCount() + " times, last " : "",
+            absence.getUntil() == 0 ? "since" : "at",
+            StatusReport.time(view, absence.getSince()),
+            absence.getUntil() == 0 ? "" : " for " + seconds + " s");
+  }
+}

@@ -1,0 +1,313 @@
+package org.branchgraph.core.cluster.recovery;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.api.Revival;
+import org.branchgraph.api.RevivalList;
+import org.branchgraph.api.ReviveRequest;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Delta;
+import org.branchgraph.core.catalog.Draft;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.LostCommits;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.RevivalLog;
+import org.branchgraph.core.catalog.RevivalRecord;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.NodeReport;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
+import org.branchgraph.core.cluster.ShardIds;
+import org.branchgraph.core.cluster.placement.RangePlanner;
+import org.branchgraph.core.cluster.recovery.ShardPlanner.Plan;
+import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.cluster.time.ClusterClock;
+import org.branchgraph.core.log.Epochs;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
+/** On an operator's word, starts the groups that have lost their majority again. */
+public final class UnsafeRecovery {
+  /**
+   * The number of the catalog's revival leaps past those that the lost members may have given out.
+   * Clients keep it with what they cache, so it leaps at random, away from a rival's.
+   */
+  private static final int LEAP_MIN = 1 << 12;
+
+  private static final int LEAP_MAX = 1 << 20;
+
+  private final String self;
+  private final Lane lane;
+  private final ClusterClock clock;
+  private final Catalog catalog;
+  private final Inventories inventories;
+  private final Rejoining rejoining;
+  private final Consumer<String> declareLost;
+
+  public UnsafeRecovery(
+      NodeParts parts, Inventories inventories, Rejoining rejoining, Consumer<String> declareLost) {
+    this.declareLost = declareLost;
+    self = parts.rpc().self();
+    lane = parts.rpc().lane();
+    clock = parts.clock();
+    catalog = parts.catalog().on(lane);
+    this.inventories = inventories;
+    this.rejoining = rejoining;
+  }
+
+  public RevivalList revive(ReviveRequest request, Deadline deadline) {
+    RevivalList.Builder reply = RevivalList.newBuilder();
+    if (request.getLostCount() > 0) {
+      Census census = inventories.census();
+      reply.addAllRevivals(
+          Inventories.catalogHasLeader(census)
+              ? reviveShards(census, request, deadline)
+              : reviveCatalog(census, request, deadline));
+    }
+    for (Branch branch : Quarantine.branches(catalog.view())) {
+      reply
+          .addQuarantinedBuilder()
+          .setName(branch.getName())
+          .setKeptStamp(Quarantine.keptStamp(branch));
+    }
+    return reply.build();
+  }
+
+  /** The catalog's rows are right, so each shard is judged by itself. */
+  private List<Revival> reviveShards(Census census, ReviveRequest request, Deadline deadline) {
+    Casualties casualties = Casualties.of(census.view, census, request.getLostList(), Set.of());
+    List<Shard> stopped =
+        census.groups().stream()
+            .filter(group -> group.leader() == null)
+            .map(group -> group.row)
+            .filter(row -> casualties.takeMajorityOf(row.getMembersList()))
+            .toList();
+    List<String> nodes =
+        stopped.stream()
+            .flatMap(row -> GroupChanges.hosts(census.view, row).stream())
+            .distinct()
+            .filter(casualties.answering()::contains)
+            .toList();
+    ShardPlanner planner = new ShardPlanner(casualties, inventories.replicasOn(nodes, deadline));
+    ShardRevivals shards =
+        new ShardRevivals(
+            casualties, stopped.stream().map(row -> plan(planner, row, request)).toList());
+    if (request.getAcceptLoss() && !shards.kept().isEmpty()) {
+      stopWaitingFor(casualties);
+      RevivalRecord record = newRecord().build();
+      catalog.change(
+          deadline,
+          update -> {
+            RevivalLog.add(update, record);
+            shards.write(update, clock.now());
+          });
+    }
+    return shards.report();
+  }
+
+  private RevivalRecord.Builder newRecord() {
+    return RevivalRecord.newBuilder().setId(lane.random().nextLong() | 1);
+  }
+
+  /** After a boot, the groups that have kept their majority would wait for the lost voters. */
+  private void stopWaitingFor(Casualties casualties) {
+    Promise.awaitAll(
+        casualties.lost().stream()
+            .map(node -> lane.start(() -> declareLost.accept(node)))
+            .toList());
+  }
+
+  private static Plan plan(ShardPlanner planner, Shard row, ReviveRequest request) {
+    Plan plan = planner.plan(row);
+    return plan.obstacle().isEmpty() && request.getSparedList().contains(row.getId())
+        ? Plan.refusing(row, "its replica answered too late; run the command again")
+        : plan;
+  }
+
+  /** Any row may be wrong, so this revives the catalog with all shards, or nothing. */
+  private List<Revival> reviveCatalog(Census census, ReviveRequest request, Deadline deadline) {
+    List<NodeReport> reports = Inventories.reports(census);
+    List<ReplicaInventory> replicas =
+        inventories.replicasOn(reports.stream().map(NodeReport::getAddress).toList(), deadline);
+    List<ReplicaInventory> members =
+        replicas.stream()
+            .filter(each -> each.getGroup() == CatalogMachine.GROUP)
+            .sorted(ShardPlanner.PROGRESS.reversed())
+            .toList();
+    Delta newest = inventories.newestCatalog(members, deadline);
+    CatalogView view = Draft.viewOf(newest);
+    Set<String> unlisted = unlistedVoters(view, replicas);
+    Casualties casualties = Casualties.of(view, census, request.getLostList(), unlisted);
+    ShardPlanner planner = new ShardPlanner(casualties, replicas);
+    if (!hasLostMajority(casualties, planner)) {
+      return List.of();
+    }
+
+    Revival.Builder own = Revival.newBuilder().setShard(CatalogMachine.GROUP);
+    String obstacle = casualties.silenceAmong(Stream.concat(inService(view), unlisted.stream()));
+    List<Plan> plans =
+        obstacle != null
+            ? List.of()
+            : view.shards().stream().map(row -> plan(planner, row, request)).toList();
+    obstacle = obstacle != null ? obstacle : obstacleIn(casualties, plans, replicas, request);
+    if (obstacle != null && request.getAcceptLoss()) {
+      throw INVALID_ARGUMENT.because("the catalog cannot be revived: " + obstacle);
+    } else if (obstacle != null) {
+      return List.of(own.setObstacle(obstacle).build());
+    }
+
+    Member founder = founder(casualties, members);
+    ShardRevivals shards = new ShardRevivals(casualties, plans);
+    if (request.getAcceptLoss()) {
+      stopWaitingFor(casualties);
+      apply(newest, founder, shards, replicas, deadline);
+    }
+    own.setSurvivor(casualties.name(founder.getNode()));
+    return Stream.concat(Stream.of(own.build()), shards.report().stream()).toList();
+  }
+
+  /** The nodes that joined in versions of the catalog which are lost. */
+  private static Set<String> unlistedVoters(CatalogView view, List<ReplicaInventory> replicas) {
+    return replicas.stream()
+        .flatMap(each -> each.getVotersList().stream())
+        .map(Member::getNode)
+        .filter(node -> view.get(CatalogTable.NODES, node) == null)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static boolean hasLostMajority(Casualties casualties, ShardPlanner planner) {
+    Shard row = PlacedGroups.require(casualties.view(), CatalogMachine.GROUP);
+    List<ReplicaInventory> members = planner.replicasOf(row);
+    return members.stream().noneMatch(ReplicaInventory::getLeads)
+        && (casualties.takeMajorityOf(row.getMembersList())
+            || (!members.isEmpty()
+                && casualties.takeMajorityOf(
+                    Collections.max(members, ShardPlanner.PROGRESS).getVotersList())));
+  }
+
+  /** A node that has retired holds nothing. */
+  private static Stream<String> inService(CatalogView view) {
+    Census listed = new Census(view, List.of());
+    return listed.nodes().stream().filter(node -> !listed.isRetired(node)).map(NodeRow::getAddress);
+  }
+
+  private static @Nullable String obstacleIn(
+      Casualties casualties,
+      List<Plan> plans,
+      List<ReplicaInventory> replicas,
+      ReviveRequest request) {
+    for (ReplicaInventory replica : replicas) {
+      if (replica.getCatalogVersion() > casualties.view().version()) {
+        return "%s on %s has been pruned by a newer catalog than any that is left, so deleted tags and branches could come back without their records; start a lost node that has it, or restore a backup"
+            .formatted(
+                PlacedGroups.name(replica.getGroup()),
+                casualties.name(replica.getMember().getNode()));
+      }
+    }
+    for (Plan plan : plans) {
+      if (!plan.obstacle().isEmpty()) {
+        return "for " + PlacedGroups.name(plan.row().getId()) + ", " + plan.obstacle();
+      }
+    }
+    return request.getSparedList().contains(CatalogMachine.GROUP) ? "it was to be spared" : null;
+  }
+
+  /**
+   * Any node will do, since each gets all of the new catalog. One without a replica is this one.
+   */
+  private Member founder(Casualties casualties, List<ReplicaInventory> members) {
+    return members.stream()
+        .map(ReplicaInventory::getMember)
+        .filter(member -> casualties.answering().contains(member.getNode()))
+        .findFirst()
+        .orElseGet(
+            () ->
+                Member.newBuilder()
+                    .setNode(self)
+                    .setIncarnation(
+                        NodeRoster.row(casualties.view(), self).getLastIncarnation() + 1)
+                    .build());
+  }
+
+  private void apply(
+      Delta newest,
+      Member founder,
+      ShardRevivals shards,
+      List<ReplicaInventory> replicas,
+      Deadline deadline) {
+    CatalogView view = shards.casualties().view();
+    List<String> nodes = shards.casualties().answering();
+    RevivalRecord.Builder record = newRecord();
+    nodes.forEach(node -> record.addDisks(NodeRoster.row(view, node).getDisk()));
+    long number = Figure.REVIVALS.in(view) + lane.random().nextInt(LEAP_MIN, LEAP_MAX);
+    long now = clock.now();
+    // An update does not see its own writes, so each step is one of its own.
+    List<Consumer<Catalog.Update>> steps =
+        List.of(
+            update -> {
+              RevivalLog.add(update, record.build());
+              noteIncarnations(update, replicas);
+              // The lost members may have recorded syncs and backups that no other node heard of.
+              LostCommits.noteSent(update, now);
+            },
+            update ->
+                GroupChanges.revive(
+                    update, PlacedGroups.require(update, CatalogMachine.GROUP), founder, number),
+            update -> shards.write(update, now),
+            update -> skipLostIds(update, number));
+    long version = Epochs.firstVersionAfter(newest.getVersion(), lane.random());
+    Delta revived = newest;
+    for (Consumer<Catalog.Update> step : steps) {
+      revived = Draft.after(revived, version, step);
+    }
+    RevivalClaim claim =
+        RevivalClaim.newBuilder().setId(record.getId()).setBase(newest.getVersion()).build();
+    rejoining.begin(revived, claim, nodes, deadline);
+    catalog.refresh(deadline);
+  }
+
+  /** So that a node which comes back empty is known to have lost these members. */
+  private static void noteIncarnations(Catalog.Update update, List<ReplicaInventory> replicas) {
+    Map<String, Integer> highest = new TreeMap<>();
+    replicas.stream()
+        .flatMap(each -> each.getVotersList().stream())
+        .forEach(voter -> highest.merge(voter.getNode(), voter.getIncarnation(), Math::max));
+    highest.forEach(
+        (node, last) -> {
+          if (update.get(CatalogTable.NODES, node) instanceof NodeRow row
+              && row.getLastIncarnation() < last) {
+            NodeRoster.put(update, row.toBuilder().setLastIncarnation(last));
+          }
+        });
+  }
+
+  /** The lost catalog may have dealt out the next ids of shards and of branches. */
+  private void skipLostIds(Catalog.Update update, long number) {
+    ShardIds.skipLost(update, lane.random());
+    for (Shard shard : update.shards()) {
+      if (shard.getIdsFrom() != 0) {
+        PlacedGroups.put(
+            update, shard.toBuilder().setIdsFrom(RangePlanner.pastLostIds(shard, number)));
+      }
+    }
+  }
+}

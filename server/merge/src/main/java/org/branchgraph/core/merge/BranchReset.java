@@ -1,0 +1,78 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+
+/**
+ * Gives the target the very records of another snapshot. With the target as its own base nothing
+ * can conflict, and unlike a merge this also brings back the garbage that was collected since.
+ *
+ * <p>That goes for the collector's remains too. Later merges take those for live, and would
+ * otherwise see a change that was undone, or a deletion of what was only collected.
+ *
+ * @param withContent adds its content to the remains of one
+ */
+record BranchReset(MergeSide source, UnaryOperator<Version> withContent, Edits edits) {
+  /** Takes the pages of the difference from the target to the source, with remains. */
+  void write(Iterator<ChangePage> pages) {
+    ByteString lastBody = ByteString.EMPTY;
+    ByteString lastReplaced = ByteString.EMPTY;
+    while (pages.hasNext()) {
+      List<Span> contents = new ArrayList<>();
+      for (RecordChange change : pages.next().list()) {
+        ByteString key = change.key();
+        if (revives(change)) {
+          edits.write(Records.of(Rebirth.revival(Keys.entity(key)), ByteString.EMPTY));
+        } else if (change.part() == Part.HEADER) {
+          lastReplaced = key;
+        } else if (Rebirth.isRevival(key) && !Keys.sameEntity(key, lastReplaced)) {
+          // The mark says where the header came from, so it changes only with that.
+          continue;
+        }
+        boolean visible = !Objects.equals(change.before(), change.after());
+        if (visible && change.part() == Part.OUT) {
+          edits.count(0, 1);
+        } else if (visible && !Keys.sameEntity(key, lastBody)) {
+          lastBody = key;
+          edits.count(1, 0);
+        }
+        if (change.part() == Part.CONTENT && change.after() != null) {
+          contents.add(Spans.of(key));
+        } else {
+          edits.writeAtBothEnds(inSource(change));
+        }
+      }
+      edits.copy(source, contents);
+    }
+  }
+
+  /** Without the mark, a merge would take it for a new entity under a collected id. */
+  private static boolean revives(RecordChange change) {
+    return change.part() == Part.HEADER
+        && change.after() != null
+        && !change.remainsBefore().isEmpty();
+  }
+
+  private Version inSource(RecordChange change) {
+    if (change.after() != null) {
+      return Records.of(change.key(), change.after());
+    }
+    Version gone =
+        Records.tombstone(change.key()).toBuilder().setRemains(change.remainsAfter()).build();
+    return change.part() == Part.CONTENT && Remains.areIn(gone) ? withContent.apply(gone) : gone;
+  }
+}

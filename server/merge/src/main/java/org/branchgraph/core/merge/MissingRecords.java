@@ -1,0 +1,283 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Condemned;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.sync.lineage.Descents;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains what a side lacks of the base and has no remains of. Nearly always a user removed it.
+ * But sweeps of data formats 1 and 2 left no remains, and pruning spares none for a base that only
+ * a partner has kept.
+ */
+final class MissingRecords {
+  private enum Cause {
+    USER,
+    COLLECTOR,
+    UNKNOWN
+  }
+
+  /**
+   * What is known of the side's past.
+   *
+   * @param exact whether all that was collected since the base has remains
+   * @param upgraded whether the base is older than data format 3
+   * @param recordedAfter each later sweep still has its remains, or its {@link Condemned#SWEPT}
+   *     record
+   * @param copied whether a sync or backup of an earlier format has blurred its stamps
+   * @param forgotten the parts of the bases for which pruning may have spared no remains
+   */
+  record Trust(
+      boolean exact, boolean upgraded, long recordedAfter, boolean copied, List<View> forgotten) {
+    static Trust of(CatalogView catalog, View side, List<View> bases, long now) {
+      Descents descents = new Descents(catalog);
+      List<Branch> branches =
+          Lists.transform(side.layers(), layer -> Snapshots.branch(catalog, layer.id()));
+      long upgradedAt =
+          side.layers().stream()
+              .filter(layer -> !isInAll(bases, layer))
+              .map(layer -> Snapshots.branch(catalog, layer.id()))
+              .mapToLong(branch -> descents.of(branch).getRemainsSince())
+              .map(stamp -> stamp == 0 ? now : stamp)
+              .reduce(0, Math::max);
+      boolean upgraded =
+          bases.stream().anyMatch(base -> !base.layers().isEmpty() && base.stamp() < upgradedAt);
+      List<View> forgotten =
+          bases.stream()
+              .flatMap(base -> base.layers().stream())
+              .filter(layer -> isForgotten(catalog, side, layer))
+              .map(layer -> Snapshots.view(catalog, Snapshots.of(layer.id(), layer.stamp())))
+              .toList();
+      return new Trust(
+          !upgraded && forgotten.isEmpty(),
+          upgraded,
+          Math.max(
+              upgradedAt - Retention.shortestEver(catalog),
+              forgotten.isEmpty() ? 0 : prunedUntil(catalog, branches)),
+          upgraded
+              && branches.stream()
+                  .anyMatch(
+                      branch ->
+                          Descents.isCopied(branch)
+                              || descents.of(branch).getMergesUnknownUntil() != 0),
+          forgotten);
+    }
+
+    /** The side then lacks nothing of the bases on that layer's account. */
+    private static boolean isInAll(List<View> bases, Layer layer) {
+      return bases.stream()
+          .allMatch(
+              base ->
+                  base.layers().stream()
+                      .anyMatch(each -> each.id() == layer.id() && each.stamp() == layer.stamp()));
+    }
+
+    /**
+     * A restored branch was pruned by the original's horizon, which this cluster's may be behind.
+     */
+    private static long prunedUntil(CatalogView catalog, List<Branch> branches) {
+      return branches.stream()
+          .mapToLong(branch -> branch.getRestoredAt() - Retention.shortestEver(catalog))
+          .reduce(catalog.horizon(), Math::max);
+    }
+
+    /** Whether the layer is a copy of one of the side's own, at a past stamp that is not kept. */
+    private static boolean isForgotten(CatalogView catalog, View side, Layer layer) {
+      Descents descents = new Descents(catalog);
+      GlobalSnapshot name = descents.name(layer.id(), layer.stamp());
+      Retained retained = new Retained(catalog);
+      // A restored branch is as much its own as the original was.
+      return side.layers().stream()
+          .filter(own -> own.stamp() > layer.stamp())
+          .filter(
+              own -> own.id() != layer.id() && descents.name(own.id(), layer.stamp()).equals(name))
+          .map(own -> Snapshots.branch(catalog, own.id()))
+          .filter(own -> !own.getMirror() && !own.getKeepsRemains())
+          .filter(own -> !retained.holds(own, layer.stamp()))
+          .anyMatch(own -> !retained.holdsForEarlierTags(own, layer.stamp()));
+    }
+  }
+
+  private final MergeSide uncollected;
+  private final MergeSide stored;
+  private final MergeSide base;
+  private final List<MergeSide> forgotten;
+  private final Trust trust;
+  private boolean filled;
+
+  /** The side comes twice: without collection, and as it is stored. */
+  MissingRecords(
+      MergeSide uncollected,
+      MergeSide stored,
+      MergeSide base,
+      List<MergeSide> forgotten,
+      Trust trust) {
+    this.uncollected = uncollected;
+    this.stored = stored;
+    this.base = base;
+    this.forgotten = forgotten;
+    this.trust = trust;
+  }
+
+  /** Whether the base has had to stand in for any remains. */
+  boolean hasFilled() {
+    return filled;
+  }
+
+  /** The side, with the base's copy of each entity that it is known to have collected. */
+  MergeSide side() {
+    return trust.exact() ? uncollected : this::pages;
+  }
+
+  /** The side's changes without those of the collector. */
+  Difference.Slice byUsers(Difference.Slice changes) {
+    if (trust.exact()) {
+      return changes;
+    }
+    List<ByteString> removed = new ArrayList<>();
+    changes.entities().stream()
+        .filter(each -> !each.hasAfter())
+        .forEach(each -> removed.add(Keys.header(each.getId())));
+    changes.links().stream()
+        .filter(each -> each.after() == null)
+        .forEach(each -> removed.add(each.key()));
+    Set<ByteString> present = side().newest(removed).keySet();
+    return new Difference.Slice(
+        changes.entities().stream()
+            .filter(each -> !present.contains(Keys.header(each.getId())))
+            .toList(),
+        changes.links().stream().filter(each -> !present.contains(each.key())).toList(),
+        changes.resume());
+  }
+
+  /** Of entities that the side lacks, those that either a user or the collector has removed. */
+  Set<String> unexplainedEntities(List<String> ids) {
+    if (trust.exact()) {
+      return Set.of();
+    } else if (trust.upgraded()) {
+      return withCause(Cause.UNKNOWN, ids);
+    }
+    // A tombstone is a user's, unless a forgotten snapshot had the entity. With no record at all,
+    // the
+    // base may have merged the entity from another such snapshot.
+    List<ByteString> headers = Lists.transform(ids, Keys::header);
+    Set<ByteString> deleted = new HashSet<>(stored.newest(headers).keySet());
+    forgotten.forEach(each -> deleted.removeAll(each.newest(headers).keySet()));
+    return withCause(
+        Cause.UNKNOWN, ids.stream().filter(id -> !deleted.contains(Keys.header(id))).toList());
+  }
+
+  /** Likewise of links. An old merge left no trace of one that its source had collected. */
+  Set<ByteString> unexplainedLinks(List<ByteString> keys) {
+    if (!trust.upgraded()) {
+      return Set.of();
+    }
+    Set<ByteString> unexplained = new HashSet<>(keys);
+    unexplained.removeAll(stored.newest(keys).keySet());
+    Set<String> withoutOwner =
+        new HashSet<>(uncollected.missing(Lists.transform(keys, Keys::entity)));
+    unexplained.removeIf(key -> withoutOwner.contains(Keys.entity(key)));
+    return unexplained;
+  }
+
+  private List<Page> pages(List<Span> spans, int limit, boolean content) {
+    List<Page> pages = new ArrayList<>(uncollected.pages(spans, limit, content));
+    List<Integer> empty =
+        IntStream.range(0, spans.size())
+            .filter(i -> pages.get(i).equals(Pages.EMPTY) && isOwned(spans.get(i)))
+            .boxed()
+            .toList();
+    List<String> owners = empty.stream().map(i -> owner(spans.get(i))).distinct().toList();
+    Set<String> collected = withCause(Cause.COLLECTOR, uncollected.missing(owners));
+    List<Integer> gaps =
+        empty.stream().filter(i -> collected.contains(owner(spans.get(i)))).toList();
+    if (!gaps.isEmpty()) {
+      filled = true;
+      List<Page> copies = base.pages(Lists.transform(gaps, spans::get), limit, content);
+      Set<ByteString> unlinked = unlinked(copies);
+      for (int i = 0; i < gaps.size(); i++) {
+        pages.set(gaps.get(i), Pages.retain(copies.get(i), each -> !unlinked.contains(each.key())));
+      }
+    }
+    return pages;
+  }
+
+  /** The links whose tombstones are not of the commit that removed their source. */
+  private Set<ByteString> unlinked(List<Page> pages) {
+    List<ByteString> links =
+        pages.stream()
+            .flatMap(page -> Pages.versions(page).stream())
+            .map(Version::getKey)
+            .filter(key -> Keys.part(key) == Part.OUT)
+            .toList();
+    Map<ByteString, Version> tombstones = stored.newest(links);
+    Map<ByteString, Version> sweeps =
+        stored.newest(Lists.transform(links, MissingRecords::sweepOf));
+    tombstones.values().removeIf(each -> isSweep(sweeps.get(sweepOf(each.getKey())), each));
+    return tombstones.keySet();
+  }
+
+  private Set<String> withCause(Cause cause, List<String> absent) {
+    List<ByteString> headers =
+        List.copyOf(base.newest(Lists.transform(absent, Keys::header)).keySet());
+    Map<ByteString, Version> tombstones = stored.newest(headers);
+    Map<ByteString, Version> sweeps =
+        stored.newest(Lists.transform(headers, MissingRecords::sweepOf));
+    return headers.stream()
+        .filter(key -> cause(tombstones.get(key), sweeps.get(sweepOf(key))) == cause)
+        .map(Keys::entity)
+        .collect(Collectors.toSet());
+  }
+
+  private Cause cause(@Nullable Version tombstone, @Nullable Version sweep) {
+    if (trust.copied()) {
+      return Cause.UNKNOWN;
+    } else if (isSweep(sweep, tombstone)) {
+      return Cause.COLLECTOR;
+    }
+    return tombstone != null && tombstone.getStamp() > trust.recordedAfter()
+        ? Cause.USER
+        : Cause.UNKNOWN;
+  }
+
+  private static boolean isSweep(@Nullable Version sweep, @Nullable Version tombstone) {
+    return sweep != null
+        && sweep.getValue().equals(Condemned.SWEPT)
+        && (tombstone == null || tombstone.getStamp() == sweep.getStamp());
+  }
+
+  private static ByteString sweepOf(ByteString key) {
+    return Keys.condemned(Keys.entity(key));
+  }
+
+  private static boolean isOwned(Span span) {
+    return span.isWithinEntity() && Keys.part(span.getFrom()).isOwned();
+  }
+
+  private static String owner(Span span) {
+    return Keys.entity(span.getFrom());
+  }
+}

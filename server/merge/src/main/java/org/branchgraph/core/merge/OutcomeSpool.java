@@ -1,0 +1,188 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.random.RandomGenerator;
+import org.branchgraph.core.branch.Layers;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Pages;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.sync.receive.LayerWriter;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+
+/**
+ * A large merge's outcome, in a hidden layer. The records to be written have one stamp, and the
+ * keys that must merely stay as they are have a lower one. What is written after a read has a
+ * higher.
+ */
+final class OutcomeSpool implements Outcome {
+  private static final long KEPT = 1;
+  private static final long WRITTEN = 2;
+  private static final long LAST = 1000;
+  private static final int BUFFER_RECORDS = 10_000;
+  static final int BUFFER_BYTES = 4 << 20;
+  private static final int FIBERS = 8;
+
+  /** Of a page that is read here, sent to a shard, and logged and applied by a replica. */
+  private static final int COPIES = 8;
+
+  private final JobLease driver;
+  private final Gateway gateway;
+  private final int layer;
+  private final int bufferRecords;
+  private List<Version> buffer = new ArrayList<>();
+  private long bytes;
+  private long flushedBytes;
+  private long settledAt;
+  private long stamp = WRITTEN;
+
+  /** The one that the driver's job has. */
+  OutcomeSpool(JobLease driver, int bufferRecords) {
+    this.driver = driver;
+    this.bufferRecords = Math.min(bufferRecords, BUFFER_RECORDS);
+    gateway = driver.gateway();
+    layer = driver.job().getSpool();
+    settledAt = driver.job().getSettledAt();
+  }
+
+  /** Like a mirror without a name, it is neither listed, collected nor pruned. */
+  static int create(Catalog.Update update, RandomGenerator random) {
+    int layer = Layers.choose(update, random, 0);
+    update.put(Branch.newBuilder().setId(layer).setMirror(true));
+    return layer;
+  }
+
+  /** Deleted long ago, since nobody can want it back. */
+  static void discard(Catalog.Update update, int layer) {
+    Branch row = update.branch(layer);
+    if (row != null) {
+      update.put(row.toBuilder().setDeletedAt(1));
+    }
+  }
+
+  @Override
+  public void write(Version version) {
+    add(version.toBuilder().setStamp(stamp).build());
+  }
+
+  @Override
+  public void keep(ByteString key) {
+    add(Version.newBuilder().setKey(key).setStamp(KEPT).build());
+  }
+
+  @Override
+  public MergeSide written() {
+    advance();
+    return (spans, limit, content) -> {
+      if (!buffer.isEmpty()) {
+        flush();
+      }
+      return read(stored().spec(limit, content).setSince(KEPT), spans);
+    };
+  }
+
+  /** Writes over a record that was flushed, and returns as {@link #flush} does. */
+  long replace(Version record) {
+    advance();
+    write(record);
+    return flush();
+  }
+
+  private void advance() {
+    stamp = Math.min(stamp + 1, LAST);
+  }
+
+  private void add(Version version) {
+    buffer.add(version);
+    bytes += version.getSerializedSize();
+    if (buffer.size() >= bufferRecords || bytes >= BUFFER_BYTES) {
+      flush();
+    }
+  }
+
+  /** Returns a stamp that a replica has closed only if it has all that was flushed. */
+  long flush() {
+    List<Version> full = buffer;
+    buffer = new ArrayList<>();
+    flushedBytes += bytes;
+    bytes = 0;
+    full.sort(Comparator.comparing(Version::getKey, Spans.ORDER));
+    long written = new LayerWriter(gateway.router(), layer, 0).put(full, driver.step());
+    settledAt = Math.max(settledAt, written);
+    return settledAt;
+  }
+
+  long flushedBytes() {
+    return flushedBytes;
+  }
+
+  /** Whether the merge writes, or depends on, any record in the spans. */
+  boolean touches(List<Span> spans) {
+    for (List<Span> some : Lists.partition(spans, MergeSide.SPANS_PER_READ)) {
+      for (List<Span> asked = some; !asked.isEmpty(); ) {
+        List<Page> pages = read(stored().spec(1, false), asked);
+        if (pages.stream().anyMatch(page -> page.getCount() > 0)) {
+          return true;
+        }
+        asked = MergeSide.rests(asked, pages);
+      }
+    }
+    return false;
+  }
+
+  /** Those of the records that the merge writes, or depends on. */
+  Set<ByteString> touched(List<ByteString> keys) {
+    MergeSide all = (spans, limit, content) -> read(stored().spec(limit, content), spans);
+    return all.newest(keys).keySet();
+  }
+
+  /** Hands over the records, and reports the share of the keys that each page covered. */
+  void copyTo(Consumer<List<Version>> target, DoubleConsumer progress) {
+    Parallel.forEach(
+        gateway.lane(),
+        Slices.of(FIBERS),
+        FIBERS,
+        whole -> {
+          for (Span span = whole; span != null; ) {
+            Page page = copyPage(span, target);
+            progress.accept((double) Slices.hashes(Spans.covered(span, page)) / Spans.HASHES);
+            span = Spans.after(span, page);
+          }
+        });
+  }
+
+  /** Returns only where the page ended. */
+  private Page copyPage(Span span, Consumer<List<Version>> target) {
+    try (Account account = gateway.heap().open()) {
+      Deadline paid = driver.step().chargedTo(account);
+      ScanSpec spec = stored().spec(bufferRecords, true).setSince(KEPT).build();
+      Page page = gateway.reader().layers().scan(spec, span, paid);
+      account.cover((long) COPIES * page.bytes(), paid);
+      target.accept(Pages.versions(page));
+      return Pages.EMPTY.resumingAt(page.getResume());
+    }
+  }
+
+  private Layer stored() {
+    return new Layer(layer, LAST, settledAt, true);
+  }
+
+  private List<Page> read(ScanSpec.Builder spec, List<Span> spans) {
+    return gateway.reader().layers().scan(spec.build(), spans, driver.step());
+  }
+}

@@ -1,0 +1,46 @@
+package org.branchgraph.raft;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.core.net.Network;
+import org.branchgraph.raft.consensus.Signal;
+import org.branchgraph.raft.format.Envelope;
+
+/** Hands what arrives from the peers to the lanes of the members that it is for. */
+record PeerInbox(
+    Map<Integer, GroupMember> members, Collection<LaneDriver> drivers, Network pulse, Alarm alarm)
+    implements Network.Listener {
+  @Override
+  public void received(String node, byte[] frame) {
+    List<Envelope> absences = new ArrayList<>();
+    for (Envelope envelope : Packet.decode(frame)) {
+      GroupMember member = members.get(envelope.getGroup());
+      if (member != null && member.self().getIncarnation() == envelope.getTo()) {
+        member.driver().execute(() -> member.receive(node, envelope));
+      } else if (envelope.hasGreeting()) {
+        absences.add(absenceFor(envelope).build());
+      }
+    }
+
+    if (!absences.isEmpty() && !alarm.silenced()) {
+      pulse.send(node, Packet.encode(absences));
+    }
+  }
+
+  private Envelope.Builder absenceFor(Envelope greeting) {
+    return Envelope.newBuilder()
+        .setGroup(greeting.getGroup())
+        .setFrom(greeting.getTo())
+        .setTo(greeting.getFrom())
+        .setAbsent(Signal.getDefaultInstance());
+  }
+
+  @Override
+  public void lost(String node) {
+    for (LaneDriver driver : drivers) {
+      driver.execute(() -> driver.members().forEach(member -> member.connectionLost(node)));
+    }
+  }
+}

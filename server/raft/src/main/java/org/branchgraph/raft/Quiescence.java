@@ -1,0 +1,59 @@
+package org.branchgraph.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/** Whether a member rests, and the stamps that its rests have yielded. */
+final class Quiescence {
+  private final GroupMember member;
+  private @Nullable Cohort cohort;
+  private Runnable ended = () -> {};
+  private long index;
+  private long closed;
+  private long ceiling;
+  private long supported;
+
+  Quiescence(GroupMember member) {
+    this.member = member;
+  }
+
+  boolean isOn() {
+    return cohort != null;
+  }
+
+  /** Of the last entry before the latest rest. */
+  long index() {
+    return index;
+  }
+
+  long closed() {
+    return cohort == null ? closed : Math.max(closed, cohort.closedFor(member));
+  }
+
+  long ceiling() {
+    return cohort == null ? ceiling : Math.max(ceiling, cohort.ceilingFor(member));
+  }
+
+  long supported() {
+    return cohort == null ? supported : Math.max(supported, cohort.supportedFor(member));
+  }
+
+  void begin(Cohort joined, long lastIndex, Runnable whenEnded) {
+    cohort = joined;
+    index = lastIndex;
+    ended = whenEnded;
+    member.driver().rest(member);
+  }
+
+  void end() {
+    Cohort left = cohort;
+    if (left != null) {
+      closed = closed();
+      ceiling = ceiling();
+      supported = supported();
+      cohort = null;
+      member.driver().resume(member);
+      left.release(member);
+      ended.run();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package org.branchgraph.raft;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Which of a node's members wait for every voter, since the folder's seal was broken at the start,
+ * and which voters an operator has given up. Thread-safe.
+ *
+ * <p>The operator's word is not stored. It gives up what the lost node held at that time. Stored,
+ * it could come back with a snapshot after that node had returned and taken further commits.
+ */
+final class SuspectMembers {
+  private final Set<Integer> groups = ConcurrentHashMap.newKeySet();
+  private final Set<String> lostNodes = ConcurrentHashMap.newKeySet();
+
+  /** An old folder may have forgotten even that it had a member, so each that opens is doubted. */
+  private volatile boolean coversNewMembers;
+
+  void raise() {
+    coversNewMembers = true;
+  }
+
+  void noteOpened(int group) {
+    if (coversNewMembers) {
+      groups.add(group);
+    }
+  }
+
+  /** A current catalog expects no other member here, so any later one has no past. */
+  void noteAllOpen() {
+    coversNewMembers = false;
+  }
+
+  boolean include(int group) {
+    return groups.contains(group);
+  }
+
+  void clear(int group) {
+    groups.remove(group);
+  }
+
+  boolean areOver() {
+    return !coversNewMembers && groups.isEmpty();
+  }
+
+  void declareLost(String node) {
+    lostNodes.add(node);
+  }
+
+  boolean isLost(String node) {
+    return lostNodes.contains(node);
+  }
+}

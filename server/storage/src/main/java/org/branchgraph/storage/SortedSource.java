@@ -1,0 +1,40 @@
+package org.branchgraph.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** Walks through the last change of each key in some range, in key order, deletions included. */
+abstract class SortedSource implements AutoCloseable {
+  /** The sequence number of all that has left the write buffer. */
+  static final long STORED = -1;
+
+  /** Null at the end. */
+  byte @Nullable [] key;
+
+  long prefix;
+
+  abstract boolean isDeletion();
+
+  abstract byte[] value();
+
+  int valueBytes() {
+    return value().length;
+  }
+
+  abstract void next();
+
+  /** Moves, in either direction, to the first key at or after this one. */
+  abstract void seek(byte[] target);
+
+  /** Later changes have higher ones. */
+  long sequence() {
+    return STORED;
+  }
+
+  @Override
+  public void close() {}
+
+  final void arriveAt(byte @Nullable [] found) {
+    key = found;
+    prefix = found == null ? Long.MAX_VALUE : Prefixes.of(found);
+  }
+}

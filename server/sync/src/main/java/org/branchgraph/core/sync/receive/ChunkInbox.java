@@ -1,0 +1,272 @@
+package org.branchgraph.core.sync.receive;
+
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.api.ApplyRequest;
+import org.branchgraph.api.ApplyResult;
+import org.branchgraph.api.Origins;
+import org.branchgraph.api.Run;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.BranchNames;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Revoked;
+import org.branchgraph.core.catalog.SentMarks;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.sync.Chunk;
+import org.branchgraph.core.sync.ChunkReceipt;
+import org.branchgraph.core.sync.Delivery;
+import org.branchgraph.core.sync.chunk.ChunkBounds;
+import org.branchgraph.core.sync.chunk.ChunkFormat;
+import org.branchgraph.core.sync.chunk.PackedCargo;
+import org.branchgraph.core.sync.chunk.Retries;
+import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.sync.send.ShardMarker;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
+
+/** Takes chunks in: into their run's layer if it has one, and else into a spool. */
+public final class ChunkInbox {
+  private static final int CHUNKS_MAX = 1024;
+  private static final int CHUNKS_AT_ONCE = 128;
+  private static final long CARGO_BYTES_AT_ONCE = 16 << 20;
+
+  /** A run's receipts are joined about once in so many chunks, and only if it has more. */
+  private static final int RECEIPTS_PER_JOIN = 64;
+
+  private static final long JOIN_MILLIS = 600_000;
+
+  /** The stamp of every record in a spool. */
+  private static final long SPOOL_STAMP = 1;
+
+  private record Parcel(Chunk chunk, ByteString bytes, String label) {}
+
+  /** A chunk that is stored, and not yet in the catalog. */
+  record Stored(Arrival arrival, ChunkReceipt receipt) {}
+
+  private final Gateway gateway;
+  private final Caller caller;
+  private final Lookups lookups;
+
+  public ChunkInbox(Gateway gateway, Caller caller) {
+    this.caller = caller;
+    this.gateway = gateway;
+    lookups = new Lookups(gateway);
+  }
+
+  public ApplyResult apply(String origin, ApplyRequest request, Deadline deadline) {
+    List<Parcel> parcels = open(origin, request);
+    List<Run> runs = parcels.stream().map(each -> each.chunk().getRun()).distinct().toList();
+    Set<Run> whole =
+        parcels.stream()
+            .map(Parcel::chunk)
+            .filter(chunk -> ChunkBounds.gaps(List.of(Span.of(chunk.getSpan()))).isEmpty())
+            .map(Chunk::getRun)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    book(
+        runs.size(),
+        deadline,
+        bookings ->
+            runs.forEach(
+                run -> bookings.admit(bookings.arrival(origin, run), whole.contains(run))));
+    CatalogView catalog = gateway.catalog().view();
+    long largest =
+        parcels.stream().mapToLong(each -> ChunkFormat.cargoBytes(each.chunk())).max().orElse(0);
+    int width = Math.clamp(CARGO_BYTES_AT_ONCE / (largest + 1), 1, CHUNKS_AT_ONCE);
+    receive(
+        Parallel.map(
+            gateway.lane(),
+            parcels,
+            width,
+            each -> store(Arrival.of(catalog, origin, each.chunk().getRun()), each, deadline)),
+        deadline);
+    // A rival may take the layer before the chunk is booked, and the caller still has the file.
+    whole.stream()
+        .filter(run -> !run.getDirect())
+        .map(run -> Arrival.of(gateway.catalog().view(), origin, run))
+        .filter(arrival -> !arrival.missing().isEmpty())
+        .forEach(ChunkInbox::requireUnneeded);
+    ApplyResult.Builder result = ApplyResult.newBuilder();
+    for (Parcel parcel : parcels) {
+      Chunk chunk = parcel.chunk();
+      result.addChunksBuilder().setRun(chunk.getRun()).setRecords(chunk.getRecords());
+    }
+    return result.build();
+  }
+
+  /** Books some steps, in an update that may take so many new layers. */
+  void book(int layers, Deadline deadline, Consumer<Bookings> steps) {
+    Retries.update(
+        gateway,
+        deadline,
+        update -> {
+          Revoked.guardAgainst(update, caller.token());
+          steps.accept(new Bookings(gateway, caller, update, layers));
+          return Done.DONE;
+        });
+  }
+
+  void receive(List<Optional<Stored>> results, Deadline deadline) {
+    List<Stored> stored = results.stream().flatMap(Optional::stream).toList();
+    if (!stored.isEmpty()) {
+      mark(stored, deadline);
+      book(
+          0,
+          deadline,
+          bookings -> stored.forEach(each -> bookings.receive(each.arrival(), each.receipt())));
+      stored.stream().map(Stored::arrival).forEach(this::considerJoining);
+    }
+  }
+
+  /** So that a receipt cannot outlast its chunk unnoticed. A spool notices that by itself. */
+  private void mark(List<Stored> stored, Deadline deadline) {
+    List<Stored> written =
+        stored.stream().filter(each -> each.receipt().getEpoch() != Arrival.SPOOLED).toList();
+    // Above the marks on record, even those of a node whose clock is ahead.
+    long stamp =
+        Math.max(gateway.clock().now(), new SentMarks(gateway.catalog().view()).last() + 1);
+    if (!new ShardMarker(gateway, stamp, deadline)
+        .mark(catalog -> written.stream().flatMap(each -> shardsOf(catalog, each)))) {
+      throw UNAVAILABLE.because("a shard has gone back in time; try again");
+    }
+  }
+
+  private static Stream<Shard> shardsOf(CatalogView catalog, Stored chunk) {
+    int layer = chunk.arrival().delivery().getLayer();
+    Span span = Span.of(chunk.receipt().getSpan());
+    long first = Keys.position(layer, span.getFrom());
+    long last = Keys.firstPosition(layer) | Spans.lastHash(span);
+    return catalog.shardsOf(layer).stream()
+        .filter(shard -> shard.getFrom() <= last && first < shard.getTo());
+  }
+
+  /** By chance, or all the calls that overlap would do it. If it fails, a later one does. */
+  private void considerJoining(Arrival seen) {
+    Arrival arrival = seen.in(gateway.catalog().view());
+    // A spool's receipts say where its chunks lie, and are matched with those written.
+    if (arrival.delivery().getSpool() == 0
+        && arrival.written().size() > RECEIPTS_PER_JOIN
+        && gateway.lane().random().nextInt(RECEIPTS_PER_JOIN) == 0) {
+      Promise<Done> unused = gateway.lane().start(() -> joinReceipts(arrival));
+    }
+  }
+
+  private void joinReceipts(Arrival arrival) {
+    Deadline deadline = gateway.lane().deadline(JOIN_MILLIS);
+    List<List<ChunkReceipt>> stretches = Stretches.of(arrival.written());
+    if (!stretches.isEmpty()) {
+      new RunWriter(gateway, new Lookups(gateway), arrival.catalog(), arrival.delivery())
+          .finishWithin(stretches, deadline);
+      book(0, deadline, bookings -> stretches.forEach(each -> bookings.join(arrival, each)));
+    }
+  }
+
+  /** Writes a chunk that has been waiting in the spool. */
+  Optional<Stored> unspool(Arrival arrival, ChunkReceipt spooled, Deadline deadline) {
+    View spool =
+        new View(
+            List.of(
+                new Layer(
+                    arrival.delivery().getSpool(), SPOOL_STAMP, spooled.getSettledAt(), true)));
+    Span span = Spans.of(Keys.content(Runs.fingerprint(spooled.getSpan())));
+    List<Version> found = lookups.records(spool, List.of(span), true, deadline).getFirst();
+    if (found.isEmpty()) {
+      throw NOT_FOUND.because("a chunk that was waiting has been lost; apply its set again");
+    }
+    ByteString bytes = found.getFirst().getContent();
+    String label = "a chunk that was waiting";
+    return store(arrival, new Parcel(ChunkFormat.read(bytes, label), bytes, label), deadline);
+  }
+
+  private static List<Parcel> open(String origin, ApplyRequest request) {
+    if (request.getChunksCount() > CHUNKS_MAX) {
+      throw INVALID_ARGUMENT.because("one call may carry 1,024 chunks; send them in several");
+    }
+    List<Parcel> parcels = new ArrayList<>();
+    for (ByteString bytes : request.getChunksList()) {
+      int index = parcels.size();
+      String label = index < request.getLabelsCount() ? request.getLabels(index) : "a chunk";
+      Chunk chunk = ChunkFormat.read(bytes, label);
+      if (chunk.getRun().getOfBackup() && origin.equals(Origins.OLD_RESTORING)) {
+        throw INVALID_ARGUMENT.because(
+            label
+                + " is of a backup that this command would misread; restore it with a newer release");
+      }
+      if (index < request.getNamesCount()) {
+        Run.Builder renamed = chunk.getRun().toBuilder().setName(request.getNames(index));
+        chunk = chunk.toBuilder().setRun(renamed).build();
+      }
+      BranchNames.check("mirror", Runs.mirrorName(origin, chunk.getRun()));
+      parcels.add(new Parcel(chunk, bytes, label));
+    }
+    return parcels;
+  }
+
+  /** Empty if the chunk is in already, or not needed. */
+  private Optional<Stored> store(Arrival arrival, Parcel parcel, Deadline deadline) {
+    Delivery delivery = arrival.delivery();
+    Span span = Span.of(parcel.chunk().getSpan());
+    boolean writable = arrival.isWritable();
+    if (arrival.has(writable ? delivery.getEpoch() : Arrival.SPOOLED, span)) {
+      return Optional.empty();
+    } else if (!writable && delivery.getSpool() == 0) {
+      requireUnneeded(arrival);
+      return Optional.empty();
+    }
+    try (Account account = gateway.heap().open()) {
+      Chunk chunk = parcel.chunk();
+      account.take(ChunkFormat.weight(ChunkFormat.cargoBytes(chunk), chunk.getRecords()), deadline);
+      PackedCargo cargo =
+          gateway.lane().offload(() -> ChunkFormat.unpack(chunk, parcel.label())).await();
+      ChunkReceipt receipt =
+          writable
+              ? new RunWriter(gateway, lookups, arrival.catalog(), delivery)
+                  .write(span, cargo, deadline)
+              : spool(delivery, parcel, deadline);
+      return Optional.of(new Stored(arrival, receipt));
+    }
+  }
+
+  private ChunkReceipt spool(Delivery delivery, Parcel parcel, Deadline deadline) {
+    Span span = Span.of(parcel.chunk().getSpan());
+    Version record =
+        Records.content(Runs.fingerprint(span.toMessage()), parcel.bytes()).toBuilder()
+            .setStamp(SPOOL_STAMP)
+            .build();
+    long settled =
+        new LayerWriter(gateway.router(), delivery.getSpool(), 0).put(List.of(record), deadline);
+    return ChunkReceipt.newBuilder()
+        .setSpan(span.toMessage())
+        .setRecords(parcel.chunk().getRecords())
+        .setSettledAt(settled)
+        .build();
+  }
+
+  private static void requireUnneeded(Arrival arrival) {
+    if (arrival.verdict().isWanted()) {
+      throw UNAVAILABLE.because("another run has just taken over the mirror; try again");
+    }
+  }
+}

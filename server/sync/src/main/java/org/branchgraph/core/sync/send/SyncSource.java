@@ -1,0 +1,444 @@
+package org.branchgraph.core.sync.send;
+
+import static org.branchgraph.core.runtime.Failure.Kind.DENIED;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.api.CutChunk;
+import org.branchgraph.api.CutChunkList;
+import org.branchgraph.api.CutRequest;
+import org.branchgraph.api.Holdings;
+import org.branchgraph.api.Manifest;
+import org.branchgraph.api.NamedSnapshot;
+import org.branchgraph.api.PlanRequest;
+import org.branchgraph.api.Released;
+import org.branchgraph.api.Run;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SourceBranch;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.ForeignStamps;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.Resumption;
+import org.branchgraph.core.catalog.Resumptions;
+import org.branchgraph.core.catalog.Timelines;
+import org.branchgraph.core.compare.BasePin;
+import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.ViewDiff;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.sync.BackupContents;
+import org.branchgraph.core.sync.backup.BackupLog;
+import org.branchgraph.core.sync.backup.BackupPlanner;
+import org.branchgraph.core.sync.backup.ManifestWriter;
+import org.branchgraph.core.sync.backup.MirroredMerges;
+import org.branchgraph.core.sync.chunk.ChunkBounds;
+import org.branchgraph.core.sync.chunk.ChunkFormat;
+import org.branchgraph.core.sync.chunk.Cutter;
+import org.branchgraph.core.sync.chunk.Retries;
+import org.branchgraph.core.sync.lineage.Histories;
+import org.branchgraph.core.sync.lineage.LostCopies;
+import org.branchgraph.core.sync.lineage.Predecessors;
+import org.branchgraph.core.sync.lineage.Rollbacks;
+import org.branchgraph.core.sync.lineage.Runs;
+import org.branchgraph.core.sync.lineage.SentLog;
+import org.branchgraph.core.sync.lineage.SyncPins;
+import org.branchgraph.core.sync.lineage.Telling;
+import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.View;
+
+/** The source's end of sync. It keeps only pins, and a record of what it has sent. */
+public final class SyncSource {
+  private static final int CHUNK_RECORDS_DEFAULT = 10_000;
+  private static final int PIECES_AT_ONCE_MIN = 2;
+
+  /** A piece may turn out to take some megabytes, however small those before it were. */
+  private static final int PIECES_AT_ONCE_MAX =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 8, 128);
+
+  /**
+   * More would mostly be copied by the JVM's collector, or be cut in vain once the reply is full.
+   */
+  private static final int CARGO_BYTES_AT_ONCE = 1 << 20;
+
+  private static final int PIECES_MAX = 1024;
+  private static final int REPLY_BYTES = 4 << 20;
+  private static final long YOUNG_ERA = 5 * Stamps.SECOND;
+  private static final long POLL_MILLIS = 50;
+
+  private record Packed(CutChunk chunk, int cargoBytes) {}
+
+  private final Gateway gateway;
+  private final Snapshots snapshots;
+
+  public SyncSource(Gateway gateway) {
+    this.gateway = gateway;
+    snapshots = new Snapshots(gateway);
+  }
+
+  public SyncPlan plan(Caller caller, PlanRequest request, Deadline deadline) {
+    List<Branch> branches = snapshots.match(request.getBranchesList(), false, deadline);
+    if (request.getSince() != 0) {
+      gateway.views().requirePast(request.getSince());
+    }
+    if (request.getTakeOver()) {
+      noteRollbacks(caller, request.getHoldings(), deadline);
+      overtakeLostStamps(caller, request.getHoldings(), deadline);
+    }
+    for (int tries = 0; ; tries++) {
+      List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
+      awaitClock(goals);
+      awaitParting(deadline);
+      var marker = new ShardMarker(gateway, ownStamp(gateway.catalog().view(), goals), deadline);
+      Set<Integer> asked = ownLayers(goals.stream().flatMap(SyncSource::layersOf));
+      if (marker.mark(asked)) {
+        SyncPlan plan = plan(caller, request, goals, deadline);
+        // Only the plan tells which other branches travel as merge bases.
+        if (marker.mark(Sets.difference(ownLayers(layersOf(plan)), asked))) {
+          return plan;
+        }
+      }
+      deadline.backOff(tries, UNAVAILABLE.because("a shard has gone back in time; try again"));
+    }
+  }
+
+  private static Stream<Integer> layersOf(NamedSnapshot goal) {
+    return Stream.concat(Stream.of(goal.getSnapshot()), goal.getAncestorsList().stream())
+        .map(Snapshot::getBranch);
+  }
+
+  private static Stream<Integer> layersOf(SyncPlan plan) {
+    return plan.getWavesList().stream()
+        .flatMap(wave -> wave.getRunsList().stream())
+        .map(run -> run.getRun().getBranch().getId());
+  }
+
+  private Set<Integer> ownLayers(Stream<Integer> layers) {
+    CatalogView catalog = gateway.catalog().view();
+    return layers
+        .filter(layer -> catalog.branch(layer) instanceof Branch branch && !branch.getMirror())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private SyncPlan plan(
+      Caller caller, PlanRequest request, List<NamedSnapshot> goals, Deadline deadline) {
+    // A fork made during the barrier should be among the stops.
+    CatalogView catalog = gateway.catalog().refresh(deadline);
+    MirroredMerges mirrored = new MirroredMerges();
+    // A base may lie in another mirror, which has bases of its own.
+    for (boolean more = request.getBackup(); more; ) {
+      List<BasePin> bases = mirrored.bases(catalog, new Retained(catalog));
+      List<Branch> mirrors =
+          new ManifestWriter(catalog, goals, bases, gateway.clock().now()).mirrors();
+      more = mirrored.read(gateway, catalog, mirrors, deadline);
+    }
+    return Retries.update(
+        gateway, deadline, update -> plan(update, caller, request, goals, mirrored));
+  }
+
+  /**
+   * A shard's stamps can run ahead of the clock. A mirror never goes back, so the next branch of a
+   * name, on whatever shard, must not be sent at a lower stamp than this one.
+   */
+  private void awaitClock(List<NamedSnapshot> goals) {
+    long stamp = ownStamp(gateway.catalog().view(), goals);
+    gateway.lane().sleep(Math.max(0, stamp - gateway.clock().now()) / Stamps.MILLISECOND);
+  }
+
+  /**
+   * A new timeline learns where it left its parent as the shards enter its era, which takes a
+   * second or two. A run that left before would name an earlier stamp, and a rescue of it be
+   * refused.
+   */
+  private void awaitParting(Deadline deadline) {
+    Clock clock = gateway.clock();
+    Deadline patience = deadline.halfWithin(YOUNG_ERA / Stamps.MILLISECOND);
+    while (!patience.passed()
+        && clock.now() < clock.era() + YOUNG_ERA
+        && !(Resumptions.last(gateway.catalog().view()) instanceof Resumption last
+            && last.getEra() == clock.era()
+            && last.getAwaitedCount() == 0)) {
+      gateway.lane().sleep(POLL_MILLIS);
+    }
+  }
+
+  /** 0 if all the goals are mirrors, whose stamps are another cluster's. */
+  private static long ownStamp(CatalogView catalog, List<NamedSnapshot> goals) {
+    return goals.stream()
+        .map(NamedSnapshot::getSnapshot)
+        .filter(goal -> !Snapshots.branch(catalog, goal.getBranch()).getMirror())
+        .mapToLong(Snapshot::getStamp)
+        .reduce(0, Math::max);
+  }
+
+  private SyncPlan plan(
+      Catalog.Update update,
+      Caller caller,
+      PlanRequest request,
+      List<NamedSnapshot> goals,
+      MirroredMerges mirrored) {
+    long forgotten = Figure.PARTNERS_FORGOTTEN.in(update);
+    if (request.hasForgotten() && request.getForgotten() != forgotten) {
+      return SyncPlan.newBuilder().setForgotten(forgotten).build();
+    }
+    CatalogView catalog = update.unguarded();
+    Retained retained = new Retained(update);
+    for (NamedSnapshot goal : goals) {
+      Snapshot snapshot = goal.getSnapshot();
+      if (!retained.holds(Snapshots.branch(catalog, snapshot.getBranch()), snapshot.getStamp())) {
+        throw UNAVAILABLE.because("planning the sync took longer than retention; try again");
+      }
+    }
+    SyncPlan.Builder plan = SyncPlan.newBuilder().addAllGoals(goals);
+    long stamp = ownStamp(catalog, goals);
+    Timelines timelines = new Timelines(catalog);
+    if (stamp != 0) {
+      timelines.enter(gateway.clock().era(), gateway.clock().now(), gateway.lane().random());
+      timelines.noteSent(stamp);
+      timelines.store(update);
+    }
+    Histories histories = new Histories(catalog, timelines);
+    if (request.getBackup()) {
+      planBackup(update, retained, new Telling(catalog, histories), request, mirrored, plan);
+    } else {
+      RunPlanner planner =
+          new RunPlanner(catalog, retained, histories, goals, request.getTakeOver());
+      if (request.hasHoldings()) {
+        plan.addAllWaves(planner.forPartner(request.getHoldings()));
+      } else {
+        plan.addAllWaves(planner.forFiles(request.getSince()));
+        MirrorExportLog.add(
+            update, Lists.transform(goals, NamedSnapshot::getSnapshot), request.getSince());
+      }
+    }
+    SyncPins pins = new SyncPins(update, caller, request.getHoldings());
+    plan.setBegunAt(gateway.clock().now());
+    for (SyncPlan.Wave wave : plan.getWavesList()) {
+      wave.getRunsList().forEach(run -> pins.pin(run.getRun(), plan.getBegunAt()));
+    }
+    LostCopies.survivors(catalog, retained, request.getHoldings().getBasesList())
+        .forEach(pins::pinBase);
+    if (stamp != 0) {
+      SentLog.add(update, stamp, plan.build());
+    }
+    return plan.build();
+  }
+
+  private void planBackup(
+      Catalog.Update update,
+      Retained retained,
+      Telling telling,
+      PlanRequest request,
+      MirroredMerges mirrored,
+      SyncPlan.Builder plan) {
+    CatalogView catalog = update.unguarded();
+    List<NamedSnapshot> goals = plan.getGoalsList();
+    ManifestWriter listed =
+        new ManifestWriter(
+            catalog, goals, mirrored.bases(catalog, retained), gateway.clock().now());
+    LostCopies.survivors(catalog, retained, LostCopies.all(catalog)).forEach(listed::addRescueBase);
+    BackupContents earlier = BackupLog.at(catalog, request.getSince());
+    BackupPlanner planner =
+        new BackupPlanner(catalog, retained, earlier, goals, telling, listed.kept());
+    long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();
+    Manifest manifest = listed.manifest(request.getBranchesList()).setSince(since).build();
+    BackupLog.add(update, manifest.getStamp(), since, planner.contents());
+    plan.addAllWaves(planner.waves()).setManifest(manifest);
+    telling.addHistories(plan.getManifestBuilder());
+  }
+
+  /** Before the clock leaps, since the timeline that begins then would hide the sign. */
+  private void noteRollbacks(Caller caller, Holdings holdings, Deadline deadline) {
+    Clock clock = gateway.clock();
+    clock.requireAgreed();
+    gateway.catalog().refresh(deadline);
+    Retries.update(
+        gateway,
+        deadline,
+        update -> {
+          Timelines timelines = new Timelines(update.unguarded());
+          timelines.enter(clock.era(), clock.now(), gateway.lane().random());
+          var found = new Rollbacks(update.unguarded(), timelines).shownBy(holdings);
+          if (found.isEmpty()) {
+            return found;
+          } else if (caller.role() != Caller.Role.ADMIN) {
+            throw DENIED.because(
+                "a mirror shows that this cluster was rolled back, which concerns all its partners;"
+                    + " have an admin take it over");
+          }
+          found.forEach((id, each) -> timelines.noteRollback(id, each, gateway.lane().random()));
+          timelines.store(update);
+          return found;
+        });
+  }
+
+  /**
+   * A mirror never goes back, nor do those made from it, and the lost history may have run ahead.
+   */
+  private void overtakeLostStamps(Caller caller, Holdings holdings, Deadline deadline) {
+    CatalogView catalog = gateway.catalog().view();
+    List<Long> clusters = new ArrayList<>(Predecessors.of(catalog));
+    clusters.add(Runs.cluster(catalog));
+    long last =
+        holdings.getBranchesList().stream()
+            .filter(held -> clusters.contains(held.getBranch().getCluster()))
+            .flatMap(held -> held.getPublishedList().stream())
+            .reduce(0L, Math::max);
+    if (caller.role() != Caller.Role.ADMIN && ForeignStamps.needsLeap(gateway, last)) {
+      throw DENIED.because(
+          ("a mirror is %s ahead of this cluster's clock, which would have to leap there for good;"
+                  + " wait, or have an admin take it over")
+              .formatted(ForeignStamps.lead(gateway, last)));
+    }
+    ForeignStamps.overtake(gateway, last, deadline);
+  }
+
+  public Released release(Caller caller, Holdings holdings, Deadline deadline) {
+    return release(
+        deadline,
+        update ->
+            new SyncPins(update, caller, holdings)
+                .releaseSuperseded(Runs.cluster(update), gateway.clock().now()));
+  }
+
+  public Released forget(String partner, ClientChange change) {
+    Receipt receipt =
+        change.make(
+            update -> {
+              int pins = SyncPins.releaseAll(change, update, partner);
+              Figure.PARTNERS_FORGOTTEN.set(update, Figure.PARTNERS_FORGOTTEN.in(update) + 1);
+              return Receipt.newBuilder()
+                  .setReply(Released.newBuilder().setPins(pins).build().toByteString());
+            });
+    return Protos.parse(Released.parser(), receipt.getReply());
+  }
+
+  private Released release(Deadline deadline, Function<Catalog.Update, Integer> pins) {
+    gateway.catalog().refresh(deadline);
+    return Released.newBuilder().setPins(Retries.update(gateway, deadline, pins)).build();
+  }
+
+  public CutChunkList cut(CutRequest request, Deadline deadline) {
+    if (request.getPiecesCount() == 0 || request.getChunkSize() < 0) {
+      throw INVALID_ARGUMENT.because("ask for at least one piece, in chunks of below 2^31 records");
+    }
+    int records = request.getChunkSize() == 0 ? CHUNK_RECORDS_DEFAULT : request.getChunkSize();
+    List<CutRequest.Piece> pieces = request.getPiecesList().stream().limit(PIECES_MAX).toList();
+    List<Snapshot> read = new ArrayList<>();
+    for (CutRequest.Piece piece : pieces) {
+      Run run = piece.getRun();
+      Runs.check(run);
+      run.getStopsList().forEach(stop -> read.add(Snapshots.of(run.getBranch().getId(), stop)));
+      if (run.hasBase()) {
+        read.add(Snapshots.of(run.getBase().getId(), run.getBaseStamp()));
+      }
+    }
+    return snapshots.reading(read, deadline, catalog -> cut(catalog, pieces, records, deadline));
+  }
+
+  /** The more pieces are cut side by side, the more look-ups in their parent they share. */
+  private CutChunkList cut(
+      CatalogView catalog, List<CutRequest.Piece> pieces, int records, Deadline deadline) {
+    CutChunkList.Builder reply = CutChunkList.newBuilder();
+    Lookups lookups = new Lookups(gateway);
+    long bytes = 0;
+    long cargoBytes = 0;
+    for (int done = 0; done < pieces.size(); done = reply.getChunksCount()) {
+      long fitting = (long) done * CARGO_BYTES_AT_ONCE / (cargoBytes + 1);
+      int width = Math.clamp(fitting, PIECES_AT_ONCE_MIN, PIECES_AT_ONCE_MAX);
+      List<CutRequest.Piece> wave = pieces.subList(done, Math.min(pieces.size(), done + width));
+      List<Packed> fitted =
+          Parallel.mapWhatFits(
+              gateway.heap(),
+              wave,
+              deadline,
+              (piece, paid) -> cut(catalog, lookups, piece, records, paid));
+      if (fitted.isEmpty() && done == 0) {
+        try (Account account = gateway.heap().open()) {
+          Deadline paid = deadline.chargedTo(account);
+          return reply
+              .addChunks(cut(catalog, lookups, wave.getFirst(), records, paid).chunk())
+              .build();
+        }
+      }
+      for (Packed packed : fitted) {
+        reply.addChunks(packed.chunk());
+        bytes += packed.chunk().getChunk().size();
+        cargoBytes += packed.cargoBytes();
+        if (bytes >= REPLY_BYTES) {
+          return reply.build();
+        }
+      }
+      if (fitted.size() < wave.size()) {
+        break;
+      }
+    }
+    return reply.build();
+  }
+
+  private Packed cut(
+      CatalogView catalog,
+      Lookups lookups,
+      CutRequest.Piece piece,
+      int records,
+      Deadline deadline) {
+    Run run = piece.getRun();
+    Branch branch = branch(catalog, run.getBranch());
+    View base =
+        run.hasBase()
+            ? Snapshots.view(catalog, branch(catalog, run.getBase()), run.getBaseStamp())
+            : ViewDiff.NOTHING;
+    Span span = ChunkBounds.span(piece.getRange());
+    Cutter.Cut cut =
+        new Cutter(
+                gateway,
+                lookups,
+                base,
+                Runs.since(run),
+                run.getStopsList(),
+                stop -> Snapshots.view(catalog, branch, stop))
+            .cut(span, records, deadline);
+    CutChunk.Builder chunk =
+        CutChunk.newBuilder()
+            .setChunk(
+                gateway
+                    .lane()
+                    .offload(() -> ChunkFormat.write(run, cut.span(), cut.cargo()))
+                    .await())
+            .setRecords(cut.cargo().getRecordsCount());
+    if (!cut.span().equals(span)) {
+      chunk.setRest(piece.getRange().toBuilder().setFrom(cut.span().getTo()));
+    }
+    return new Packed(chunk.build(), cut.cargo().getSerializedSize());
+  }
+
+  private static Branch branch(CatalogView catalog, SourceBranch identity) {
+    Branch branch = Snapshots.branch(catalog, identity.getId());
+    if (!Runs.identity(Runs.cluster(catalog), branch).equals(identity)) {
+      throw NOT_FOUND.because("the run is of another cluster's branch, or of one that is gone");
+    }
+    return branch;
+  }
+}
