@@ -131,3 +131,7 @@ What gives way on 1,000 nodes with `main` on 4,096 shards, with the full load fr
 **The load gave way, so the night was never reached.** On 125 machines of 5 cores, 73555714 had stored 4.5 GB of an estimated 21 after 205 s, and only 0.7 in the last minute. I ended the run there, at about 125 core-hours.
 Each of the loader's commits has 16,000 edits and so prepares on nearly all 4,096 shards, with a few records for each. The shards logged 83,000 to 92,000 commits a second, and in one look most had a commit that was undecided for over 5 s.
 While the cluster was being founded, 995 nodes ran the scratch cluster, and 438 stopped answering for some seconds.
+
+## With flat packets and patient successors
+
+Does the cure for [cold successors](../design/cold-successors.md) end the refusals, and do flat packets bring the cost under 400 µs? The refusals came only on 600 nodes, from hosts that withheld processor time, so 60 nodes cannot tell.
