@@ -41,6 +41,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [entity-image](design/entity-image.md) | The image of entities, and the roster |
 | [long-entities](design/long-entities.md) | Sending only the changes to a long list of links |
 | [flat-sessions](design/flat-sessions.md) | Sessions as flat frames |
+| [flat-work](design/flat-work.md) | Flat Raft packets, and other work taken from a commit |
 | [direct-path](design/direct-path.md) | A way through the gateway without a fiber |
 | [thin-sockets](design/thin-sockets.md) | Sockets between nodes without a pipeline |
 | [compiler](design/compiler.md) | What the JIT compiler costs a small node |

@@ -38,3 +38,4 @@
 | [pipelined-commits-refused-early](pipelined-commits-refused-early.md) | Pipelined commits were refused with most of their time left |
 | [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS took seconds beside a thread that computes |
 | [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
+| [call-meets-a-redial](call-meets-a-redial.md) | A call that met another thread's redial threw a foreign exception |

@@ -258,7 +258,13 @@ final class Node {
         ClientInterceptors.intercept(
             freshChannel(), MetadataUtils.newAttachHeadersInterceptor(headers()));
     var options = CallOptions.DEFAULT.withDeadlineAfter(deadline - System.nanoTime(), NANOSECONDS);
-    Future<R> reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
+    Future<R> reply;
+    try {
+      reply = ClientCalls.futureUnaryCall(authorized.newCall(method, options), request);
+    } catch (IllegalStateException e) {
+      // gRPC throws this if another thread puts the channel to sleep just as the call starts.
+      throw new NodeLostException(address, "its connection was being replaced");
+    }
     try {
       return await(reply, watch, deadline, patience);
     } finally {
@@ -358,6 +364,7 @@ final class Node {
         .eventLoopGroup(loop.get().thread())
         .channelType(NioSocketChannel.class)
         .directExecutor()
+        .idleTimeout(CHANNEL_IDLE_SECONDS, SECONDS)
         .disableRetry()
         .disableServiceConfigLookUp()
         .proxyDetector(target -> null)

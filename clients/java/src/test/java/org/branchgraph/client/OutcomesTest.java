@@ -16,15 +16,20 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entities;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Frame;
 import org.branchgraph.api.LinkPage;
+import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.junit.jupiter.api.AfterEach;
@@ -260,6 +265,31 @@ class OutcomesTest {
 
       assertThatThrownBy(() -> last.awaitGreeting(attempts.deadline(), attempts.patience()))
           .hasMessageContaining("fell silent");
+    }
+  }
+
+  @Test
+  void callersThatRedialOneNodeAtOnceGetOnlyTheClientsOwnErrors() {
+    connect(Duration.ofHours(1), first.address());
+    Attempts attempts = db.newAttempts();
+    Node node = attempts.next(first.address());
+    first.close();
+
+    var callers = Executors.newFixedThreadPool(32);
+    try {
+      Runnable call =
+          () ->
+              node.call(
+                  BranchesGrpc.getListBranchesMethod(),
+                  ListBranchesRequest.getDefaultInstance(),
+                  attempts.deadline(),
+                  Call.STAYS);
+      var calls = Stream.generate(() -> CompletableFuture.runAsync(call, callers)).limit(100_000);
+      for (var outcome : calls.toList()) {
+        assertThatThrownBy(outcome::join).hasCauseInstanceOf(UnavailableException.class);
+      }
+    } finally {
+      callers.shutdownNow();
     }
   }
 
