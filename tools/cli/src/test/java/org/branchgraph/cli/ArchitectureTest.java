@@ -153,6 +153,22 @@ class ArchitectureTest {
         .doesNotHaveDuplicates();
   }
 
+  /** Any other class takes the parts that it needs, so its constructor shows what it can touch. */
+  @Test
+  void onlyTheWiringKnowsTheWholeGateway() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .and()
+        .resideOutsideOfPackage("org.branchgraph.core.node")
+        .and()
+        .haveNameNotMatching(".*\\.Collector(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .haveSimpleName("Gateway")
+        .check(CLASSES);
+  }
+
   @Test
   void nothingDeserializesJavaObjects() {
     noClasses()

@@ -18,16 +18,18 @@ import org.branchgraph.api.Requests;
 import org.branchgraph.core.access.Authenticator;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.sync.carry.Carrier;
 import org.branchgraph.core.sync.carry.Outside;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.session.Session;
+import org.branchgraph.core.transaction.session.Sessions;
 
 /** One lane's {@link Frontend}: it lets in callers with a good token, and shows out the revoked. */
 final class Entrance implements Frontend {
@@ -40,7 +42,10 @@ final class Entrance implements Frontend {
   private static final Set<MethodDescriptor<?, ?>> RESCUES =
       Set.of(ClusterGrpc.getReviveShardsMethod(), LostNodesGrpc.getDeclareLostMethod());
 
-  private final Gateway gateway;
+  private final Lane lane;
+  private final Catalog catalog;
+  private final HeapBudget heap;
+  private final Sessions sessions;
   private final Api api;
   private final Membership membership;
   private final Authenticator authenticator;
@@ -85,20 +90,30 @@ final class Entrance implements Frontend {
     }
   }
 
-  Entrance(Gateway gateway, Api api, Membership membership, Authenticator authenticator) {
-    this.gateway = gateway;
+  Entrance(
+      Lane lane,
+      Catalog catalog,
+      HeapBudget heap,
+      Sessions sessions,
+      Api api,
+      Membership membership,
+      Authenticator authenticator) {
+    this.lane = lane;
+    this.catalog = catalog;
+    this.heap = heap;
+    this.sessions = sessions;
     this.api = api;
     this.membership = membership;
     this.authenticator = authenticator;
   }
 
   void carryThrough(Outside outside) {
-    new Carrier(api, gateway, outside).register();
+    new Carrier(api, lane, catalog, heap, outside).register();
   }
 
   @Override
   public Lane lane() {
-    return gateway.lane();
+    return lane;
   }
 
   @Override
@@ -126,11 +141,11 @@ final class Entrance implements Frontend {
         throw beyondNodeKey();
       }
     } else if (RESCUES.contains(method)) {
-      gateway.catalog().refreshIfReachable(deadline.within(RESCUE_REFRESH_MILLIS));
+      catalog.refreshIfReachable(deadline.within(RESCUE_REFRESH_MILLIS));
       caller = authenticator.known(token);
     } else if (!api.onlyReads(method) && caller.role() != Caller.Role.READER) {
       // This node may have missed a revocation, and the call might wait until a partition heals.
-      gateway.catalog().refresh(deadline);
+      catalog.refresh(deadline);
       caller = authenticator.known(token);
       // Earlier releases send no ticket, and the caller may have gone on through another node.
       if (deadline.abandoned().getAsBoolean()) {
@@ -141,8 +156,7 @@ final class Entrance implements Frontend {
     // Those who look are not to find only themselves.
     return ActivitiesGrpc.SERVICE_NAME.equals(method.getServiceName())
         ? api.call(method, known, request, deadline)
-        : gateway
-            .sessions()
+        : sessions
             .tabs()
             .serve(
                 known.user(),
@@ -159,7 +173,7 @@ final class Entrance implements Frontend {
     if (caller.equals(Caller.NODE_KEY)) {
       throw beyondNodeKey();
     }
-    Visit visit = new Visit(token, gateway.sessions().open(caller, replies), ended);
+    Visit visit = new Visit(token, sessions.open(caller, replies), ended);
     visits.add(visit);
     return visit;
   }
@@ -186,14 +200,12 @@ final class Entrance implements Frontend {
    * gone. Those that a client with no other node begins meanwhile get only a moment.
    */
   Done drain(long millis) {
-    gateway.sessions().drain();
+    sessions.drain();
     Deadline moment = lane().deadline(LATECOMERS_MILLIS);
     Deadline patience = lane().deadline(millis);
     while (moment.passed()
-        ? gateway.sessions().hasEarlierTransactions()
-            && gateway.catalog().isInReach()
-            && !patience.passed()
-        : !gateway.sessions().isIdle()) {
+        ? sessions.hasEarlierTransactions() && catalog.isInReach() && !patience.passed()
+        : !sessions.isIdle()) {
       lane().sleep(IDLE_CHECK_MILLIS);
     }
     return DONE;

@@ -3,6 +3,7 @@ package org.branchgraph.core.node;
 import java.util.List;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Shard;
@@ -12,8 +13,8 @@ import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.collector.PassLog;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
 
 /**
  * What a node knows of its shards and of the long jobs, for metrics. An age is NaN if the thing has
@@ -33,20 +34,20 @@ public record Figures(
     double syncReceivedAgeSeconds) {
 
   /** Runs in a fiber of the control lane. */
-  static Figures of(Membership membership, Gateway gateway) {
+  static Figures of(Membership membership, Catalog catalog, Clock clock) {
     NodeReport report = membership.ownReport().build();
     List<ReplicaReport> replicas = report.getReplicasList();
-    CatalogView catalog = gateway.catalog().view();
-    long now = gateway.clock().now();
+    CatalogView catalogView = catalog.view();
+    long now = clock.now();
     return new Figures(
         replicas.stream().mapToLong(ReplicaReport::getLagMillis).max().orElse(0) / 1e3,
         replicas.stream().filter(replica -> !replica.getServing()).count(),
-        replicas.stream().filter(replica -> isShort(replica, catalog)).count(),
+        replicas.stream().filter(replica -> isShort(replica, catalogView)).count(),
         membership.vitals().elections(),
         report.getFailingJobsCount(),
-        passAgeSeconds(catalog, now),
+        passAgeSeconds(catalogView, now),
         ageSeconds(report.getSyncSentAt(), now),
-        ageSeconds(lastPublished(catalog), now));
+        ageSeconds(lastPublished(catalogView), now));
   }
 
   private static boolean isShort(ReplicaReport replica, CatalogView catalog) {

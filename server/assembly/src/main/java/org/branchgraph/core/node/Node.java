@@ -26,7 +26,6 @@ import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.cluster.status.MachineTotals;
 import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.collector.Collector;
-import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.image.Images;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
@@ -68,7 +67,7 @@ public final class Node {
   private final Supplier<String> nodeTokenHash;
 
   private final List<Entrance> entrances = new ArrayList<>();
-  private final List<Gatekeeper.Gate> gates = new ArrayList<>();
+  private final List<Collector.LaneParts> laneParts = new ArrayList<>();
 
   public Node(Host host, NodeSettings settings) {
     this.host = host;
@@ -100,7 +99,7 @@ public final class Node {
     catalog.watch(List.of(RevivalLog.TABLE), cache::forgetPages);
     Peers peers = new Peers(rpc.self());
     exchange.endpoints().forEach(endpoint -> equip(endpoint, peers));
-    Collector.install(gates, host.store());
+    Collector.install(laneParts, host.store());
   }
 
   private void equip(Rpc rpc, Peers peers) {
@@ -123,9 +122,25 @@ public final class Node {
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);
     services.registerOnEveryLane();
-    images.install(gateway, services.replicas());
+    images.install(
+        gateway.rpc(),
+        gateway.catalog(),
+        gateway.router(),
+        gateway.reader(),
+        gateway.heap(),
+        gateway.transactions(),
+        services.replicas());
     IndexService.serve(rpc, services.replicas(), access, indexMemory);
-    FragmentService.serve(gateway, services.replicas(), images.readerOn(lane), tables);
+    FragmentService.serve(
+        gateway.rpc(),
+        gateway.catalog(),
+        gateway.router(),
+        gateway.reader(),
+        gateway.heap(),
+        gateway.sessions(),
+        services.replicas(),
+        images.readerOn(lane),
+        tables);
     Revocations revocations = new Revocations(access);
     catalog.watch(List.of(CatalogTable.TOKENS), revocations::forget);
     services
@@ -135,7 +150,7 @@ public final class Node {
               revocations.requireGood(token);
               recentUsers.note(token, lane.nanos());
             });
-    gates.add(new Gatekeeper.Gate(gateway, services.replicas()));
+    laneParts.add(new Collector.LaneParts(gateway, services.replicas()));
     if (lane.equals(control)) {
       services.registerOnControlLane();
     }
@@ -149,7 +164,14 @@ public final class Node {
   private Entrance newEntrance(Gateway gateway, Api api) {
     var authenticator =
         new Authenticator(gateway.lane(), gateway.catalog(), tokenCopy, nodeTokenHash);
-    return new Entrance(gateway, api, membership, authenticator);
+    return new Entrance(
+        gateway.lane(),
+        gateway.catalog(),
+        gateway.heap(),
+        gateway.sessions(),
+        api,
+        membership,
+        authenticator);
   }
 
   /** For their figures. */
@@ -159,7 +181,7 @@ public final class Node {
 
   /** How many reads this node has sent to others since it started. */
   public long remoteReads() {
-    return gates.stream().mapToLong(gate -> gate.gateway().router().remoteReads()).sum();
+    return laneParts.stream().mapToLong(parts -> parts.gateway().router().remoteReads()).sum();
   }
 
   /** Fails until the node has joined. */
@@ -169,7 +191,7 @@ public final class Node {
           if (!membership.hasJoined()) {
             throw UNAVAILABLE.because("this node has not joined its cluster yet");
           }
-          return Figures.of(membership, gateway());
+          return Figures.of(membership, gateway().catalog(), gateway().clock());
         });
   }
 
@@ -252,7 +274,7 @@ public final class Node {
 
   /** The control lane's, for jobs that run inside the node. Use it on that lane. */
   public Gateway gateway() {
-    return gates.getFirst().gateway();
+    return laneParts.getFirst().gateway();
   }
 
   /** Sends clients elsewhere and hands over leadership. Open transactions get so long to end. */

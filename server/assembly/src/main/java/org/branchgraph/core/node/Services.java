@@ -38,35 +38,82 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   private static final int CHANGE_LISTS_SHARE = 8;
 
   void registerOnEveryLane() {
-    new BranchApi(gateway).register(api);
-    new SettingsApi(gateway).register(api);
+    new BranchApi(
+            gateway.catalog(), gateway.clock(), gateway.router(), gateway.views(), gateway.reader())
+        .register(api);
+    new SettingsApi(gateway.catalog(), gateway.clock(), gateway.router()).register(api);
     new Upgrades(gateway.catalog(), gateway.router()).register(api);
     new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets(), host.store())
         .register(api);
-    new ChangeApi(gateway, host.secrets()).register(api);
+    new ChangeApi(gateway.catalog(), gateway.clock(), gateway.router(), host.secrets())
+        .register(api);
     new ClusterApi(gateway.lane(), gateway.catalog(), gateway.clock(), membership).register(api);
     int clientLanes = Math.max(1, host.lanes().size() - 1);
     new ActivityApi(gateway.rpc(), clientLanes, gateway.catalog(), gateway.sessions().tabs())
         .register(api);
-    CollectorApi.register(api, gateway);
+    CollectorApi.register(api, gateway.rpc(), gateway.catalog(), gateway.router());
     new ActivityService(replicas, gateway.clock()).serve(gateway.rpc());
     long lanesHeap = host.heap().heapBytes() / host.lanes().size();
     replicas.typeLists().allow(lanesHeap / TYPE_LISTS_SHARE);
     ChangeService.serve(
         gateway.rpc(), host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
     CommitService.serve(gateway.rpc(), host.store(), replicas);
-    new CommitsApi(gateway).register(api);
+    new CommitsApi(
+            gateway.catalog(),
+            gateway.clock(),
+            gateway.router(),
+            gateway.views(),
+            gateway.reader(),
+            gateway.heap())
+        .register(api);
     Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
-    CompareApi.register(api, gateway, longJobs);
-    SyncApi.register(api, gateway, longJobs, membership.vitals()::noteSyncSent);
-    MergeApi.register(api, gateway);
+    CompareApi.register(
+        api,
+        gateway.rpc(),
+        gateway.catalog(),
+        gateway.router(),
+        gateway.views(),
+        gateway.reader(),
+        gateway.heap(),
+        gateway.transactions(),
+        longJobs);
+    SyncApi.register(
+        api,
+        gateway.rpc(),
+        gateway.catalog(),
+        gateway.clock(),
+        gateway.router(),
+        gateway.views(),
+        gateway.reader(),
+        gateway.heap(),
+        longJobs,
+        membership.vitals()::noteSyncSent);
+    MergeApi.register(
+        api,
+        gateway.rpc(),
+        gateway.catalog(),
+        gateway.clock(),
+        gateway.router(),
+        gateway.views(),
+        gateway.reader(),
+        gateway.heap(),
+        gateway.transactions(),
+        gateway.sessions().tabs());
   }
 
   void registerOnControlLane() {
     Duties duties = membership.duties();
-    new Janitor(gateway).register(duties);
+    new Janitor(gateway.catalog(), gateway.clock(), gateway.router()).register(duties);
     new Upgrades(gateway.catalog(), gateway.router()).register(duties);
-    SyncJanitor.register(gateway, duties);
-    MergeJanitor.register(gateway, duties);
+    SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
+    MergeJanitor.register(
+        gateway.catalog(),
+        gateway.clock(),
+        gateway.router(),
+        gateway.views(),
+        gateway.reader(),
+        gateway.heap(),
+        gateway.transactions(),
+        duties);
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.collector;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.collector.mark.Allowance;
@@ -11,6 +12,7 @@ import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.CommitRate;
 import org.branchgraph.core.collector.sweep.SweepService;
 import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.core.transaction.Gateway;
 
@@ -21,28 +23,59 @@ public final class Collector {
   /** Less, since a whole mark waits for its busiest node, and holds its memory meanwhile. */
   private static final int REST_PER_MARKING = 2;
 
+  /** What one of the node's lanes has. */
+  public record LaneParts(Gateway gateway, Replicas replicas) {}
+
   private Collector() {}
 
-  /** Call before the lanes get any work, with one gate for each; the control lane's comes first. */
-  public static void install(List<Gatekeeper.Gate> gates, Store store) {
-    Gateway control = gates.getFirst().gateway();
+  /** Call before the lanes get any work. The control lane comes first. */
+  public static void install(List<LaneParts> lanes, Store store) {
+    Gateway control = lanes.getFirst().gateway();
     CommitRate commits = new CommitRate();
     // Apart, so that a long mark cannot hold up pruning.
     BackgroundThrottle marking = new BackgroundThrottle(control.lane(), commits, REST_PER_MARKING);
     BackgroundThrottle pruning = new BackgroundThrottle(control.lane(), commits, REST_PER_PRUNING);
     BackgroundThrottle tracing = new BackgroundThrottle(control.lane(), commits, REST_PER_MARKING);
     Allowance scanMemory = new Allowance(Budget.scanBytes());
-    for (Gatekeeper.Gate gate : gates) {
+    List<Gatekeeper.Gate> gates = new ArrayList<>();
+    for (LaneParts parts : lanes) {
+      Gateway gateway = parts.gateway();
+      Replicas replicas = parts.replicas();
+      gates.add(new Gatekeeper.Gate(gateway.lane(), gateway.transactions(), replicas));
       commits.add(
-          gate.gateway().lane(),
-          () -> gate.replicas().all().stream().mapToLong(Replica::commitsApplied).sum());
-      new ScanService(gate.gateway(), gate.replicas(), store, marking, scanMemory).start();
-      new Pruner(gate.gateway(), gate.replicas(), store, pruning).start();
-      new Reclaimer(gate.gateway().lane(), gate.replicas(), store, commits).start();
+          gateway.lane(), () -> replicas.all().stream().mapToLong(Replica::commitsApplied).sum());
+      new ScanService(gateway.rpc(), gateway.catalog(), replicas, store, marking, scanMemory)
+          .start();
+      new Pruner(gateway.rpc(), gateway.catalog(), gateway.reader(), replicas, store, pruning)
+          .start();
+      new Reclaimer(gateway.lane(), replicas, store, commits).start();
     }
-    new Gatekeeper(control, gates, commits).start();
-    new MarkWorker(control, tracing, () -> Budget.of(control.catalog().view()).markBytes()).start();
-    new SweepService(control).start();
-    new Coordinator(control).start();
+    new Gatekeeper(control.rpc(), gates, commits).start();
+    new MarkWorker(
+            control.rpc(),
+            control.catalog(),
+            control.router(),
+            control.heap(),
+            tracing,
+            () -> Budget.of(control.catalog().view()).markBytes())
+        .start();
+    new SweepService(
+            control.rpc(),
+            control.catalog(),
+            control.views(),
+            control.reader(),
+            control.heap(),
+            control.transactions())
+        .start();
+    new Coordinator(
+            control.rpc(),
+            control.catalog(),
+            control.clock(),
+            control.router(),
+            control.views(),
+            control.reader(),
+            control.heap(),
+            control.transactions())
+        .start();
   }
 }

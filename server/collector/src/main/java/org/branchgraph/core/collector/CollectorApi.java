@@ -8,24 +8,30 @@ import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 
 /** Takes the public calls to the coordinator. */
 public final class CollectorApi {
   private static final long ANSWER_MILLIS = 8 * Coordinator.WAIT_MILLIS;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Router router;
 
-  private CollectorApi(Gateway gateway) {
-    this.gateway = gateway;
+  private CollectorApi(Rpc rpc, Catalog catalog, Router router) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.router = router;
   }
 
-  public static void register(Api api, Gateway gateway) {
-    CollectorApi calls = new CollectorApi(gateway);
+  public static void register(Api api, Rpc rpc, Catalog catalog, Router router) {
+    CollectorApi calls = new CollectorApi(rpc, catalog, router);
     api.serve(
         CollectorGrpc.getRunPassMethod(),
         Caller.Role.WRITER,
@@ -39,7 +45,7 @@ public final class CollectorApi {
 
   /** A request stays with the node that has its pass, for as long as that node answers. */
   private Pass run(RunPassRequest request, Deadline deadline) {
-    if (gateway.catalog().view().get(CatalogTable.NODES, request.getNode()) != null) {
+    if (catalog.view().get(CatalogTable.NODES, request.getNode()) != null) {
       Promise<Pass> reply = send(request.getNode(), Coordinator.RUN, request, deadline);
       if (reply.settle() == null) {
         return reply.await();
@@ -49,11 +55,11 @@ public final class CollectorApi {
   }
 
   private String coordinator(Deadline deadline) {
-    return gateway.router().leaderOf(Coordinator.seat(gateway.catalog().view()), deadline);
+    return router.leaderOf(Coordinator.seat(catalog.view()), deadline);
   }
 
   private <Q extends MessageLite, R extends MessageLite> Promise<R> send(
       String node, Method<Q, R> method, Q request, Deadline deadline) {
-    return gateway.rpc().call(node, CONTROL_SLOT, method, request, deadline.within(ANSWER_MILLIS));
+    return rpc.call(node, CONTROL_SLOT, method, request, deadline.within(ANSWER_MILLIS));
   }
 }

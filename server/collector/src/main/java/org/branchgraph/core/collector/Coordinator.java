@@ -8,6 +8,7 @@ import org.branchgraph.api.CollectionStatus;
 import org.branchgraph.api.GetCollectionRequest;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.WallTimes;
@@ -16,13 +17,18 @@ import org.branchgraph.core.collector.mark.AllClear;
 import org.branchgraph.core.collector.prune.Burials;
 import org.branchgraph.core.collector.prune.Horizons;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +52,14 @@ final class Coordinator {
   private static final int PAUSE_PER_PASS = 20;
   private static final int REQUESTS_REMEMBERED = 256;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
   private final Lane lane;
   private final Fences fences;
   private final Horizons horizons;
@@ -62,12 +75,27 @@ final class Coordinator {
   private long buriedAtHorizon;
   private long buriedAtPurges;
 
-  Coordinator(Gateway gateway) {
-    this.gateway = gateway;
-    lane = gateway.lane();
-    fences = new Fences(gateway);
-    horizons = new Horizons(gateway, fences);
-    log = new PassLog(gateway);
+  Coordinator(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
+    lane = rpc.lane();
+    fences = new Fences(rpc, catalog, clock);
+    horizons = new Horizons(rpc.lane(), catalog, clock, fences);
+    log = new PassLog(rpc.lane(), catalog);
     horizonRest = lane.deadline(0);
   }
 
@@ -82,8 +110,8 @@ final class Coordinator {
   }
 
   void start() {
-    gateway.rpc().serve(RUN, (slot, request) -> run(request));
-    gateway.rpc().serve(STATUS, (slot, request) -> status());
+    rpc.serve(RUN, (slot, request) -> run(request));
+    rpc.serve(STATUS, (slot, request) -> status());
     whileSeated(this::startPassIfDue);
     whileSeated(this::raiseHorizonIfDue);
     whileSeated(this::buryIfDue);
@@ -95,10 +123,9 @@ final class Coordinator {
     lane.every(
         TICK_MILLIS,
         () -> {
-          int seat = seat(gateway.catalog().view());
-          String self = gateway.rpc().self();
-          Router router = gateway.router();
-          if (gateway.clock().isAgreed()
+          int seat = seat(catalog.view());
+          String self = rpc.self();
+          if (clock.isAgreed()
               && router.members(seat).contains(self)
               && router.leaderOf(seat, lane.deadline(TICK_MILLIS)).equals(self)) {
             job.run();
@@ -107,7 +134,7 @@ final class Coordinator {
   }
 
   private Pass run(RunPassRequest request) {
-    gateway.clock().requireAgreed();
+    clock.requireAgreed();
     PassRun pass = requests.get(request.getRequestId());
     if (pass == null) {
       pass = enqueue(request.getDryRun());
@@ -125,11 +152,9 @@ final class Coordinator {
   }
 
   private CollectionStatus status() {
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     CollectionStatus.Builder status =
-        CollectionStatus.newBuilder()
-            .setCoordinator(gateway.rpc().self())
-            .addAllRecent(log.recent());
+        CollectionStatus.newBuilder().setCoordinator(rpc.self()).addAllRecent(log.recent());
     if (!passes.isEmpty()) {
       status.setRunning(passes.element().status().toBuilder().clearGarbage().clearUnreachable());
     }
@@ -137,8 +162,8 @@ final class Coordinator {
     if (last != null) {
       status.setLast(last);
     }
-    if (catalog.horizon() > 0) {
-      status.setHorizonUnixMillis(new WallTimes(catalog).toUnixMillis(catalog.horizon()));
+    if (catalogView.horizon() > 0) {
+      status.setHorizonUnixMillis(new WallTimes(catalogView).toUnixMillis(catalogView.horizon()));
     }
     return status.build();
   }
@@ -150,7 +175,8 @@ final class Coordinator {
         return waiting;
       }
     }
-    PassRun pass = new PassRun(gateway, fences, dryRun);
+    PassRun pass =
+        new PassRun(rpc, catalog, clock, router, views, reader, heap, transactions, fences, dryRun);
     passes.add(pass);
     if (passes.size() == 1) {
       lane.start(this::runPasses);
@@ -165,7 +191,7 @@ final class Coordinator {
       pass.logProgress();
       allClear = pass.allClear();
       if (!pass.isDryRun()) {
-        idleSinceMillis = Stamps.toUnixMillis(gateway.clock().now());
+        idleSinceMillis = Stamps.toUnixMillis(clock.now());
         log.note(pass.status());
         lane.start(log::save).settle();
       }
@@ -182,8 +208,8 @@ final class Coordinator {
 
   /** Garbage ripens no faster than retention, and passes take a twentieth of the time at most. */
   private void startPassIfDue() {
-    CatalogView catalog = gateway.catalog().view();
-    long now = Stamps.toUnixMillis(gateway.clock().now());
+    CatalogView catalogView = catalog.view();
+    long now = Stamps.toUnixMillis(clock.now());
     Pass last = log.last();
     long tookMillis = last == null ? 0 : (long) (1000 * last.getSeconds());
     if (last != null) {
@@ -194,7 +220,7 @@ final class Coordinator {
     long pause = Math.clamp(retentionMillis() / 4, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
     long workMillis = last == null ? 0 : (long) (1000 * last.getMarkSeconds());
     boolean due = now - idleSinceMillis >= Math.max(pause, PAUSE_PER_PASS * workMillis);
-    if (passes.isEmpty() && (due || ImportMigration.isDue(catalog))) {
+    if (passes.isEmpty() && (due || ImportMigration.isDue(catalogView))) {
       enqueue(false);
     }
   }
@@ -211,16 +237,16 @@ final class Coordinator {
   }
 
   private void buryIfDue() {
-    long horizon = gateway.catalog().view().horizon();
-    long purges = Figure.PURGES.in(gateway.catalog().view());
+    long horizon = catalog.view().horizon();
+    long purges = Figure.PURGES.in(catalog.view());
     if (horizon > buriedAtHorizon || purges > buriedAtPurges) {
-      new Burials(gateway).run();
+      new Burials(catalog, clock, router).run();
       buriedAtHorizon = horizon;
       buriedAtPurges = purges;
     }
   }
 
   private long retentionMillis() {
-    return gateway.catalog().view().retention() / Stamps.MILLISECOND;
+    return catalog.view().retention() / Stamps.MILLISECOND;
   }
 }

@@ -19,8 +19,9 @@ import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** Counts and lists what marks leave unmarked, each entity for the first mark that does. */
 final class DryRun {
@@ -28,14 +29,16 @@ final class DryRun {
   private static final int IDS_AT_ONCE = 2000;
   private static final long CALL_MILLIS = 15_000;
 
-  private final Gateway gateway;
+  private final Views views;
+  private final ViewReader reader;
   private final Pass.Builder pass;
 
   /** By branch, the hashes of the ids. */
   private final Int2ObjectMap<LongSet> counted = new Int2ObjectOpenHashMap<>();
 
-  DryRun(Gateway gateway, Pass.Builder pass) {
-    this.gateway = gateway;
+  DryRun(Views views, ViewReader reader, Pass.Builder pass) {
+    this.views = views;
+    this.reader = reader;
     this.pass = pass.clearCollected().clearGarbage().clearNotYetDue().clearUnreachable();
   }
 
@@ -75,8 +78,8 @@ final class DryRun {
 
     /** The mark also suspects an id of which the branch has only tombstones left. */
     private void meetExisting(List<String> ids) {
-      View view = gateway.views().latest(branch, gateway.lane().deadline(CALL_MILLIS));
-      new SpanReading(gateway)
+      View view = views.latest(branch, reader.lane().deadline(CALL_MILLIS));
+      new SpanReading(reader)
           .live(
               view,
               Lists.transform(ids, id -> Spans.of(Keys.header(id))),
@@ -110,9 +113,9 @@ final class DryRun {
     }
 
     private void meetNeighbours(List<String> ids) {
-      View view = gateway.views().latest(branch, gateway.lane().deadline(CALL_MILLIS));
+      View view = views.latest(branch, reader.lane().deadline(CALL_MILLIS));
       List<String> ends = new ArrayList<>();
-      new SpanReading(gateway)
+      new SpanReading(reader)
           .live(
               view,
               Lists.transform(ids, id -> Spans.entity(id, Part.OUT, Part.IN)),

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Descent;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.collector.scan.SpanReading;
@@ -22,11 +23,14 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.sync.lineage.Descents;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,14 +47,21 @@ final class ImportMigration {
   private static final int IDS_PER_COMMIT = 2000;
   private static final long CALL_MILLIS = 15_000;
 
-  private final Gateway gateway;
+  private final Lane lane;
+  private final Catalog catalog;
+  private final Views views;
+  private final Transactions transactions;
   private final SpanReading reading;
   private final Branch branch;
 
-  private ImportMigration(Gateway gateway, Branch branch) {
-    this.gateway = gateway;
+  private ImportMigration(
+      Catalog catalog, Views views, ViewReader reader, Transactions transactions, Branch branch) {
+    this.lane = reader.lane();
+    this.catalog = catalog;
+    this.views = views;
+    this.transactions = transactions;
     this.branch = branch;
-    reading = new SpanReading(gateway);
+    reading = new SpanReading(reader);
   }
 
   /** Whether a pass should start at once. */
@@ -66,16 +77,16 @@ final class ImportMigration {
   }
 
   /** After a failure, the next run passes over what is kept already. */
-  static void run(Gateway gateway) {
-    if (OldImports.survey(gateway.catalog().view()) != OldImports.Survey.DONE) {
-      survey(gateway);
+  static void run(Catalog catalog, Views views, ViewReader reader, Transactions transactions) {
+    if (OldImports.survey(catalog.view()) != OldImports.Survey.DONE) {
+      survey(catalog, views, reader, transactions);
     }
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     Parallel.forEach(
-        gateway.lane(),
-        writable(catalog).filter(branch -> isDue(catalog, branch)).toList(),
+        reader.lane(),
+        writable(catalogView).filter(branch -> isDue(catalogView, branch)).toList(),
         BRANCHES_AT_ONCE,
-        branch -> new ImportMigration(gateway, branch).migrate());
+        branch -> new ImportMigration(catalog, views, reader, transactions, branch).migrate());
   }
 
   private static Stream<Branch> writable(CatalogView catalog) {
@@ -98,29 +109,31 @@ final class ImportMigration {
   }
 
   /** Fills in the rows that an older release wrote. */
-  private static void survey(Gateway gateway) {
-    CatalogView catalog = gateway.catalog().view();
-    boolean allOld = OldImports.survey(catalog) == OldImports.Survey.ALL_OLD;
-    List<Branch> old = allOld ? catalog.branches().toList() : inUse(catalog);
+  private static void survey(
+      Catalog catalog, Views views, ViewReader reader, Transactions transactions) {
+    CatalogView catalogView = catalog.view();
+    boolean allOld = OldImports.survey(catalogView) == OldImports.Survey.ALL_OLD;
+    List<Branch> old = allOld ? catalogView.branches().toList() : inUse(catalogView);
     List<Long> keptFrom =
         Parallel.map(
-            gateway.lane(),
+            reader.lane(),
             old,
             BRANCHES_AT_ONCE,
-            each -> allOld ? OldImports.NOT_YET : new ImportMigration(gateway, each).keptLate());
-    gateway
-        .catalog()
-        .change(
-            gateway.lane().deadline(CALL_MILLIS),
-            update -> {
-              for (int i = 0; i < old.size(); i++) {
-                Branch row = keptFrom.get(i) == 0 ? null : update.branch(old.get(i).getId());
-                if (row != null && row.getImportsKeptFrom() == 0) {
-                  update.put(row.toBuilder().setImportsKeptFrom(keptFrom.get(i)));
-                }
-              }
-              OldImports.setSurvey(update, OldImports.Survey.DONE);
-            });
+            each ->
+                allOld
+                    ? OldImports.NOT_YET
+                    : new ImportMigration(catalog, views, reader, transactions, each).keptLate());
+    catalog.change(
+        reader.lane().deadline(CALL_MILLIS),
+        update -> {
+          for (int i = 0; i < old.size(); i++) {
+            Branch row = keptFrom.get(i) == 0 ? null : update.branch(old.get(i).getId());
+            if (row != null && row.getImportsKeptFrom() == 0) {
+              update.put(row.toBuilder().setImportsKeptFrom(keptFrom.get(i)));
+            }
+          }
+          OldImports.setSurvey(update, OldImports.Survey.DONE);
+        });
   }
 
   /**
@@ -129,15 +142,16 @@ final class ImportMigration {
    * when an upgrade kept the layer's imports. Returns that stamp, or 0.
    */
   private long keptLate() {
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     long stamp =
         branch.getMirror()
             ? Snapshots.lastPublished(branch)
-            : new Snapshots(gateway).settle(List.of(branch), deadline());
+            : new Snapshots(catalog, views).settle(List.of(branch), deadline());
     Layer layer = View.layer(branch, stamp, true);
     Version link = lastImport(layer);
     // What came in chunk format 1 was not kept at all.
-    Descent descent = branch.getMirror() ? new Descents(catalog).of(branch) : branch.getDescent();
+    Descent descent =
+        branch.getMirror() ? new Descents(catalogView).of(branch) : branch.getDescent();
     boolean copied = descent.getMergesUnknownUntil() != 0;
     if (link == null) {
       return copied ? OldImports.NOT_YET : 0;
@@ -153,20 +167,18 @@ final class ImportMigration {
 
   /** A fork does not see what its parent keeps later, so it needs marks of its own. */
   private void migrate() {
-    for (Layer layer : latest().withUnkeptImports(gateway.catalog().view())) {
+    for (Layer layer : latest().withUnkeptImports(catalog.view())) {
       keepCreated(layer);
     }
     long done = latest().stamp();
-    gateway
-        .catalog()
-        .change(
-            deadline(),
-            update -> {
-              Branch row = update.branch(branch.getId());
-              if (row != null) {
-                update.put(row.toBuilder().setImportsKeptFrom(done));
-              }
-            });
+    catalog.change(
+        deadline(),
+        update -> {
+          Branch row = update.branch(branch.getId());
+          if (row != null) {
+            update.put(row.toBuilder().setImportsKeptFrom(done));
+          }
+        });
   }
 
   /** Its newest link from the root. One that was removed counts for as long as it is stored. */
@@ -217,16 +229,14 @@ final class ImportMigration {
             unkept.add(ids.get(index));
           }
         });
-    gateway
-        .transactions()
-        .run(
-            branch.getId(),
-            false,
-            deadline(),
-            transaction -> {
-              unkept.forEach(id -> transaction.edit(Edit.newBuilder().setKeep(id).build()));
-              return transaction.commit();
-            });
+    transactions.run(
+        branch.getId(),
+        false,
+        deadline(),
+        transaction -> {
+          unkept.forEach(id -> transaction.edit(Edit.newBuilder().setKeep(id).build()));
+          return transaction.commit();
+        });
   }
 
   private static Span headerAndMark(String id) {
@@ -234,10 +244,10 @@ final class ImportMigration {
   }
 
   private View latest() {
-    return gateway.views().latest(branch, deadline());
+    return views.latest(branch, deadline());
   }
 
   private Deadline deadline() {
-    return gateway.lane().deadline(CALL_MILLIS);
+    return lane.deadline(CALL_MILLIS);
   }
 }

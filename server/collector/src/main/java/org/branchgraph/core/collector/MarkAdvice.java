@@ -11,10 +11,10 @@ import org.branchgraph.core.collector.mark.Naming;
 import org.branchgraph.core.collector.mark.Suspects;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.sweep.Advice;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 
 /** Passes on what a mark says of one branch, looking up the ids as they are wanted. */
-record MarkAdvice(Gateway gateway, Mark source, Suspects suspects, int namesAtOnce, StepTimes times)
+record MarkAdvice(Router router, Mark source, Suspects suspects, int namesAtOnce, StepTimes times)
     implements Advice {
   @Override
   public Iterator<String> seeds() {
@@ -47,7 +47,7 @@ record MarkAdvice(Gateway gateway, Mark source, Suspects suspects, int namesAtOn
             Lists.partition(entities, namesAtOnce).iterator(),
             some ->
                 times
-                    .get(StepTimes.Step.LIST, () -> Naming.ids(gateway, suspects.layer(), some))
+                    .get(StepTimes.Step.LIST, () -> Naming.ids(router, suspects.layer(), some))
                     .iterator()));
   }
 }

@@ -10,7 +10,7 @@ import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.runtime.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's record of the last pass, and of the recent ones that removed anything. */
@@ -24,16 +24,18 @@ public final class PassLog {
 
   private static final long UPDATE_MILLIS = 2000;
 
-  private final Gateway gateway;
+  private final Lane lane;
+  private final Catalog catalog;
   private final Gate saving = Gate.oneAtATime();
   private final NavigableMap<String, Pass> unsaved = new TreeMap<>();
 
-  PassLog(Gateway gateway) {
-    this.gateway = gateway;
+  PassLog(Lane lane, Catalog catalog) {
+    this.lane = lane;
+    this.catalog = catalog;
   }
 
   @Nullable Pass last() {
-    return lastIn(gateway.catalog().view());
+    return lastIn(catalog.view());
   }
 
   public static @Nullable Pass lastIn(CatalogView catalog) {
@@ -42,12 +44,12 @@ public final class PassLog {
 
   /** The newest first. */
   List<Pass> recent() {
-    return List.copyOf(gateway.catalog().view().rows(RECENT, "").values()).reversed();
+    return List.copyOf(catalog.view().rows(RECENT, "").values()).reversed();
   }
 
   /** Takes a pass that has ended, or a running one, whose coordinator may not live to its end. */
   void note(Pass pass) {
-    Pass saved = gateway.catalog().view().get(RECENT, key(pass));
+    Pass saved = catalog.view().get(RECENT, key(pass));
     if (hasEnded(pass) || pass.getCollected() > (saved == null ? 0 : saved.getCollected())) {
       unsaved.put(key(pass), pass);
       if (unsaved.size() > RECENT_MAX) {
@@ -61,9 +63,7 @@ public final class PassLog {
     saving.pass(
         () -> {
           for (Pass pass : List.copyOf(unsaved.values())) {
-            gateway
-                .catalog()
-                .change(gateway.lane().deadline(UPDATE_MILLIS), update -> put(update, pass));
+            catalog.change(lane.deadline(UPDATE_MILLIS), update -> put(update, pass));
             unsaved.remove(key(pass), pass);
           }
           return Done.DONE;

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Quarantine;
@@ -30,13 +31,19 @@ import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.collector.sweep.Advice;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.collector.sweep.Youth;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +73,14 @@ final class PassRun {
 
   final Promise<Done> ended = new Promise<>();
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
   private final Lane lane;
   private final Fences fences;
   private final Budget budget;
@@ -78,13 +92,30 @@ final class PassRun {
   private long oldestSnapshot = Long.MAX_VALUE;
   private @Nullable AllClear allClear;
 
-  PassRun(Gateway gateway, Fences fences, boolean dryRun) {
-    this.gateway = gateway;
+  PassRun(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      Fences fences,
+      boolean dryRun) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
     this.fences = fences;
-    budget = Budget.of(gateway.catalog().view());
-    lane = gateway.lane();
+    budget = Budget.of(catalog.view());
+    lane = rpc.lane();
     times = new StepTimes(lane);
-    pass.setDryRun(dryRun).setNode(gateway.rpc().self());
+    pass.setDryRun(dryRun).setNode(rpc.self());
   }
 
   Pass status() {
@@ -134,7 +165,7 @@ final class PassRun {
   void run(@Nullable AllClear earlier, Runnable prune) {
     allClear = earlier;
     beganNanos = lane.nanos();
-    pass.setStartedUnixMillis(Stamps.toUnixMillis(gateway.clock().now()));
+    pass.setStartedUnixMillis(Stamps.toUnixMillis(clock.now()));
     Failure failure = lane.start(this::attempt).settle();
     for (int attempts = 1; isWorthRepeating(failure) && attempts < ATTEMPTS; attempts++) {
       LOG.info("The collection pass starts again: {}", requireNonNull(failure).getMessage());
@@ -157,28 +188,25 @@ final class PassRun {
 
   private void attempt() {
     pass.setPhase(Pass.Phase.SCANNING).clearDeferred();
-    if (!gateway.clock().isAgreed()) {
+    if (!clock.isAgreed()) {
       throw UNAVAILABLE.because("the nodes have not agreed on the time yet; try again");
     }
     // Before the catalog, so that nothing counts as old that a longer retention has just covered.
-    Ages ages = gateway.ages();
+    Ages ages = Ages.now(catalog, clock);
     // A copy that lacks a new fork would not know what that fork keeps.
-    CatalogView catalog =
-        times.get(Step.PREPARE, () -> gateway.catalog().refresh(lane.deadline(CALL_MILLIS)));
-    oldestSnapshot = gateway.clock().now();
-    times.run(Step.PREPARE, () -> ImportMigration.run(gateway));
+    CatalogView catalogView =
+        times.get(Step.PREPARE, () -> catalog.refresh(lane.deadline(CALL_MILLIS)));
+    oldestSnapshot = clock.now();
+    times.run(Step.PREPARE, () -> ImportMigration.run(catalog, views, reader, transactions));
 
-    if (Figure.REMAINS_SINCE.in(catalog) == 0) {
-      gateway
-          .catalog()
-          .change(
-              lane.deadline(CALL_MILLIS),
-              update -> Figure.REMAINS_SINCE.set(update, gateway.clock().now()));
+    if (Figure.REMAINS_SINCE.in(catalogView) == 0) {
+      catalog.change(
+          lane.deadline(CALL_MILLIS), update -> Figure.REMAINS_SINCE.set(update, clock.now()));
     }
-    long old = ages.ago(catalog.retention());
+    long old = ages.ago(catalogView.retention());
     if (isDryRun()) {
-      dryRun(old, catalog);
-    } else if (allClear == null || !allClear.stands(gateway.catalog().view(), old)) {
+      dryRun(old, catalogView);
+    } else if (allClear == null || !allClear.stands(catalog.view(), old)) {
       allClear = null;
       Sweep.Terms terms = new Sweep.Terms(budget.sweepBytes(), pass, times, fences);
       markAndVisit(byRetention(old), pass, (branch, advice) -> sweep(branch, old, advice, terms));
@@ -190,11 +218,11 @@ final class PassRun {
    * come and go, so a third finds what main has lost and only they still reach.
    */
   private void dryRun(long old, CatalogView catalog) {
-    DryRun run = new DryRun(gateway, pass);
+    DryRun run = new DryRun(views, reader, pass);
     markAndVisit(byRetention(old), pass, (branch, advice) -> run.list(branch, advice, true));
     BiConsumer<Branch, Advice> notYetDue = (branch, advice) -> run.list(branch, advice, false);
     Branch main = requireNonNull(catalog.branchNamed(Charter.MAIN));
-    long now = Math.max(latestStamp(main), gateway.clock().now());
+    long now = Math.max(latestStamp(main), clock.now());
     markAndVisit(MarkPlan.newBuilder().setOld(now), Pass.newBuilder(), notYetDue);
     if (catalog.branches().count() > 1) {
       markAndVisit(
@@ -210,8 +238,9 @@ final class PassRun {
   private void markAndVisit(
       MarkPlan.Builder scope, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
     Staffing staffing =
-        new Staffing(gateway.rpc().self(), budget.markBytes(), () -> fences.poll().answered());
-    try (Mark mark = new Mark(gateway, staffing, times, scope.setDryRun(isDryRun()))) {
+        new Staffing(rpc.self(), budget.markBytes(), () -> fences.poll().answered());
+    try (Mark mark =
+        new Mark(rpc, catalog, clock, router, heap, staffing, times, scope.setDryRun(isDryRun()))) {
       long began = lane.nanos();
       mark.run(progress -> noteProgress(progress, report.setWorkers(mark.workerCount())));
       report.setMarkSeconds(secondsSince(began));
@@ -232,7 +261,7 @@ final class PassRun {
     for (List<Suspects> lot;
         !(lot = times.get(Step.LIST, () -> mark.nextSuspects(budget.listBytes()))).isEmpty(); ) {
       report.setBranches(report.getBranches() + lot.size());
-      oldestSnapshot = gateway.clock().now();
+      oldestSnapshot = clock.now();
       visitAll(mark, lot, report, visitor, failures);
     }
     if (!failures.isEmpty()) {
@@ -254,7 +283,7 @@ final class PassRun {
         SWEEPS_AT_ONCE,
         suspects -> {
           Branch branch = liveBranch(suspects.layer());
-          Advice advice = new MarkAdvice(gateway, mark, suspects, budget.namesAtOnce(), times);
+          Advice advice = new MarkAdvice(router, mark, suspects, budget.namesAtOnce(), times);
           Failure failure =
               branch == null ? null : lane.start(() -> visitor.accept(branch, advice)).settle();
           if (failure != null && liveBranch(suspects.layer()) != null) {
@@ -265,25 +294,38 @@ final class PassRun {
   }
 
   private void sweep(Branch branch, long old, Advice advice, Sweep.Terms terms) {
-    if (ImportMigration.isDue(gateway.catalog().view(), branch)) {
+    if (ImportMigration.isDue(catalog.view(), branch)) {
       return; // It was forked or restored during this pass.
     }
-    if (Youth.isAllYoung(gateway.catalog().view(), branch, old)) {
+    if (Youth.isAllYoung(catalog.view(), branch, old)) {
       return;
     }
     long before = latestStamp(branch);
     LongUnaryOperator fence =
         stamp -> times.get(Step.FENCE, () -> fence(branch, stamp, advice.seedCount()));
-    new Sweep(gateway, branch, old, advice, fence, ids -> removals.add(branch, before, ids), terms)
+    new Sweep(
+            rpc,
+            catalog,
+            clock,
+            views,
+            reader,
+            heap,
+            transactions,
+            branch,
+            old,
+            advice,
+            fence,
+            ids -> removals.add(branch, before, ids),
+            terms)
         .run();
   }
 
   private long latestStamp(Branch branch) {
-    return gateway.views().latest(branch, lane.deadline(CALL_MILLIS)).stamp();
+    return views.latest(branch, lane.deadline(CALL_MILLIS)).stamp();
   }
 
   private @Nullable Branch liveBranch(int id) {
-    Branch branch = gateway.catalog().view().branch(id);
+    Branch branch = catalog.view().branch(id);
     return branch == null
             || branch.getDeletedAt() != 0
             || branch.getMirror()
@@ -297,10 +339,10 @@ final class PassRun {
    * not without end, since they may overlap one another for ever.
    */
   private long fence(Branch branch, long flaggedAt, int suspects) {
-    long now = Longs.max(flaggedAt, latestStamp(branch) + 1, gateway.clock().now());
+    long now = Longs.max(flaggedAt, latestStamp(branch) + 1, clock.now());
     long worth = Math.clamp(suspects / SUSPECTS_PER_FENCE_MILLI, FENCE_MILLIS, FENCE_MILLIS_MAX);
     long patience = fenceMillis < FENCE_MILLIS_IN_ALL ? worth : 0;
-    long overdue = gateway.ages().ago(Math.max(WAIT_MIN, gateway.catalog().view().retention()));
+    long overdue = Ages.now(catalog, clock).ago(Math.max(WAIT_MIN, catalog.view().retention()));
     long fenced = fences.fence(branch.getId(), now, overdue, lane.deadline(patience));
     fenceMillis += fenced < now ? patience : 0;
     return fenced;

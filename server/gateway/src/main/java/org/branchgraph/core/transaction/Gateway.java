@@ -1,13 +1,8 @@
 package org.branchgraph.core.transaction;
 
-import com.google.protobuf.Message;
-import org.branchgraph.core.api.Caller;
-import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
-import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.LaneShares;
@@ -122,16 +117,6 @@ public final class Gateway {
 
   public Clock clock() {
     return clock;
-  }
-
-  /** Whatever ends with age must measure that here, not on the clock. */
-  public Ages ages() {
-    return Ages.at(catalog.view(), clock.now());
-  }
-
-  /** The change to the catalog that a client's request asks for. */
-  public ClientChange change(Caller caller, Message request, Deadline deadline) {
-    return ClientChange.of(caller.token(), request, catalog, clock, deadline);
   }
 
   public Router router() {

@@ -24,6 +24,7 @@ import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.PointAnswer;
 import org.branchgraph.core.shard.ScanSpec;
@@ -38,6 +39,7 @@ public final class ViewReader {
   private static final int IMAGE_ROOM_PER_SPAN = 4 << 10;
   private static final int IMAGE_ROOM_MAX = 1 << 20;
 
+  private final Lane lane;
   private final LayerReader layers;
   private final InheritedCache cache;
   private final SpareReader spare;
@@ -47,9 +49,14 @@ public final class ViewReader {
   public ViewReader(
       Rpc rpc, Router router, InheritedCache cache, HeapBudget heap, MirrorChecks mirrors) {
     this.cache = cache;
+    lane = router.lane();
     layers = new LayerReader(router, heap, mirrors);
     points = new PointReader(rpc, router);
     spare = new SpareReader(router.lane(), layers, heap);
+  }
+
+  public Lane lane() {
+    return lane;
   }
 
   /** One page of live records for each span. */

@@ -13,6 +13,7 @@ import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.api.UsageList;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
@@ -21,37 +22,47 @@ import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** The public calls on branches and tags. */
 public final class BranchApi {
   private static final int PAGE = 2000;
   private static final long REFRESH_MILLIS = 1000;
 
-  private final Gateway gateway;
   private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
 
-  public BranchApi(Gateway gateway) {
-    this.gateway = gateway;
-    catalog = gateway.catalog();
+  public BranchApi(Catalog catalog, Clock clock, Router router, Views views, ViewReader reader) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
   }
 
   public void register(Api api) {
-    Caller.Role reader = Caller.Role.READER;
+    Caller.Role readerRole = Caller.Role.READER;
     Caller.Role writer = Caller.Role.WRITER;
-    Lifecycle lifecycle = new Lifecycle(gateway);
-    Tags tags = new Tags(gateway);
-    api.serve(BranchesGrpc.getGetBranchMethod(), reader, this::get);
-    api.serve(BranchesGrpc.getListBranchesMethod(), reader, this::list);
-    api.serve(BranchesGrpc.getListUsageMethod(), reader, this::usage);
+    Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
+    Tags tags = new Tags(catalog, clock, router, views, reader);
+    api.serve(BranchesGrpc.getGetBranchMethod(), readerRole, this::get);
+    api.serve(BranchesGrpc.getListBranchesMethod(), readerRole, this::list);
+    api.serve(BranchesGrpc.getListUsageMethod(), readerRole, this::usage);
     api.serve(BranchesGrpc.getForkMethod(), writer, this::fork);
     api.serve(BranchesGrpc.getDeleteBranchMethod(), writer, describing(lifecycle::delete));
     api.serve(
         BranchesGrpc.getDeleteBranchesMethod(),
         writer,
-        (caller, request, deadline) -> new BulkDeletion(gateway, caller, request).run(deadline));
+        (caller, request, deadline) ->
+            new BulkDeletion(catalog, clock, router, caller, request).run(deadline));
     api.serve(BranchesGrpc.getUndeleteBranchMethod(), writer, describing(lifecycle::undelete));
     api.serve(BranchesGrpc.getPurgeBranchMethod(), Caller.Role.ADMIN, describing(lifecycle::purge));
     api.serve(BranchesGrpc.getAlterBranchMethod(), writer, describing(lifecycle::alter));
@@ -59,11 +70,11 @@ public final class BranchApi {
     api.serve(BranchesGrpc.getDeleteTagMethod(), writer, tags::delete);
     api.serve(
         BranchesGrpc.getListTagsMethod(),
-        reader,
+        readerRole,
         (caller, request, deadline) -> tags.list(request.getName(), deadline));
     api.serve(
         BranchesGrpc.getFindStampMethod(),
-        reader,
+        readerRole,
         (caller, request, deadline) -> tags.find(request, deadline));
   }
 
@@ -76,10 +87,8 @@ public final class BranchApi {
     if (BranchRef.parse(request.getName()) == null) {
       BranchNames.check("branch", request.getName());
     }
-    Branch branch = gateway.views().branch(request.getName(), deadline);
-    return describe(branch).toBuilder()
-        .setUnconfirmed(gateway.views().isInDoubt(branch, deadline))
-        .build();
+    Branch branch = views.branch(request.getName(), deadline);
+    return describe(branch).toBuilder().setUnconfirmed(views.isInDoubt(branch, deadline)).build();
   }
 
   private BranchList list(Caller caller, ListBranchesRequest request, Deadline deadline) {
@@ -94,7 +103,7 @@ public final class BranchApi {
     List<Branch> page =
         page(catalog.refreshIfReachable(deadline.halfWithin(REFRESH_MILLIS)), request);
     return UsageList.newBuilder()
-        .addAllBranches(new Usage(gateway).of(page, deadline))
+        .addAllBranches(new Usage(catalog, router).of(page, deadline))
         .setCursor(cursorAfter(page))
         .build();
   }
@@ -108,7 +117,8 @@ public final class BranchApi {
   }
 
   private BranchList fork(Caller caller, ForkRequest request, Deadline deadline) {
-    return describe(new Forks(gateway).fork(caller, request, deadline));
+    return describe(
+        new Forks(catalog, clock, router, views, reader).fork(caller, request, deadline));
   }
 
   private BranchList describe(Receipt receipt) {
@@ -134,7 +144,7 @@ public final class BranchApi {
             : shards.getFirst().getMembersList().stream()
                 .map(member -> Objects.requireNonNullElse(view.clientAddress(member.getNode()), ""))
                 .toList();
-    long expiry = gateway.ages().expiry(branch);
+    long expiry = Ages.now(catalog, clock).expiry(branch);
     return BranchInfo.newBuilder()
         .setId(id)
         .setGeneration(BranchRef.of(branch).generation())

@@ -12,20 +12,23 @@ import org.branchgraph.api.DeleteBranchesRequest;
 import org.branchgraph.api.DeletedBranches;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.LayerState;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deletes many branches in one change of the catalog. */
-record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest request) {
+record BulkDeletion(
+    Catalog catalog, Clock clock, Router router, Caller caller, DeleteBranchesRequest request) {
   private static final Logger LOG = LoggerFactory.getLogger(BulkDeletion.class);
   private static final int BRANCHES_MAX = 20_000;
   private static final int REMINDERS_PER_UPDATE = 2000;
@@ -34,8 +37,8 @@ record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest reques
     if (request.getNamesCount() > BRANCHES_MAX) {
       throw INVALID_ARGUMENT.because("one call may delete 20,000 branches; use several");
     }
-    Lifecycle lifecycle = new Lifecycle(gateway);
-    ClientChange change = gateway.change(caller, request, deadline);
+    Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -56,7 +59,7 @@ record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest reques
     List<LayerState> told = lifecycle.awaitShards(names, deadline);
     // Until the reminders are gone, every fork goes through them. The janitor begins at the other
     // end.
-    gateway
+    router
         .lane()
         .start(
             () ->
@@ -64,16 +67,14 @@ record BulkDeletion(Gateway gateway, Caller caller, DeleteBranchesRequest reques
                     .reversed()
                     .forEach(
                         some ->
-                            gateway
-                                .catalog()
-                                .change(
-                                    deadline,
-                                    update ->
-                                        some.forEach(state -> Lifecycle.noteTold(update, state)))));
+                            catalog.change(
+                                deadline,
+                                update ->
+                                    some.forEach(state -> Lifecycle.noteTold(update, state)))));
 
     DeletedBranches.Builder reply =
         DeletedBranches.newBuilder().setCount(receipt.getBranchesCount());
-    for (Branch left : named(gateway.catalog().view())) {
+    for (Branch left : named(catalog.view())) {
       if (refusal(left) instanceof Failure refusal) {
         reply.putRefused(left.getName(), refusal.getMessage());
       }

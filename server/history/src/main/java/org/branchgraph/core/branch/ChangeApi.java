@@ -14,11 +14,12 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 
 /** The calls before and after a {@link ClientChange}. */
-public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
+public record ChangeApi(Catalog catalog, Clock clock, Router router, RandomGenerator secrets) {
 
   public void register(Api api) {
     api.serve(
@@ -30,7 +31,6 @@ public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
 
   /** A copy that lags a little costs the caller a conflict at worst, so it need not be fresh. */
   private Ticket begin(Deadline deadline) {
-    Catalog catalog = gateway.catalog();
     if (!catalog.isInReach()) {
       catalog.refresh(deadline);
     }
@@ -48,15 +48,9 @@ public record ChangeApi(Gateway gateway, RandomGenerator secrets) {
       throw INVALID_ARGUMENT.because("only a change with an id and a ticket can be resolved");
     }
     Receipt receipt =
-        new ClientChange(
-                gateway.catalog(),
-                gateway.clock(),
-                caller.token(),
-                id,
-                request.getVersion(),
-                deadline)
+        new ClientChange(catalog, clock, caller.token(), id, request.getVersion(), deadline)
             .resolve();
-    new Lifecycle(gateway).awaitShards(receipt, deadline);
+    new Lifecycle(catalog, clock, router).awaitShards(receipt, deadline);
     return ChangeOutcome.newBuilder().setStamp(receipt.getStamp()).build();
   }
 }

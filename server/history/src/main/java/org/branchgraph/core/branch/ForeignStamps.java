@@ -5,9 +5,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import java.util.Locale;
 import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
 
 /**
  * Commits on top of another cluster's data need higher stamps than it has, whatever that cluster's
@@ -24,27 +25,27 @@ public final class ForeignStamps {
   private ForeignStamps() {}
 
   /** Whether the stamp is too far ahead to wait for. */
-  public static boolean needsLeap(Gateway gateway, long stamp) {
-    gateway.clock().requireAgreed();
-    return stamp - gateway.clock().now() > WAIT_MAX;
+  public static boolean needsLeap(Clock clock, long stamp) {
+    clock.requireAgreed();
+    return stamp - clock.now() > WAIT_MAX;
   }
 
   /** How far the stamp is ahead, for a person. */
-  public static String lead(Gateway gateway, long stamp) {
-    return String.format(Locale.ROOT, "%,d s", (stamp - gateway.clock().now()) / Stamps.SECOND);
+  public static String lead(Clock clock, long stamp) {
+    return String.format(Locale.ROOT, "%,d s", (stamp - clock.now()) / Stamps.SECOND);
   }
 
   /** Returns once this node's clock has passed the stamp. The others follow with the catalog. */
-  public static void overtake(Gateway gateway, long stamp, Deadline deadline) {
-    if (needsLeap(gateway, stamp)) {
+  public static void overtake(Catalog catalog, Clock clock, long stamp, Deadline deadline) {
+    if (needsLeap(clock, stamp)) {
       if (stamp > STAMP_MAX) {
         throw INVALID_ARGUMENT.because(
             "this data has stamps from after 2075, too near the last that a cluster can issue;"
                 + " move it with `export` and `import`");
       }
-      gateway.catalog().change(deadline, update -> Ages.leap(update, stamp));
+      catalog.change(deadline, update -> Ages.leap(update, stamp));
     }
-    for (int tries = 0; gateway.clock().now() <= stamp; tries++) {
+    for (int tries = 0; clock.now() <= stamp; tries++) {
       deadline.backOff(tries, UNAVAILABLE.because("the clock has yet to pass " + stamp));
     }
   }

@@ -27,16 +27,18 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.usage.Quotas;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
 /** Makes forks. A fork is a row that points at a stamp which its parent's shards have closed. */
-public record Forks(Gateway gateway) {
+public record Forks(Catalog catalog, Clock clock, Router router, Views views, ViewReader reader) {
   private static final int FORKS_MAX = 20_000;
 
   /** An erased branch keeps its id for five minutes. The fifth is for clocks that differ. */
@@ -46,14 +48,13 @@ public record Forks(Gateway gateway) {
 
   Receipt fork(Caller caller, ForkRequest request, Deadline deadline) {
     Receipt receipt =
-        gateway
-            .change(caller, request, deadline)
+        ClientChange.of(caller.token(), request, catalog, clock, deadline)
             .prepareAndMake(
                 () -> {
                   check(request);
                   return prepare(caller, request, deadline);
                 });
-    return new Lifecycle(gateway).awaitShards(receipt, deadline);
+    return new Lifecycle(catalog, clock, router).awaitShards(receipt, deadline);
   }
 
   /** Returns what adds a fork without a name to the catalog, and gives its id. */
@@ -73,17 +74,15 @@ public record Forks(Gateway gateway) {
   private ClientChange.Body prepare(Caller caller, ForkRequest request, Deadline deadline) {
     long ttl = Lifecycle.ttl(request.getTtlMillis());
     Branch asked =
-        gateway
-            .views()
-            .branch(
-                BranchRef.requested(request.getParent(), request.getParentGeneration()), deadline);
-    Branch parent = Rebases.holderOf(gateway.catalog().view(), asked, request.getAt());
+        views.branch(
+            BranchRef.requested(request.getParent(), request.getParentGeneration()), deadline);
+    Branch parent = Rebases.holderOf(catalog.view(), asked, request.getAt());
     Layer point = closedAt(parent, request.getAt(), deadline);
-    gateway.views().checkMirrors(parent, point.stamp(), deadline);
+    views.checkMirrors(parent, point.stamp(), deadline);
     if (parent.getMirror()) {
       overtake(caller, request, parent, point.stamp(), deadline);
     }
-    long idFreeSince = gateway.ages().ago(ID_FREE_MIN);
+    long idFreeSince = Ages.now(catalog, clock).ago(ID_FREE_MIN);
     Branch fork =
         Branch.newBuilder()
             .setIdFreeSince(idFreeSince > point.stamp() ? idFreeSince : 0)
@@ -111,14 +110,14 @@ public record Forks(Gateway gateway) {
       Caller caller, ForkRequest request, Branch mirror, long stamp, Deadline deadline) {
     if (request.getAllowClockLeap()) {
       caller.require(Caller.Role.ADMIN);
-    } else if (ForeignStamps.needsLeap(gateway, stamp)) {
+    } else if (ForeignStamps.needsLeap(clock, stamp)) {
       throw INVALID_ARGUMENT.because(
           ("'%s' is %s ahead of this cluster's clock, and a fork must commit after it; wait, or have"
                   + " an admin run `branch fork` with --allow-clock-leap, which moves the stamps of"
                   + " all branches ahead for good")
-              .formatted(mirror.getName(), ForeignStamps.lead(gateway, stamp)));
+              .formatted(mirror.getName(), ForeignStamps.lead(clock, stamp)));
     }
-    ForeignStamps.overtake(gateway, stamp, deadline);
+    ForeignStamps.overtake(catalog, clock, stamp, deadline);
   }
 
   /**
@@ -126,7 +125,7 @@ public record Forks(Gateway gateway) {
    * from when it is made. But one that takes about as long as a beat would never get through.
    */
   private Ages ages(Catalog.Update update, ForkRequest request) {
-    long now = gateway.clock().now();
+    long now = clock.now();
     return request.getNamesCount() <= QUICK_FORKS_MAX
         ? Ages.at(update, now)
         : Ages.confirmedBy(update, now);
@@ -149,7 +148,6 @@ public record Forks(Gateway gateway) {
    * The branch's own layer at a stamp, 0 for now, at or below which nothing can commit any more.
    */
   Layer closedAt(Branch branch, long stamp, Deadline deadline) {
-    Views views = gateway.views();
     if (stamp == 0) {
       return views.latestToFork(branch, deadline).top();
     }
@@ -158,7 +156,7 @@ public record Forks(Gateway gateway) {
       throw INVALID_ARGUMENT.because("stamp " + stamp + " lies in the future");
     }
     List<Span> root = List.of(Spans.of(Keys.header(Keys.ROOT)));
-    if (!Messages.exists(gateway.reader().read(asked, root, 0, false, deadline).getFirst())) {
+    if (!Messages.exists(reader.read(asked, root, 0, false, deadline).getFirst())) {
       throw EXPIRED.because(
           "stamp " + stamp + " is from before the cluster was founded; choose a later one");
     }
@@ -168,7 +166,7 @@ public record Forks(Gateway gateway) {
   private Receipt.Builder add(
       Catalog.Update update, Branch fork, List<String> names, int conflicts) {
     List<Integer> ids =
-        new Packing(update, gateway.lane().random(), gateway.clock().now())
+        new Packing(update, router.lane().random(), clock.now())
             .choose(fork.getParent(), names.size(), conflicts);
     for (int i = 0; i < ids.size(); i++) {
       BranchNames.requireFree(update, names.get(i));

@@ -14,13 +14,14 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ChangeReceipts;
 import org.branchgraph.core.cluster.Duties;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.LayerStates;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,29 +37,31 @@ public final class Janitor {
   private static final long STEP_MILLIS = 5000;
   private static final int BATCH = 500;
 
-  private final Gateway gateway;
   private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
   private final Lane lane;
   private final Lifecycle lifecycle;
 
   /** The gateway must be the control lane's. */
-  public Janitor(Gateway gateway) {
-    this.gateway = gateway;
-    catalog = gateway.catalog();
-    lane = gateway.lane();
-    lifecycle = new Lifecycle(gateway);
+  public Janitor(Catalog catalog, Clock clock, Router router) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    lane = router.lane();
+    lifecycle = new Lifecycle(catalog, clock, router);
   }
 
   public void register(Duties duties) {
     duties.every(PERIOD_MILLIS, this::expire);
-    duties.every(MEASURE_PERIOD_MILLIS, new OwnerUsage(gateway)::recordOverdrafts);
+    duties.every(MEASURE_PERIOD_MILLIS, new OwnerUsage(catalog, router)::recordOverdrafts);
     duties.every(PERIOD_MILLIS, this::tellShards);
     duties.every(RECEIPTS_PERIOD_MILLIS, this::discardReceipts);
     duties.every(RECEIPTS_PERIOD_MILLIS, this::discardQuotas);
   }
 
   private void expire() {
-    long now = gateway.clock().now();
+    long now = clock.now();
     Ages ages = Ages.at(catalog.view(), now);
     Stream<Branch> all = catalog.view().branches();
     List<Branch> due =
@@ -107,13 +110,13 @@ public final class Janitor {
 
   private void discardReceipts() {
     CatalogView view = catalog.view();
-    Ages ages = gateway.ages();
+    Ages ages = Ages.now(catalog, clock);
     inBatches(
         lane.offload(() -> ChangeReceipts.surplus(view, ages)).await(), ChangeReceipts::discard);
   }
 
   private void discardQuotas() {
-    long now = gateway.clock().now();
+    long now = clock.now();
     CatalogView view = catalog.view();
     Map<String, Quota> quotas = view.rows(Packing.QUOTAS, "");
     inBatches(

@@ -29,6 +29,7 @@ import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
@@ -39,7 +40,7 @@ import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.StatusRequest;
 import org.branchgraph.core.shard.route.LayerStates;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.usage.Quotas;
 import org.branchgraph.core.view.Liveness;
 import org.slf4j.Logger;
@@ -50,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * afterwards, since a gateway with an old copy would go on committing. Until they surely have been,
  * a row in {@link LayerStates#UNTOLD} reminds the {@link Janitor}.
  */
-public record Lifecycle(Gateway gateway) {
+public record Lifecycle(Catalog catalog, Clock clock, Router router) {
   private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 
   private static final long TTL_MILLIS_MAX = Duration.ofDays(3650).toMillis();
@@ -66,7 +67,7 @@ public record Lifecycle(Gateway gateway) {
   }
 
   Receipt delete(Caller caller, BranchName request, Deadline deadline) {
-    ClientChange change = gateway.change(caller, request, deadline);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -84,7 +85,7 @@ public record Lifecycle(Gateway gateway) {
 
   Receipt undelete(Caller caller, BranchName request, Deadline deadline) {
     BranchNames.check("branch", request.getName());
-    ClientChange change = gateway.change(caller, request, deadline);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -106,7 +107,7 @@ public record Lifecycle(Gateway gateway) {
   /** Makes a deletion as old as can be, so that all that waits for retention to pass it goes on. */
   Receipt purge(Caller caller, BranchName request, Deadline deadline) {
     BranchNames.check("branch", request.getName());
-    ClientChange change = gateway.change(caller, request, deadline);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -121,14 +122,14 @@ public record Lifecycle(Gateway gateway) {
   }
 
   private void log(Caller caller, String deed, Receipt receipt) {
-    Branch branch = gateway.catalog().view().branch(receipt.getBranches(0));
+    Branch branch = catalog.view().branch(receipt.getBranches(0));
     if (branch != null) {
       LOG.info("User '{}' {} branch '{}'", caller.user(), deed, branch.getName());
     }
   }
 
   private Branch lastDeleted(Catalog.Update update, String name) {
-    long oldest = Math.max(update.horizon(), gateway.ages().ago(update.retention()));
+    long oldest = Math.max(update.horizon(), Ages.now(catalog, clock).ago(update.retention()));
     return update
         .unguarded()
         .branches()
@@ -141,7 +142,7 @@ public record Lifecycle(Gateway gateway) {
   Receipt alter(Caller caller, AlterBranchRequest request, Deadline deadline) {
     request.getWriters().getUsersList().forEach(TokenApi::checkUser);
     long ttl = ttl(request.getTtlMillis());
-    ClientChange change = gateway.change(caller, request, deadline);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -151,7 +152,7 @@ public record Lifecycle(Gateway gateway) {
               if (request.hasTtlMillis()) {
                 requireMortal(branch);
                 requireMayDelete(caller, branch);
-                Ages.at(update, gateway.clock().now()).expireIn(ttl, altered);
+                Ages.at(update, clock.now()).expireIn(ttl, altered);
               }
               if (request.hasWriters()) {
                 requireMayProtect(caller, branch);
@@ -190,12 +191,12 @@ public record Lifecycle(Gateway gateway) {
   }
 
   public void markDeleted(Catalog.Update update, Branch branch) {
-    Branch.Builder deleted = branch.toBuilder().setDeletedAt(gateway.clock().now());
+    Branch.Builder deleted = branch.toBuilder().setDeletedAt(clock.now());
     setLife(update, deleted, LayerState.Life.RETIRED);
   }
 
   public void setLife(Catalog.Update update, Branch.Builder branch, LayerState.Life life) {
-    long epoch = Math.max(branch.getEpoch() + 1, gateway.clock().now());
+    long epoch = Math.max(branch.getEpoch() + 1, clock.now());
     update.put(branch.setEpoch(epoch));
     LayerState state =
         LayerState.newBuilder().setLayer(branch.getId()).setLife(life).setEpoch(epoch).build();
@@ -209,7 +210,7 @@ public record Lifecycle(Gateway gateway) {
 
   Set<String> namesIn(Receipt receipt) {
     return receipt.getBranchesList().stream()
-        .map(gateway.catalog().view()::branch)
+        .map(catalog.view()::branch)
         .filter(Objects::nonNull)
         .map(Branch::getName)
         .collect(Collectors.toSet());
@@ -220,7 +221,7 @@ public record Lifecycle(Gateway gateway) {
    * know whether they live. {@link Liveness} relies on that. Returns what it has told them.
    */
   public List<LayerState> awaitShards(Set<String> names, Deadline deadline) {
-    CatalogView view = gateway.catalog().view();
+    CatalogView view = catalog.view();
     List<LayerState> untold =
         view.rows(LayerStates.UNTOLD, "").values().stream()
             .filter(
@@ -228,7 +229,7 @@ public record Lifecycle(Gateway gateway) {
                     view.branch(each.getLayer()) instanceof Branch branch
                         && names.contains(branch.getName()))
             .toList();
-    if (gateway.lane().start(() -> tell(untold, deadline)).settle() != null) {
+    if (router.lane().start(() -> tell(untold, deadline)).settle() != null) {
       throw OUTCOME_UNKNOWN.because(
           "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it");
     }
@@ -248,7 +249,7 @@ public record Lifecycle(Gateway gateway) {
     BinaryOperator<ReplicaStatus> later =
         BinaryOperator.maxBy(Comparator.comparingLong(ReplicaStatus::getAppliedIndex));
     Parallel.forEach(
-        gateway.lane(),
+        router.lane(),
         states,
         LAYERS_AT_ONCE,
         state ->
@@ -256,15 +257,15 @@ public record Lifecycle(Gateway gateway) {
                 .forEach(leader -> leaders.merge(leader.getShard().getId(), leader, later)));
     List<Promise<Done>> replicas = new ArrayList<>();
     for (ReplicaStatus leader : leaders.values()) {
-      CatalogView map = gateway.catalog().view();
+      CatalogView map = catalog.view();
       Shard shard = map.shard(leader.getShard().getId());
       if (shard != null) {
         for (String node : GroupChanges.hosts(map, shard)) {
-          replicas.add(gateway.lane().start(() -> awaitReplica(node, leader, deadline)));
+          replicas.add(router.lane().start(() -> awaitReplica(node, leader, deadline)));
         }
         Deadline former = leaseFrom(Math.min(leader.getClock(), shard.getVacatedAt()));
         if (!former.passed()) {
-          replicas.add(gateway.lane().start(() -> awaitFormerReplicas(former, deadline)));
+          replicas.add(router.lane().start(() -> awaitFormerReplicas(former, deadline)));
         }
       }
     }
@@ -272,14 +273,14 @@ public record Lifecycle(Gateway gateway) {
   }
 
   private List<ReplicaStatus> tellLeaders(LayerState state, Deadline deadline) {
-    CatalogView view = gateway.catalog().view();
+    CatalogView view = catalog.view();
     if (view.branch(state.getLayer()) == null) {
       return List.of();
     }
     // Any row may have taken the place of one that told of new writers.
     long version = view.versionOf(LayerStates.UNTOLD, Integer.toString(state.getLayer()));
     LayerState news = state.toBuilder().setWritersChangedIn(version).build();
-    return LayerStates.tell(gateway.router(), news, deadline);
+    return LayerStates.tell(router, news, deadline);
   }
 
   /** Waits until the replica has come as far as its leader, or is too old to serve weak reads. */
@@ -290,8 +291,7 @@ public record Lifecycle(Gateway gateway) {
     StatusRequest request = StatusRequest.getDefaultInstance();
     for (int tries = 0; !lease.passed(); tries++) {
       Deadline oneTry = deadline.within(lease.millisLeft());
-      Promise<ReplicaStatus> reply =
-          gateway.router().send(node, shard, ShardCalls.STATUS, request, oneTry);
+      Promise<ReplicaStatus> reply = router.send(node, shard, ShardCalls.STATUS, request, oneTry);
       if (reply.settle() == null && reply.await().getAppliedIndex() >= leader.getAppliedIndex()) {
         return;
       }
@@ -306,7 +306,7 @@ public record Lifecycle(Gateway gateway) {
   }
 
   private Deadline leaseFrom(long heard) {
-    long millis = (heard + Liveness.LEASE - gateway.clock().now()) / Stamps.MILLISECOND;
-    return gateway.lane().deadline(Math.max(0, millis + CLOCK_ERROR_MILLIS));
+    long millis = (heard + Liveness.LEASE - clock.now()) / Stamps.MILLISECOND;
+    return router.lane().deadline(Math.max(0, millis + CLOCK_ERROR_MILLIS));
   }
 }

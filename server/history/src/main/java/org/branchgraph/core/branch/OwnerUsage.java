@@ -13,24 +13,25 @@ import org.branchgraph.api.BranchUsage;
 import org.branchgraph.api.QuotaList;
 import org.branchgraph.api.UserQuota;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.usage.QuotaLimits;
 import org.branchgraph.core.usage.Quotas;
 
 /** What each user owns, as quotas count it. */
-record OwnerUsage(Gateway gateway) {
+record OwnerUsage(Catalog catalog, Router router) {
   private static final long MEASURE_MILLIS = 20_000;
 
   /** Records who stores more than their quota. It costs nothing while there is no such quota. */
   void recordOverdrafts() {
-    CatalogView catalog = gateway.catalog().view();
-    Map<String, Long> before = Quotas.overdrafts(catalog);
+    CatalogView catalogView = catalog.view();
+    Map<String, Long> before = Quotas.overdrafts(catalogView);
     Map<String, Long> after = new TreeMap<>();
-    Deadline deadline = gateway.lane().deadline(MEASURE_MILLIS);
-    if (Quotas.rules(catalog).values().stream().anyMatch(QuotaLimits::hasBytes)) {
-      List<BranchUsage> usages = measure(user -> Quotas.of(catalog, user).hasBytes(), deadline);
+    Deadline deadline = router.lane().deadline(MEASURE_MILLIS);
+    if (Quotas.rules(catalogView).values().stream().anyMatch(QuotaLimits::hasBytes)) {
+      List<BranchUsage> usages = measure(user -> Quotas.of(catalogView, user).hasBytes(), deadline);
       after.putAll(bytesByOwner(usages));
       // A silent shard must not free its branches' owners.
       usages.stream()
@@ -39,22 +40,25 @@ record OwnerUsage(Gateway gateway) {
               each ->
                   after.merge(
                       each.getOwner(), before.getOrDefault(each.getOwner(), 0L), Math::max));
-      after.entrySet().removeIf(each -> !Quotas.isTooMuch(catalog, each.getKey(), each.getValue()));
+      after
+          .entrySet()
+          .removeIf(each -> !Quotas.isTooMuch(catalogView, each.getKey(), each.getValue()));
     }
     if (!after.equals(before)) {
-      gateway.catalog().change(deadline, update -> Quotas.setOverdrafts(update, after));
+      catalog.change(deadline, update -> Quotas.setOverdrafts(update, after));
     }
   }
 
   QuotaList list(Deadline deadline) {
-    CatalogView catalog = gateway.catalog().refresh(deadline);
+    CatalogView catalogView = catalog.refresh(deadline);
     Map<String, Long> counts =
-        catalog
+        catalogView
             .branches()
             .filter(Quotas::counts)
             .collect(Collectors.groupingBy(Branch::getOwner, Collectors.counting()));
     Map<String, Long> bytes = bytesByOwner(measure(user -> true, deadline));
-    Set<String> users = new TreeSet<>(Sets.union(counts.keySet(), Quotas.rules(catalog).keySet()));
+    Set<String> users =
+        new TreeSet<>(Sets.union(counts.keySet(), Quotas.rules(catalogView).keySet()));
     users.add("");
 
     QuotaList.Builder list = QuotaList.newBuilder();
@@ -64,7 +68,7 @@ record OwnerUsage(Gateway gateway) {
               .setUser(user)
               .setBranchesUsed(counts.getOrDefault(user, 0L))
               .setBytesUsed(bytes.getOrDefault(user, 0L));
-      QuotaLimits limits = Quotas.of(catalog, user);
+      QuotaLimits limits = Quotas.of(catalogView, user);
       if (limits.hasBranches()) {
         quota.setBranches(limits.getBranches());
       }
@@ -76,9 +80,9 @@ record OwnerUsage(Gateway gateway) {
   }
 
   private List<BranchUsage> measure(Predicate<String> users, Deadline deadline) {
-    Usage usage = new Usage(gateway);
-    CatalogView catalog = gateway.catalog().view();
-    return usage.of(gateway.lane().offload(() -> stored(catalog, users)).await(), deadline);
+    Usage usage = new Usage(catalog, router);
+    CatalogView catalogView = catalog.view();
+    return usage.of(router.lane().offload(() -> stored(catalogView, users)).await(), deadline);
   }
 
   /** A deleted branch stays stored for its forks, so it counts while its owner has any. */

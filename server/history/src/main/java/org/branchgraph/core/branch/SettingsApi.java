@@ -17,15 +17,16 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.cluster.Policy;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.usage.Quotas;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The calls that change quotas and retention. */
-public record SettingsApi(Gateway gateway) {
+public record SettingsApi(Catalog catalog, Clock clock, Router router) {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsApi.class);
 
   public void register(Api api) {
@@ -33,7 +34,7 @@ public record SettingsApi(Gateway gateway) {
     api.serve(
         SettingsGrpc.getListQuotasMethod(),
         Caller.Role.ADMIN,
-        (caller, request, deadline) -> new OwnerUsage(gateway).list(deadline));
+        (caller, request, deadline) -> new OwnerUsage(catalog, router).list(deadline));
     api.serve(SettingsGrpc.getSetRetentionMethod(), Caller.Role.ADMIN, this::setRetention);
   }
 
@@ -43,7 +44,9 @@ public record SettingsApi(Gateway gateway) {
     } else if (!request.getUser().isEmpty()) {
       TokenApi.checkUser(request.getUser());
     }
-    make(gateway.change(caller, request, deadline), update -> Quotas.set(update, request));
+    make(
+        ClientChange.of(caller.token(), request, catalog, clock, deadline),
+        update -> Quotas.set(update, request));
     LOG.info("User '{}' changed the quota of '{}'", caller.user(), request.getUser());
     return Accepted.getDefaultInstance();
   }
@@ -54,7 +57,7 @@ public record SettingsApi(Gateway gateway) {
       Policy.checkRetention(request.getMillis());
     }
     long length = request.getMillis() * Stamps.MILLISECOND;
-    ClientChange change = gateway.change(caller, request, deadline);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     make(
         change,
         update -> {
@@ -70,9 +73,7 @@ public record SettingsApi(Gateway gateway) {
     LOG.info(
         "User '{}' set the retention of {} to {} ms",
         caller.user(),
-        ofCluster
-            ? "the cluster"
-            : "'" + gateway.catalog().view().nameOf(request.getBranch()) + "'",
+        ofCluster ? "the cluster" : "'" + catalog.view().nameOf(request.getBranch()) + "'",
         request.getMillis());
     return Accepted.getDefaultInstance();
   }

@@ -32,15 +32,18 @@ import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.WallTimes;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Names for stamps. A tag is a pin, so its snapshot outlives retention. */
-record Tags(Gateway gateway) {
+record Tags(Catalog catalog, Clock clock, Router router, Views views, ViewReader reader) {
   private static final Logger LOG = LoggerFactory.getLogger(Tags.class);
   private static final Pattern STAMP = Pattern.compile("[0-9]+");
 
@@ -50,16 +53,19 @@ record Tags(Gateway gateway) {
     if (STAMP.matcher(name).matches() || asTime(name) != null) {
       throw INVALID_ARGUMENT.because("'" + name + "' would be taken for a stamp or a time");
     }
-    ClientChange change = gateway.change(caller, request, deadline);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     return reply(request, change.prepareAndMake(() -> prepare(caller, request, change)));
   }
 
   private ClientChange.Body prepare(Caller caller, Tag request, ClientChange change) {
     String name = request.getName();
-    Branch branch = gateway.views().branch(request.getBranch(), change.deadline());
+    Branch branch = views.branch(request.getBranch(), change.deadline());
     caller.requireWriterOf(branch);
-    Branch holder = Rebases.holderOf(gateway.catalog().view(), branch, request.getStamp());
-    long stamp = new Forks(gateway).closedAt(holder, request.getStamp(), change.deadline()).stamp();
+    Branch holder = Rebases.holderOf(catalog.view(), branch, request.getStamp());
+    long stamp =
+        new Forks(catalog, clock, router, views, reader)
+            .closedAt(holder, request.getStamp(), change.deadline())
+            .stamp();
     Pin pin = Pins.tag(holder.getId(), stamp, caller.user());
     return update -> {
       change.requireUnchanged(update, branch);
@@ -80,7 +86,7 @@ record Tags(Gateway gateway) {
 
   Tag delete(Caller caller, Tag request, Deadline deadline) {
     String name = request.getName();
-    ClientChange change = gateway.change(caller, request, deadline);
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
     Receipt receipt =
         change.make(
             update -> {
@@ -91,10 +97,10 @@ record Tags(Gateway gateway) {
               requireMayDelete(caller, branch, pin);
               releaseIfLast(update, branch, pin.getBranch());
               update.remove(CatalogTable.PINS, key(pin.getBranch(), name));
-              Pins.letLinger(update, pin, gateway.clock().now());
+              Pins.letLinger(update, pin, clock.now());
               return Receipt.newBuilder().setStamp(pin.getStamp());
             });
-    String branch = gateway.catalog().view().nameOf(request.getBranch());
+    String branch = catalog.view().nameOf(request.getBranch());
     LOG.info("User '{}' deleted tag '{}' of branch '{}'", caller.user(), name, branch);
     return reply(request, receipt);
   }
@@ -121,7 +127,7 @@ record Tags(Gateway gateway) {
   }
 
   TagList list(String branchName, Deadline deadline) {
-    CatalogView current = gateway.catalog().refresh(deadline);
+    CatalogView current = catalog.refresh(deadline);
     Branch branch = BranchNames.require(current, branchName);
     SortedMap<String, Pin> byName = new TreeMap<>();
     holders(branch)
@@ -140,7 +146,7 @@ record Tags(Gateway gateway) {
   }
 
   Tag find(FindStampRequest request, Deadline deadline) {
-    Branch branch = gateway.views().branch(request.getBranch(), deadline);
+    Branch branch = views.branch(request.getBranch(), deadline);
     String when = request.getWhen();
     Tag.Builder found = Tag.newBuilder().setBranch(branch.getName());
     Instant time = asTime(when);
@@ -148,7 +154,7 @@ record Tags(Gateway gateway) {
       return found.setStamp(stampAt(branch, time, deadline)).build();
     } else if (!STAMP.matcher(when).matches()) {
       // In an old copy the tag may stand for a stamp that it has since left.
-      CatalogView current = gateway.catalog().refresh(deadline);
+      CatalogView current = catalog.refresh(deadline);
       Pin pin = require(current, BranchNames.require(current, request.getBranch()), when);
       return found.setName(when).setStamp(pin.getStamp()).build();
     }
@@ -161,9 +167,8 @@ record Tags(Gateway gateway) {
 
   /** A mirror has only its published stamps, so it gives the last one before the time. */
   private long stampAt(Branch branch, Instant time, Deadline deadline) {
-    WallTimes times = new WallTimes(gateway.catalog().view());
-    if (time.isAfter(
-        Instant.ofEpochMilli(times.toUnixMillis(gateway.clock().now())).plusSeconds(1))) {
+    WallTimes times = new WallTimes(catalog.view());
+    if (time.isAfter(Instant.ofEpochMilli(times.toUnixMillis(clock.now())).plusSeconds(1))) {
       throw INVALID_ARGUMENT.because(time + " lies in the future");
     } else if (time.isAfter(Instant.ofEpochMilli(Stamps.toUnixMillis(Stamps.SECOND)))) {
       long stamp = Stamps.fromUnixMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
@@ -178,9 +183,8 @@ record Tags(Gateway gateway) {
       if (found > 0) {
         return branch.getMirror()
             ? found
-            : new Moments(gateway.router())
-                .stampAt(
-                    Rebases.holderOf(gateway.catalog().view(), branch, found), found, deadline);
+            : new Moments(router)
+                .stampAt(Rebases.holderOf(catalog.view(), branch, found), found, deadline);
       }
     }
     throw EXPIRED.because(

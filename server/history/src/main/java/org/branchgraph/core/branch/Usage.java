@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.BranchUsage;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.WallTimes;
@@ -15,22 +16,22 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ActivityService;
 import org.branchgraph.core.shard.LayerUsage;
 import org.branchgraph.core.shard.LayerUsages;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 
 /** Adds up what their shards say of some branches' sizes and commits. */
 final class Usage {
   private static final int SHARDS_AT_ONCE = 64;
   private static final long SHARD_MILLIS = 2000;
 
-  private final Gateway gateway;
-  private final CatalogView catalog;
+  private final Router router;
+  private final CatalogView catalogView;
   private final WallTimes times;
   private final Map<Integer, BranchUsage.Builder> usages = new LinkedHashMap<>();
 
-  Usage(Gateway gateway) {
-    this.gateway = gateway;
-    catalog = gateway.catalog().view();
-    times = new WallTimes(catalog);
+  Usage(Catalog catalog, Router router) {
+    this.router = router;
+    catalogView = catalog.view();
+    times = new WallTimes(catalogView);
   }
 
   List<BranchUsage> of(List<Branch> branches, Deadline deadline) {
@@ -40,7 +41,7 @@ final class Usage {
           BranchUsage.newBuilder().setName(branch.getName()).setOwner(branch.getOwner());
       branch.getPublishedList().forEach(published -> noteWrite(usage, published.getSettledAt()));
       usages.put(branch.getId(), usage);
-      for (Shard shard : catalog.shardsOf(branch.getId())) {
+      for (Shard shard : catalogView.shardsOf(branch.getId())) {
         requests
             .computeIfAbsent(shard.getId(), unused -> LayerUsages.newBuilder())
             .addLayersBuilder()
@@ -49,7 +50,7 @@ final class Usage {
     }
     Deadline patience = deadline.within(deadline.millisLeft() / 2);
     Parallel.forEach(
-        gateway.lane(),
+        router.lane(),
         List.copyOf(requests.entrySet()),
         SHARDS_AT_ONCE,
         each -> ask(each.getKey(), each.getValue().build(), patience.within(SHARD_MILLIS)));
@@ -58,8 +59,7 @@ final class Usage {
 
   private void ask(int shard, LayerUsages request, Deadline deadline) {
     try {
-      gateway
-          .router()
+      router
           .leaderCall(shard, ActivityService.USAGE, request, deadline)
           .getLayersList()
           .forEach(this::add);

@@ -18,21 +18,27 @@ import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.LogPage;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.core.access.Tokens;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommit;
 import org.branchgraph.core.shard.IndexedCommits;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** Answers one call about a branch's own commits. */
 public final class BranchLog {
@@ -47,30 +53,67 @@ public final class BranchLog {
   private static final long POLL_MILLIS = 50;
   private static final long POLL_MILLIS_PER_SHARD = 2;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
   private final Branch branch;
   private final Deadline deadline;
 
-  BranchLog(Gateway gateway, Branch branch, Deadline deadline) {
-    this.gateway = gateway;
+  BranchLog(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Branch branch,
+      Deadline deadline) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
     this.branch = branch;
     this.deadline = deadline;
   }
 
   /** The commit with this stamp that the branch has made or inherits, without its changes. */
-  public static CommitInfo commit(Gateway gateway, Branch branch, long stamp, Deadline deadline) {
-    return ofMaker(gateway, branch, stamp, deadline).commit(stamp, false);
+  public static CommitInfo commit(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Branch branch,
+      long stamp,
+      Deadline deadline) {
+    return ofMaker(catalog, clock, router, views, reader, heap, branch, stamp, deadline)
+        .commit(stamp, false);
   }
 
-  static BranchLog ofMaker(Gateway gateway, Branch heir, long stamp, Deadline deadline) {
-    Branch holder = Rebases.holderOf(gateway.catalog().view(), heir, stamp);
-    gateway.views().at(holder, stamp, deadline);
-    CatalogView catalog = gateway.catalog().view();
-    Branch maker = Snapshots.branch(catalog, holder.getId());
+  static BranchLog ofMaker(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Branch heir,
+      long stamp,
+      Deadline deadline) {
+    Branch holder = Rebases.holderOf(catalog.view(), heir, stamp);
+    views.at(holder, stamp, deadline);
+    CatalogView catalogView = catalog.view();
+    Branch maker = Snapshots.branch(catalogView, holder.getId());
     while (maker.getParent() != 0 && stamp <= maker.getForkedAt()) {
-      maker = Snapshots.branch(catalog, maker.getParent());
+      maker = Snapshots.branch(catalogView, maker.getParent());
     }
-    return new BranchLog(gateway, maker, deadline);
+    return new BranchLog(catalog, clock, router, views, reader, heap, maker, deadline);
   }
 
   CommitInfo commit(long stamp, boolean withChanges) {
@@ -86,8 +129,8 @@ public final class BranchLog {
   LogPage list(LogRequest request) {
     long until =
         request.getUntil() == 0
-            ? gateway.views().latest(branch, deadline).stamp()
-            : gateway.views().at(branch, request.getUntil(), deadline).stamp();
+            ? views.latest(branch, deadline).stamp()
+            : views.at(branch, request.getUntil(), deadline).stamp();
     return read(request, until);
   }
 
@@ -96,23 +139,21 @@ public final class BranchLog {
       throw INVALID_ARGUMENT.because(
           "to follow a log, give a start, and neither an end nor an entity");
     } else if (!branch.getMirror()) {
-      gateway.views().requirePast(request.getSince());
+      views.requirePast(request.getSince());
     }
     Deadline enough = deadline.halfWithin(FOLLOW_MILLIS);
     long pause =
-        POLL_MILLIS
-            + POLL_MILLIS_PER_SHARD * gateway.catalog().view().shardsOf(branch.getId()).size();
+        POLL_MILLIS + POLL_MILLIS_PER_SHARD * catalog.view().shardsOf(branch.getId()).size();
     for (LogRequest rest = request; ; ) {
       // Unlike a barrier, a read at the clock adds nothing to the shards' logs.
-      long until =
-          branch.getMirror() ? gateway.views().published(row()).stamp() : gateway.clock().now();
+      long until = branch.getMirror() ? views.published(row()).stamp() : clock.now();
       LogRequest next = rest;
       LogPage page = pages.pass(deadline, () -> read(next, until));
       if (page.getCommitsCount() > 0) {
         return page;
       }
       rest = page.getRest();
-      gateway.lane().sleep(Math.clamp(enough.millisLeft(), 1, pause));
+      router.lane().sleep(Math.clamp(enough.millisLeft(), 1, pause));
       if (enough.passed()) {
         return page;
       }
@@ -120,7 +161,7 @@ public final class BranchLog {
   }
 
   private LogPage read(LogRequest request, long until) {
-    gateway.views().requireWhole(branch, until, deadline);
+    views.requireWhole(branch, until, deadline);
     long asked = Longs.max(request.getSince(), branch.getForkedAt(), branch.getIdFreeSince());
     long since = Math.max(asked, keptSince());
     long limit = Integer.toUnsignedLong(request.getLimit());
@@ -148,7 +189,9 @@ public final class BranchLog {
     List<CommitInfo> described = describe(commits);
     LogPage.Builder page = LogPage.newBuilder();
     if (request.getFollow()) {
-      page.addAllCommits(new CommitChanges(gateway, branch, deadline).addTo(described, commits));
+      page.addAllCommits(
+          new CommitChanges(catalog, router, views, reader, heap, branch, deadline)
+              .addTo(described, commits));
       boolean cut = page.getCommitsCount() < commits.size();
       long reached = cut ? page.getCommitsList().getLast().getStamp() : found.getReached();
       return page.setRest(request.toBuilder().setSince(reached)).build();
@@ -160,16 +203,17 @@ public final class BranchLog {
 
   /** A backup has no log, and pruning folds the commits that are past retention. */
   private long keptSince() {
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     return branch.getMirror()
         ? published().getFirst()
         : Math.max(
-            branch.getRestoredAt(), Retention.keptSince(catalog, branch.getId(), gateway.ages()));
+            branch.getRestoredAt(),
+            Retention.keptSince(catalogView, branch.getId(), Ages.now(catalog, clock)));
   }
 
   private IndexedCommits find(LogRequest request, CommitsQuery.Builder query) {
     if (!request.getAuthor().isEmpty()) {
-      Map<Integer, String> users = Tokens.usersByAuthor(gateway.catalog().refresh(deadline));
+      Map<Integer, String> users = Tokens.usersByAuthor(catalog.refresh(deadline));
       query.addAllAuthors(Maps.filterValues(users, request.getAuthor()::equals).keySet());
       if (query.getAuthorsCount() == 0 || branch.getMirror()) {
         return none(request.getFollow() ? query.getUntil() : query.getSince());
@@ -179,8 +223,8 @@ public final class BranchLog {
       return syncs(request, query.build());
     }
     return request.getId().isEmpty()
-        ? new LayerLog(gateway.router()).read(query.build(), deadline)
-        : new EntityLog(gateway, request.getId())
+        ? new LayerLog(router).read(query.build(), deadline)
+        : new EntityLog(router, reader, request.getId())
             .read(View.layer(branch, query.getUntil(), true), query.build(), deadline);
   }
 
@@ -212,12 +256,12 @@ public final class BranchLog {
   private NavigableSet<Long> published() {
     NavigableSet<Long> stamps =
         new TreeSet<>(Lists.transform(row().getPublishedList(), Published::getStamp));
-    stamps.add(gateway.views().published(row()).stamp());
+    stamps.add(views.published(row()).stamp());
     return stamps;
   }
 
   private Branch row() {
-    return Snapshots.branch(gateway.catalog().view(), branch.getId());
+    return Snapshots.branch(catalog.view(), branch.getId());
   }
 
   private long stampBefore(long stamp) {
@@ -229,12 +273,12 @@ public final class BranchLog {
       return List.of();
     }
     // A token may be newer than this node's copy of the catalog.
-    CatalogView catalog = gateway.catalog().refresh(deadline);
-    Map<Integer, String> users = Tokens.usersByAuthor(catalog);
+    CatalogView catalogView = catalog.refresh(deadline);
+    Map<Integer, String> users = Tokens.usersByAuthor(catalogView);
     LongUnaryOperator time =
         branch.getMirror()
             ? Stamps::firstUnixMicrosWith
-            : new WallTimes(catalog)::firstUnixMicrosWith;
+            : new WallTimes(catalogView)::firstUnixMicrosWith;
     return commits.stream()
         .map(
             commit ->

@@ -8,17 +8,28 @@ import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.IndexedCommit;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** Looks up what small commits changed, by the keys that the log has of them. */
-record CommitChanges(Gateway gateway, Branch branch, Deadline deadline) {
+record CommitChanges(
+    Catalog catalog,
+    Router router,
+    Views views,
+    ViewReader reader,
+    HeapBudget heap,
+    Branch branch,
+    Deadline deadline) {
   private static final int COMMITS_AT_ONCE = 16;
   private static final int COMMIT_BYTES_MAX = 512 << 10;
   private static final int PAGE_BYTES = 2 << 20;
@@ -30,7 +41,7 @@ record CommitChanges(Gateway gateway, Branch branch, Deadline deadline) {
       return commits;
     }
     Snapshot oldest = Snapshots.of(branch.getId(), commits.getFirst().getStampBefore());
-    return new Snapshots(gateway)
+    return new Snapshots(catalog, views)
         .reading(List.of(oldest), deadline, catalog -> page(catalog, commits, indexed));
   }
 
@@ -43,7 +54,7 @@ record CommitChanges(Gateway gateway, Branch branch, Deadline deadline) {
         Lists.partition(IntStream.range(0, commits.size()).boxed().toList(), COMMITS_AT_ONCE)) {
       for (CommitInfo commit :
           Parallel.map(
-              gateway.lane(),
+              router.lane(),
               some,
               COMMITS_AT_ONCE,
               i -> withChanges(catalog, commits.get(i), indexed.get(i)))) {
@@ -64,10 +75,11 @@ record CommitChanges(Gateway gateway, Branch branch, Deadline deadline) {
     if (indexed.getMoreKeys() || indexed.getSerializedSize() > COMMIT_BYTES_MAX) {
       return commit;
     }
-    try (Account account = gateway.heap().open()) {
+    try (Account account = heap.open()) {
       Difference.Slice slice =
           new Difference(
-                  gateway,
+                  router,
+                  reader,
                   Snapshots.view(catalog, branch, commit.getStampBefore()),
                   Snapshots.view(catalog, branch, commit.getStamp()))
               .at(indexed.getKeysList(), deadline.chargedTo(account));

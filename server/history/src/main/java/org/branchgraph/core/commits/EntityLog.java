@@ -17,14 +17,15 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * The commits that wrote one entity or its outgoing links, newest first. Its own versions give
  * their stamps, so the branch's other commits cost nothing.
  */
-record EntityLog(Gateway gateway, String id) {
+record EntityLog(Router router, ViewReader reader, String id) {
   private static final int RECORD_BYTES = 1 << 20;
 
   IndexedCommits read(Layer layer, CommitsQuery query, Deadline deadline) {
@@ -39,7 +40,7 @@ record EntityLog(Gateway gateway, String id) {
             .setSince(query.getSince())
             .build();
     for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
-      Page page = gateway.reader().layers().scan(spec, span, deadline);
+      Page page = reader.layers().scan(spec, span, deadline);
       for (Collection<Version> record :
           Multimaps.index(Pages.versions(page), Version::getKey).asMap().values()) {
         Version oldest = Iterables.getLast(record);
@@ -58,7 +59,6 @@ record EntityLog(Gateway gateway, String id) {
     // With no stamp at all, the query would ask for every commit.
     CommitsQuery these =
         query.toBuilder().setSince(reached).addStamps(0).addAllStamps(stamps).build();
-    return new LayerLog(gateway.router())
-        .readAt(Keys.position(layer.id(), Keys.header(id)), these, deadline);
+    return new LayerLog(router).readAt(Keys.position(layer.id(), Keys.header(id)), these, deadline);
   }
 }

@@ -20,7 +20,7 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.ActivityService;
 import org.branchgraph.core.shard.Authorships;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 
@@ -33,13 +33,13 @@ public final class Attribution {
   private static final int SHARDS_AT_ONCE = 16;
   private static final long PATIENCE_MILLIS = 3000;
 
-  private final Gateway gateway;
-  private final CatalogView catalog;
+  private final Router router;
+  private final CatalogView catalogView;
   private final Map<Long, Integer> authors = new HashMap<>();
 
-  Attribution(Gateway gateway) {
-    this.gateway = gateway;
-    catalog = gateway.catalog().view();
+  Attribution(Catalog catalog, Router router) {
+    this.router = router;
+    catalogView = catalog.view();
   }
 
   /** Notes who makes a commit that the catalog decides, and forgets those past retention. */
@@ -62,22 +62,22 @@ public final class Attribution {
             .collect(Collectors.groupingBy(stamp -> Stamps.issuerOf(stamp.intValue())));
     Deadline patience = deadline.within(Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2));
     List<Integer> shards =
-        catalog.shards().stream()
+        catalogView.shards().stream()
             .map(Shard::getId)
             .filter(id -> byIssuer.containsKey(Stamps.issuerOf(id)))
             .toList();
     Parallel.forEach(
-        gateway.lane(),
+        router.lane(),
         shards,
         SHARDS_AT_ONCE,
         id -> ask(id, byIssuer.getOrDefault(Stamps.issuerOf(id), List.of()), patience));
 
-    Map<Integer, String> users = Tokens.usersByAuthor(catalog);
-    Branch branch = Snapshots.branch(catalog, view.top().id());
+    Map<Integer, String> users = Tokens.usersByAuthor(catalogView);
+    Branch branch = Snapshots.branch(catalogView, view.top().id());
     Revisions.Builder named = revisions.toBuilder();
     for (Revision.Builder revision : named.getRevisionsBuilderList()) {
-      Branch maker = Retention.makerOf(catalog, branch, revision.getStamp());
-      revision.setFolded(revision.getStamp() < Retention.horizon(catalog, maker.getId()));
+      Branch maker = Retention.makerOf(catalogView, branch, revision.getStamp());
+      revision.setFolded(revision.getStamp() < Retention.horizon(catalogView, maker.getId()));
       // A folded one may show values that others wrote before the commit whose stamp it bears.
       if (!revision.getFolded()) {
         revision.setAuthor(users.getOrDefault(authorOf(revision.getStamp(), view), ""));
@@ -88,7 +88,7 @@ public final class Attribution {
 
   private int authorOf(long stamp, View view) {
     for (Layer layer : view.layers()) {
-      UInt32Value recorded = catalog.get(UNJOURNALED, stamp + "/" + layer.id());
+      UInt32Value recorded = catalogView.get(UNJOURNALED, stamp + "/" + layer.id());
       if (recorded != null) {
         return recorded.getValue();
       }
@@ -99,8 +99,7 @@ public final class Attribution {
   private void ask(int shard, List<Long> stamps, Deadline deadline) {
     Authorships request = Authorships.newBuilder().addAllStamps(stamps).build();
     try {
-      Authorships known =
-          gateway.router().leaderCall(shard, ActivityService.AUTHORS, request, deadline);
+      Authorships known = router.leaderCall(shard, ActivityService.AUTHORS, request, deadline);
       for (int i = 0; i < known.getStampsCount(); i++) {
         authors.put(known.getStamps(i), known.getAuthors(i));
       }

@@ -19,12 +19,18 @@ import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** Serves the Compare calls on one lane. */
 public final class CompareApi {
@@ -38,20 +44,50 @@ public final class CompareApi {
   }
 
   private final Api api;
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
   private final Snapshots snapshots;
   private final Gate gate;
 
-  private CompareApi(Api api, Gateway gateway, Gate gate) {
+  private CompareApi(
+      Api api,
+      Rpc rpc,
+      Catalog catalog,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      Gate gate) {
     this.api = api;
-    this.gateway = gateway;
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
     this.gate = gate;
-    snapshots = new Snapshots(gateway);
+    snapshots = new Snapshots(catalog, views);
   }
 
   /** The gate bounds the lane's long jobs. */
-  public static void register(Api api, Gateway gateway, Gate gate) {
-    new CompareApi(api, gateway, gate).register();
+  public static void register(
+      Api api,
+      Rpc rpc,
+      Catalog catalog,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      Gate gate) {
+    new CompareApi(api, rpc, catalog, router, views, reader, heap, transactions, gate).register();
   }
 
   private void register() {
@@ -61,7 +97,7 @@ public final class CompareApi {
         Caller.Role.READER,
         (caller, request, deadline) ->
             gate.pass(deadline, () -> metered(deadline, paid -> history(request, paid))));
-    CrossBranchTable table = new CrossBranchTable(gateway, snapshots);
+    CrossBranchTable table = new CrossBranchTable(reader, heap, snapshots);
     api.serve(
         CompareGrpc.getTableMethod(),
         Caller.Role.READER,
@@ -77,12 +113,12 @@ public final class CompareApi {
     servePages(
         CompareGrpc.getCheckGraphMethod(),
         (from, to, branch, request, deadline) ->
-            new GraphCheck(gateway, from, to, branch)
+            new GraphCheck(router, reader, from, to, branch)
                 .page(request.getRange(), limit(request), deadline));
     servePages(
         CompareGrpc.getCheckReplicasMethod(),
         (from, to, branch, request, deadline) ->
-            new ReplicaCheck(gateway, snapshots, to.layers().getFirst(), branch)
+            new ReplicaCheck(rpc, router, snapshots, to.layers().getFirst(), branch)
                 .page(request.getRange(), deadline));
   }
 
@@ -96,7 +132,7 @@ public final class CompareApi {
 
   /** The call's reads draw on the heap's budget, so that few at once hold large records. */
   private <R> R metered(Deadline deadline, Function<Deadline, R> call) {
-    try (Account account = gateway.heap().open()) {
+    try (Account account = heap.open()) {
       return call.apply(deadline.chargedTo(account));
     }
   }
@@ -125,13 +161,13 @@ public final class CompareApi {
 
   /** Each page keeps its snapshots from pruning until the next, so a job may outlast retention. */
   private void lease(long stamp) {
-    if (stamp > 0 && stamp >= gateway.catalog().view().horizon()) {
-      gateway.transactions().lease(stamp);
+    if (stamp > 0 && stamp >= catalog.view().horizon()) {
+      transactions.lease(stamp);
     }
   }
 
   private boolean isOfMirror(Snapshot snapshot) {
-    Branch branch = gateway.catalog().view().branch(snapshot.getBranch());
+    Branch branch = catalog.view().branch(snapshot.getBranch());
     return branch != null && branch.getMirror();
   }
 
@@ -147,8 +183,8 @@ public final class CompareApi {
   }
 
   private Revisions history(HistoryRequest request, Deadline deadline) {
-    RevisionPage history = new RevisionPage(gateway, request);
-    List<Branch> branch = List.of(gateway.views().branch(request.getBranch(), deadline));
+    RevisionPage history = new RevisionPage(catalog, router, reader, request);
+    List<Branch> branch = List.of(views.branch(request.getBranch(), deadline));
     Snapshot now = snapshots.latest(branch, deadline).getFirst().getSnapshot();
     return snapshots.reading(
         List.of(now), deadline, catalog -> history.of(Snapshots.view(catalog, now), deadline));
@@ -156,11 +192,11 @@ public final class CompareApi {
 
   private Difference.Slice slice(View from, View to, PageRequest request, Deadline deadline) {
     Span span = ApiRanges.span(request.getRange());
-    return new Difference(gateway, from, to).page(span, limit(request), deadline);
+    return new Difference(router, reader, from, to).page(span, limit(request), deadline);
   }
 
   private Difference.Slice selected(View from, View to, PageRequest request, Deadline deadline) {
-    Lookups lookups = new Lookups(gateway);
+    Lookups lookups = new Lookups(reader);
     return new Selector(
             request.getOnly(),
             List.of(lookups.source(from, deadline), lookups.source(to, deadline)))

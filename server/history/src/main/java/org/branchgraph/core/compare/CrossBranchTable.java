@@ -24,10 +24,11 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /** Reads the same entities in many branches. What they inherit is read once, through the cache. */
 final class CrossBranchTable {
@@ -38,11 +39,13 @@ final class CrossBranchTable {
   private static final int BRANCHES_AT_ONCE = 64;
   private static final long READ_BYTES_MAX = 64 << 20;
 
-  private final Gateway gateway;
+  private final ViewReader reader;
+  private final HeapBudget heap;
   private final Snapshots snapshots;
 
-  CrossBranchTable(Gateway gateway, Snapshots snapshots) {
-    this.gateway = gateway;
+  CrossBranchTable(ViewReader reader, HeapBudget heap, Snapshots snapshots) {
+    this.reader = reader;
+    this.heap = heap;
     this.snapshots = snapshots;
   }
 
@@ -101,7 +104,7 @@ final class CrossBranchTable {
     IntConsumer goOn = unused -> {};
     List<List<TableRow>> fitted =
         Parallel.mapWhatFits(
-            gateway.heap(),
+            heap,
             branches,
             deadline,
             (each, paid) ->
@@ -109,7 +112,7 @@ final class CrossBranchTable {
     if (!fitted.isEmpty()) {
       return fitted;
     }
-    try (Account alone = gateway.heap().open()) {
+    try (Account alone = heap.open()) {
       return List.of(rows(catalog, first, request, goOn, deadline.chargedTo(alone)));
     }
   }
@@ -124,7 +127,7 @@ final class CrossBranchTable {
     View view = Snapshots.view(catalog, branch.getSnapshot());
     LongAdder bytes = new LongAdder();
     List<Span> bodies = Lists.transform(request.getIdsList(), Entities::body);
-    SpanReader found = new Lookups(gateway).reader(view, bodies, deadline);
+    SpanReader found = new Lookups(reader).reader(view, bodies, deadline);
     Set<String> columns = new HashSet<>(request.getPropsList());
     List<TableRow> rows = new ArrayList<>();
     for (String id : request.getIdsList()) {

@@ -23,9 +23,10 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between two views in users' terms: whole entities, and each link once. */
@@ -52,7 +53,7 @@ public final class Difference {
 
   private static final int SLICE_BYTES = 8 << 20;
 
-  private final Gateway gateway;
+  private final ViewReader reader;
   private final View from;
   private final View to;
   private final ViewDiff delta;
@@ -60,17 +61,18 @@ public final class Difference {
   private final @Nullable Uncollected uncollected;
   private Consumer<Version> formerLinks = link -> {};
 
-  public Difference(Gateway gateway, View from, View to) {
-    this(gateway, from, to, null);
+  public Difference(Router router, ViewReader reader, View from, View to) {
+    this(router, reader, from, to, null);
   }
 
   /** With a reader, between the views as that reads them. */
-  public Difference(Gateway gateway, View from, View to, @Nullable Uncollected uncollected) {
-    this.gateway = gateway;
+  public Difference(
+      Router router, ViewReader reader, View from, View to, @Nullable Uncollected uncollected) {
+    this.reader = reader;
     this.from = from;
     this.to = to;
     this.uncollected = uncollected;
-    ViewDiff live = new ViewDiff(gateway, from, to, Part::isOwned);
+    ViewDiff live = new ViewDiff(router, reader, from, to, Part::isOwned);
     delta = uncollected == null ? live : live.withRemains();
   }
 
@@ -95,7 +97,7 @@ public final class Difference {
         bodies.put(Keys.entity(key), List.of());
       }
     }
-    Lookups lookups = new Lookups(gateway);
+    Lookups lookups = new Lookups(reader);
     Iterator<Version> before = lookups.newest(from, linkKeys, deadline);
     Iterator<Version> after = lookups.newest(to, linkKeys, deadline);
     List<RecordChange> links = new ArrayList<>();
@@ -203,7 +205,7 @@ public final class Difference {
   }
 
   private SpanReader reader(View view, List<Span> spans, Deadline deadline) {
-    Lookups lookups = new Lookups(gateway);
+    Lookups lookups = new Lookups(reader);
     Uncollected reader = uncollected;
     return reader == null
         ? lookups.reader(view, spans, deadline)

@@ -19,10 +19,11 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +36,16 @@ final class GraphCheck {
 
   private static final ByteString ANY = ByteString.copyFrom(new byte[] {-1});
 
-  private final Gateway gateway;
+  private final Router router;
+  private final ViewReader reader;
   private final View from;
   private final View to;
   private final Branch branch;
   private final CheckPage.Builder result = CheckPage.newBuilder();
 
-  GraphCheck(Gateway gateway, View from, View to, Branch branch) {
-    this.gateway = gateway;
+  GraphCheck(Router router, ViewReader reader, View from, View to, Branch branch) {
+    this.router = router;
+    this.reader = reader;
     this.from = from;
     this.to = to;
     this.branch = branch;
@@ -51,7 +54,7 @@ final class GraphCheck {
   CheckPage page(Range range, int limit, Deadline deadline) {
     Span span = ApiRanges.span(range);
     ChangePage changes =
-        new ViewDiff(gateway, from, to, part -> part.isData() || part == Part.OWNER_HASH)
+        new ViewDiff(router, reader, from, to, part -> part.isData() || part == Part.OWNER_HASH)
             .page(span, limit, deadline);
     checkDemands(changes.list(), deadline);
     checkDeleted(changes.list(), deadline);
@@ -84,7 +87,7 @@ final class GraphCheck {
       }
     }
     Iterator<@Nullable ByteString> values =
-        new Lookups(gateway, true).values(to, Lists.transform(demands, Demand::key), deadline);
+        new Lookups(reader, true).values(to, Lists.transform(demands, Demand::key), deadline);
     for (Demand demand : demands) {
       ByteString found = values.next();
       ByteString key = demand.cause().key();
@@ -106,9 +109,9 @@ final class GraphCheck {
         remains.add(Spans.entity(Keys.entity(change.key()), Part.PROP, Part.IN));
       }
     }
-    for (SpanReader reader = new Lookups(gateway, true).reader(to, remains, deadline);
-        reader.hasNext(); ) {
-      reader.next(
+    for (SpanReader spans = new Lookups(reader, true).reader(to, remains, deadline);
+        spans.hasNext(); ) {
+      spans.next(
           (span, page) ->
               Pages.versions(page).stream()
                   .map(Version::getKey)
@@ -133,11 +136,10 @@ final class GraphCheck {
               .setSince(since)
               .setSuperseded(since != 0)
               .build();
-      Page page = gateway.reader().layers().scan(asked, span, deadline);
+      Page page = reader.layers().scan(asked, span, deadline);
       // A record's versions come newest first, and end with the one that they supersede.
       for (Version version :
-          OwnHashes.counted(
-              Pages.versions(page), new Lookups(gateway, true), inherited, deadline)) {
+          OwnHashes.counted(Pages.versions(page), new Lookups(reader, true), inherited, deadline)) {
         ByteString key = version.getKey();
         if (version.getStamp() <= since) {
           changes.add(

@@ -25,9 +25,9 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,18 +44,18 @@ public final class Lookups {
 
   private record Found(JointKeys keys, List<@Nullable Page> pages) {}
 
-  private final Gateway gateway;
+  private final ViewReader reader;
   private final boolean uncached;
   private final Gate turns = new Gate(TURNS_AT_ONCE, Integer.MAX_VALUE);
   private final Map<View, Batcher<Wanted, Found>> joint = new HashMap<>();
 
-  public Lookups(Gateway gateway) {
-    this(gateway, false);
+  public Lookups(ViewReader reader) {
+    this(reader, false);
   }
 
   /** Uncached, {@link #values} and {@link #reader} show what is really stored. */
-  Lookups(Gateway gateway, boolean uncached) {
-    this.gateway = gateway;
+  Lookups(ViewReader reader, boolean uncached) {
+    this.reader = reader;
     this.uncached = uncached;
   }
 
@@ -77,7 +77,7 @@ public final class Lookups {
     }
     Found found =
         joint
-            .computeIfAbsent(view, unused -> new Batcher<>(gateway.lane(), all -> find(view, all)))
+            .computeIfAbsent(view, unused -> new Batcher<>(reader.lane(), all -> find(view, all)))
             .submit(new Wanted(keys, deadline))
             .await();
     SpanReader reader =
@@ -112,17 +112,17 @@ public final class Lookups {
   private Function<List<Span>, List<Page>> stored(View view, Deadline deadline) {
     return uncached
         ? source(view, deadline)
-        : spans -> gateway.reader().readStored(view, spans, 0, false, deadline);
+        : spans -> reader.readStored(view, spans, 0, false, deadline);
   }
 
   Function<List<Span>, List<Page>> source(View view, Deadline deadline) {
     if (uncached) {
-      return spans -> gateway.reader().readUncached(view, spans, deadline);
+      return spans -> reader.readUncached(view, spans, deadline);
     }
     return spans ->
         view.layers().isEmpty()
             ? Collections.nCopies(spans.size(), Pages.EMPTY)
-            : gateway.reader().read(view, spans, 0, false, deadline);
+            : reader.read(view, spans, 0, false, deadline);
   }
 
   /** Null for the spans that there was no room for. */
@@ -132,7 +132,7 @@ public final class Lookups {
         new ArrayList<@Nullable Page>(Collections.<@Nullable Page>nCopies(spans.size(), null));
     LongAdder bytes = new LongAdder();
     Parallel.forEach(
-        gateway.lane(),
+        reader.lane(),
         Lists.partition(IntStream.range(0, spans.size()).boxed().toList(), SPANS_PER_REQUEST),
         REQUESTS_AT_ONCE,
         some -> {
@@ -158,7 +158,7 @@ public final class Lookups {
 
   private Found find(View view, List<Wanted> all) {
     JointKeys keys =
-        gateway.lane().offload(() -> new JointKeys(Lists.transform(all, Wanted::keys))).await();
+        reader.lane().offload(() -> new JointKeys(Lists.transform(all, Wanted::keys))).await();
     List<Span> spans = Lists.transform(keys.distinct(), Spans::of);
     Deadline deadline = all.getLast().deadline();
     return new Found(keys, firstPages(spans, stored(view, deadline), deadline));
@@ -170,25 +170,25 @@ public final class Lookups {
     if (view.layers().isEmpty()) {
       return Collections.nCopies(spans.size(), List.of());
     }
-    return inFull(spans, some -> gateway.reader().read(view, some, 0, content, deadline));
+    return inFull(spans, some -> reader.read(view, some, 0, content, deadline));
   }
 
   /** The versions of each span in one layer. */
   public List<List<Version>> versions(ScanSpec spec, List<Span> spans, Deadline deadline) {
-    return inFull(spans, some -> gateway.reader().layers().scan(spec, some, deadline));
+    return inFull(spans, some -> reader.layers().scan(spec, some, deadline));
   }
 
   /** As {@link #versions}, but packed, in pages that follow the order of the spans. */
   public List<Page> pages(ScanSpec spec, List<Span> spans, Deadline deadline) {
     return Parallel.map(
-        gateway.lane(),
+        reader.lane(),
         Lists.partition(spans, SPANS_PER_REQUEST),
         REQUESTS_AT_ONCE,
         some -> {
           PageWriter all = new PageWriter();
           for (List<Span> left = new ArrayList<>(some); !left.isEmpty(); ) {
             int ended = 0;
-            for (Page page : gateway.reader().layers().scan(spec, List.copyOf(left), deadline)) {
+            for (Page page : reader.layers().scan(spec, List.copyOf(left), deadline)) {
               all.addAll(page);
               if (Spans.after(left.get(ended), page) instanceof Span rest) {
                 left.set(ended, rest);
@@ -205,7 +205,7 @@ public final class Lookups {
   private List<List<Version>> inFull(List<Span> spans, Function<List<Span>, List<Page>> read) {
     List<List<Version>> all = new ArrayList<>(spans.size());
     Parallel.map(
-            gateway.lane(),
+            reader.lane(),
             Lists.partition(spans, SPANS_PER_REQUEST),
             REQUESTS_AT_ONCE,
             some -> toEnds(List.copyOf(some), read))

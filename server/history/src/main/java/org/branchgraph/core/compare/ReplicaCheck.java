@@ -32,6 +32,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Member;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
@@ -40,7 +41,7 @@ import org.branchgraph.core.shard.LayerPagesMessage;
 import org.branchgraph.core.shard.ScanLayerRequest;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.ShardCalls;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.LayerReader;
 
@@ -82,15 +83,17 @@ final class ReplicaCheck {
     }
   }
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Router router;
   private final Snapshots snapshots;
   private final Layer layer;
   private final Branch branch;
   private final CheckPage.Builder result = CheckPage.newBuilder();
   private int versionsMax = VERSIONS_MAX;
 
-  ReplicaCheck(Gateway gateway, Snapshots snapshots, Layer layer, Branch branch) {
-    this.gateway = gateway;
+  ReplicaCheck(Rpc rpc, Router router, Snapshots snapshots, Layer layer, Branch branch) {
+    this.rpc = rpc;
+    this.router = router;
     this.snapshots = snapshots;
     this.layer = layer;
     this.branch = branch;
@@ -169,16 +172,11 @@ final class ReplicaCheck {
             .setHistory(true)
             .setHistoryBytes(PAGE_BYTES);
     Map<String, Page> pages =
-        gateway
-            .router()
-            .routed(
-                deadline,
-                map ->
-                    askWithRoom(
-                        map.shardAt(Keys.position(layer.id(), span.getFrom())),
-                        spec,
-                        span,
-                        deadline));
+        router.routed(
+            deadline,
+            map ->
+                askWithRoom(
+                    map.shardAt(Keys.position(layer.id(), span.getFrom())), spec, span, deadline));
     End end =
         pages.values().stream()
             .map(page -> endOf(span, page))
@@ -226,7 +224,7 @@ final class ReplicaCheck {
     Map<String, Promise<LayerPages>> asked = new TreeMap<>();
     for (Member member : shard.getMembersList()) {
       String node = member.getNode();
-      asked.put(node, gateway.lane().spawn(() -> ask(node, shard.getId(), request)));
+      asked.put(node, rpc.lane().spawn(() -> ask(node, shard.getId(), request)));
     }
     Map<String, LayerPages> replies = new LinkedHashMap<>();
     asked.forEach(
@@ -244,15 +242,14 @@ final class ReplicaCheck {
   /** Waits for a replica that lags, but not for one that is silent. */
   private LayerPages ask(String node, int shard, ScanLayerRequest request) {
     long sendingMillis = request.getSpec().getRoom() / BYTES_PER_MILLI;
-    Deadline patience = gateway.lane().deadline(PATIENCE_MILLIS + sendingMillis);
+    Deadline patience = rpc.lane().deadline(PATIENCE_MILLIS + sendingMillis);
     for (int tries = 0; ; tries++) {
-      Promise<LayerPagesMessage> reply =
-          gateway.rpc().call(node, shard, ShardCalls.SCAN, request, patience);
+      Promise<LayerPagesMessage> reply = rpc.call(node, shard, ShardCalls.SCAN, request, patience);
       Failure failure = reply.settle();
       // A connection whose queue is full loses calls, although its node is there.
       if (failure == null
           || !(failure.kind() == WRONG_REPLICA
-              || (failure.kind() == NO_REPLY && gateway.rpc().reaches(node)))) {
+              || (failure.kind() == NO_REPLY && rpc.reaches(node)))) {
         return LayerPages.of(reply.await());
       }
       patience.backOff(tries, failure);

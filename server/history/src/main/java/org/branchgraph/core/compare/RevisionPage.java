@@ -8,10 +8,12 @@ import java.util.List;
 import org.branchgraph.api.HistoryRequest;
 import org.branchgraph.api.Revision;
 import org.branchgraph.api.Revisions;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /** One page of an entity's revisions. */
 final class RevisionPage {
@@ -26,16 +28,20 @@ final class RevisionPage {
   /** A version that changes nothing makes no revision. */
   private static final int SPARE_VERSIONS = 100;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Router router;
+  private final ViewReader reader;
   private final HistoryRequest request;
   private final int limit;
 
-  RevisionPage(Gateway gateway, HistoryRequest request) {
+  RevisionPage(Catalog catalog, Router router, ViewReader reader, HistoryRequest request) {
     Limits.checkId(request.getId());
     if (Integer.compareUnsigned(request.getLimit(), LIMIT_MAX) > 0) {
       throw INVALID_ARGUMENT.because("ask for at most 10,000 revisions, and page with `before`");
     }
-    this.gateway = gateway;
+    this.catalog = catalog;
+    this.router = router;
+    this.reader = reader;
     this.request = request;
     limit = request.getLimit() == 0 ? LIMIT_DEFAULT : request.getLimit();
   }
@@ -47,7 +53,8 @@ final class RevisionPage {
     Deadline enough = deadline.halfWithin(PAGE_MILLIS);
     while (before > 1 && newestFirst.size() <= limit && !cut) {
       VersionReplay replay =
-          new VersionReplay(gateway, request.getId(), before, limit + SPARE_VERSIONS);
+          new VersionReplay(
+              catalog, router, reader, request.getId(), before, limit + SPARE_VERSIONS);
       newestFirst.addAll(replay.run(view, deadline));
       before = replay.reached();
       cut =
@@ -63,6 +70,6 @@ final class RevisionPage {
             .addAllRevisions(Iterables.limit(newestFirst, limit))
             .setMore(cut || newestFirst.size() > limit)
             .build();
-    return new Attribution(gateway).of(page, view, deadline);
+    return new Attribution(catalog, router).of(page, view, deadline);
   }
 }

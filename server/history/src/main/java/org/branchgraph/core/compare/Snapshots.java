@@ -11,15 +11,16 @@ import java.util.function.Function;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the snapshots that long jobs read, and makes sure that they stay whole while read. */
@@ -29,12 +30,14 @@ public final class Snapshots {
   /** Whole lists would add up to the square of a chain's length. */
   private static final int ANCESTORS_REPEATED_MAX = 16;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Views views;
   private @Nullable Retained retained;
   private long retainedVersion;
 
-  public Snapshots(Gateway gateway) {
-    this.gateway = gateway;
+  public Snapshots(Catalog catalog, Views views) {
+    this.catalog = catalog;
+    this.views = views;
   }
 
   /** The branch with this id, even if deleted: its forks may need it. */
@@ -124,14 +127,14 @@ public final class Snapshots {
     if (patterns.isEmpty() || patterns.size() > PATTERNS_MAX) {
       throw INVALID_ARGUMENT.because("name from 1 to 100,000 branches, or use a glob such as '*'");
     }
-    return new NameSearch(gateway.catalog().refresh(deadline), deadline).match(patterns, mirrors);
+    return new NameSearch(catalog.refresh(deadline), deadline).match(patterns, mirrors);
   }
 
   /** One stamp for all but mirrors, with every commit acknowledged before the call. */
   public List<NamedSnapshot> latest(List<Branch> branches, Deadline deadline) {
     List<Branch> writable = branches.stream().filter(branch -> !branch.getMirror()).toList();
-    branches.forEach(branch -> gateway.views().requireWhole(branch, Long.MAX_VALUE, deadline));
-    long stamp = writable.isEmpty() ? 0 : gateway.views().barrier(writable, deadline);
+    branches.forEach(branch -> views.requireWhole(branch, Long.MAX_VALUE, deadline));
+    long stamp = writable.isEmpty() ? 0 : views.barrier(writable, deadline);
     return branches.stream()
         .map(branch -> named(branch, branch.getMirror() ? lastPublished(branch) : stamp))
         .toList();
@@ -143,8 +146,8 @@ public final class Snapshots {
     for (Branch branch : branches) {
       // Each walks down all its ancestors.
       deadline.giveWay("looking up the branches");
-      Branch holder = Rebases.holderOf(gateway.catalog().view(), branch, stamp);
-      gateway.views().at(holder, stamp, deadline);
+      Branch holder = Rebases.holderOf(catalog.view(), branch, stamp);
+      views.at(holder, stamp, deadline);
       found.add(named(holder, stamp).toBuilder().setName(branch.getName()).build());
     }
     return found;
@@ -152,7 +155,7 @@ public final class Snapshots {
 
   /** A stamp by which a replica has applied all that the branches' shards have logged so far. */
   public long settle(List<Branch> branches, Deadline deadline) {
-    return gateway.views().barrier(branches, deadline);
+    return views.barrier(branches, deadline);
   }
 
   /**
@@ -160,37 +163,37 @@ public final class Snapshots {
    * so if they are still retained afterwards, pruning took nothing from under the work.
    */
   public <T> T reading(List<Snapshot> read, Deadline deadline, Function<CatalogView, T> work) {
-    CatalogView catalog = gateway.catalog().view();
-    if (firstLost(catalog, read) != null) {
-      catalog = requireRetained(read, deadline);
+    CatalogView catalogView = catalog.view();
+    if (firstLost(catalogView, read) != null) {
+      catalogView = requireRetained(read, deadline);
     }
     for (Snapshot snapshot : read) {
-      Branch branch = branch(catalog, snapshot.getBranch());
+      Branch branch = branch(catalogView, snapshot.getBranch());
       if (!branch.getMirror()) {
-        gateway.views().requirePast(snapshot.getStamp());
+        views.requirePast(snapshot.getStamp());
       }
-      gateway.views().checkMirrors(branch, snapshot.getStamp(), deadline);
+      views.checkMirrors(branch, snapshot.getStamp(), deadline);
     }
-    T result = work.apply(catalog);
+    T result = work.apply(catalogView);
     requireRetained(read, deadline);
     return result;
   }
 
   private CatalogView requireRetained(List<Snapshot> read, Deadline deadline) {
-    CatalogView catalog = gateway.catalog().refresh(deadline);
-    Snapshot lost = firstLost(catalog, read);
+    CatalogView catalogView = catalog.refresh(deadline);
+    Snapshot lost = firstLost(catalogView, read);
     if (lost != null) {
       throw EXPIRED.because(
-          describe(branch(catalog, lost.getBranch()), lost.getStamp())
+          describe(branch(catalogView, lost.getBranch()), lost.getStamp())
               + " is past retention; a tag keeps a stamp for longer");
     }
     for (Snapshot each : read) {
-      Branch branch = branch(catalog, each.getBranch());
-      if (!Quarantine.isAcceptedWithFork(catalog, branch, each.getStamp())) {
+      Branch branch = branch(catalogView, each.getBranch());
+      if (!Quarantine.isAcceptedWithFork(catalogView, branch, each.getStamp())) {
         Quarantine.requireWhole(branch, each.getStamp());
       }
     }
-    return catalog;
+    return catalogView;
   }
 
   private @Nullable Snapshot firstLost(CatalogView catalog, List<Snapshot> read) {
@@ -211,13 +214,14 @@ public final class Snapshots {
 
   /** Fills in the snapshots' ancestors. A long list ends at one that an earlier list has. */
   public List<NamedSnapshot> withAncestors(List<NamedSnapshot> snapshots) {
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     Set<Snapshot> listed = new HashSet<>();
     List<NamedSnapshot> filled = new ArrayList<>();
     for (NamedSnapshot each : snapshots) {
       NamedSnapshot.Builder named = each.toBuilder();
       for (Snapshot last = each.getSnapshot(); ; ) {
-        Layer next = firstBelow(catalog, branch(catalog, last.getBranch()), last.getStamp());
+        Layer next =
+            firstBelow(catalogView, branch(catalogView, last.getBranch()), last.getStamp());
         if (next == null) {
           break;
         }

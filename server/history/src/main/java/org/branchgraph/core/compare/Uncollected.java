@@ -31,9 +31,9 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * Reads views as they would be had the collector never run: {@link Remains} count as live. Those of
@@ -48,13 +48,13 @@ public final class Uncollected {
    */
   record Links(List<RecordChange> changes, List<Version> former) {}
 
-  private final Gateway gateway;
+  private final ViewReader reader;
   private Function<List<Version>, Set<ByteString>> ignored = remains -> Set.of();
   private boolean metRemains;
   private boolean metReturn;
 
-  public Uncollected(Gateway gateway) {
-    this.gateway = gateway;
+  public Uncollected(ViewReader reader) {
+    this.reader = reader;
   }
 
   /** The function is given remains of bodies, and names those that are to count as pruned. */
@@ -75,7 +75,7 @@ public final class Uncollected {
   /** One page of live records for each span. */
   public List<Page> read(
       View view, List<Span> spans, int limit, boolean content, Deadline deadline) {
-    List<Page> stored = gateway.reader().readStored(view, spans, limit, content, deadline);
+    List<Page> stored = reader.readStored(view, spans, limit, content, deadline);
     List<Version> remains =
         stored.stream()
             .filter(Remains::anyIn)
@@ -149,8 +149,7 @@ public final class Uncollected {
     for (Layer layer : view.layers()) {
       ScanSpec spec = layer.spec(0, true).build();
       for (Version found :
-          Pages.versions(
-              gateway.reader().layers().scan(spec, Spans.of(remains.getKey()), deadline))) {
+          Pages.versions(reader.layers().scan(spec, Spans.of(remains.getKey()), deadline))) {
         if (Remains.hasContent(remains.toBuilder().setContent(found.getContent()).build())) {
           return found.getContent();
         }
@@ -188,7 +187,7 @@ public final class Uncollected {
   }
 
   private Iterator<Version> newest(View view, List<ByteString> keys, Deadline deadline) {
-    List<Version> found = ImmutableList.copyOf(new Lookups(gateway).newest(view, keys, deadline));
+    List<Version> found = ImmutableList.copyOf(new Lookups(reader).newest(view, keys, deadline));
     Set<ByteString> gone = ignored.apply(found.stream().filter(Remains::areIn).toList());
     return Iterators.transform(
         found.iterator(),

@@ -17,6 +17,7 @@ import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Revision;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Retention;
@@ -31,9 +32,10 @@ import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.ScanSpec;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +50,9 @@ final class VersionReplay {
   /** Each commit costs a decoding of the whole entity. This bounds their sum in one layer. */
   private static final int STATES_BYTES = 32 << 20;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Router router;
+  private final ViewReader reader;
   private final Retained retained;
   private final String id;
   private final long before;
@@ -62,9 +66,12 @@ final class VersionReplay {
   private long statesWeight;
   private boolean cut;
 
-  VersionReplay(Gateway gateway, String id, long before, int versionsMax) {
-    this.gateway = gateway;
-    retained = new Retained(gateway.catalog().view());
+  VersionReplay(
+      Catalog catalog, Router router, ViewReader reader, String id, long before, int versionsMax) {
+    this.catalog = catalog;
+    this.router = router;
+    this.reader = reader;
+    retained = new Retained(catalog.view());
     this.id = id;
     this.before = before;
     this.versionsMax = versionsMax;
@@ -90,7 +97,7 @@ final class VersionReplay {
 
   private NewestCommits read(Layer layer, Deadline deadline) {
     NewestCommits commits = new NewestCommits(versionsMax);
-    Branch branch = Snapshots.branch(gateway.catalog().view(), layer.id());
+    Branch branch = Snapshots.branch(catalog.view(), layer.id());
     for (Span span = Entities.body(id); span != null; ) {
       Page page = page(layer, Math.min(layer.stamp(), before - 1), span, deadline);
       for (Collection<Version> record :
@@ -107,7 +114,7 @@ final class VersionReplay {
   private Page page(Layer layer, long stamp, Span span, Deadline deadline) {
     deadline.giveWay(DOING);
     ScanSpec.Builder spec = layer.spec(versionsMax, false).setHistoryBytes(RECORD_BYTES);
-    return ViewDiff.history(gateway, spec.setStamp(stamp), span, deadline);
+    return ViewDiff.history(router, reader, spec.setStamp(stamp), span, deadline);
   }
 
   /**
@@ -158,15 +165,15 @@ final class VersionReplay {
   }
 
   private void replay(Layer layer, NewestCommits commits, Deadline deadline) {
-    CatalogView catalog = gateway.catalog().view();
-    Branch branch = Snapshots.branch(catalog, layer.id());
+    CatalogView catalogView = catalog.view();
+    Branch branch = Snapshots.branch(catalogView, layer.id());
     long afterLast = before <= layer.stamp() ? before : Long.MAX_VALUE;
     NavigableMap<Long, Collection<Version>> byStamp = commits.byStamp();
     for (Map.Entry<Long, Collection<Version>> commit : byStamp.entrySet()) {
       commit.getValue().forEach(this::apply);
       long stamp = commit.getKey();
       long next = requireNonNullElse(byStamp.higherKey(stamp), afterLast);
-      if (wasSpared(catalog, branch, stamp, next)) {
+      if (wasSpared(catalogView, branch, stamp, next)) {
         deadline.giveWay(DOING);
         long nextState = Pages.TEXT_GROWTH * Math.min(liveBytes, Limits.PROPS_BYTES_MAX);
         deadline.account().cover(weight(commits) + nextState, deadline);
@@ -211,7 +218,7 @@ final class VersionReplay {
       long micros =
           branch.getMirror()
               ? Stamps.firstUnixMicrosWith(stamp)
-              : new WallTimes(gateway.catalog().view()).firstUnixMicrosWith(stamp);
+              : new WallTimes(catalog.view()).firstUnixMicrosWith(stamp);
       newestFirst.addFirst(
           Revision.newBuilder()
               .setStamp(stamp)

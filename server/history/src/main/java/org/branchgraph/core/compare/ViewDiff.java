@@ -32,9 +32,9 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,8 @@ public final class ViewDiff {
   /** What one view alone has, tombstones included, and what is known of the shared view there. */
   private record Side(Page own, Page shared) {}
 
-  private final Gateway gateway;
+  private final Router router;
+  private final ViewReader reader;
   private final Lookups lookups;
   private final List<Stretch> onlyFrom;
   private final List<Stretch> onlyTo;
@@ -67,16 +68,23 @@ public final class ViewDiff {
   private Predicate<Version> lookedUp = version -> true;
 
   /** The difference in users' data. */
-  public ViewDiff(Gateway gateway, Lookups lookups, View from, View to) {
-    this(gateway, lookups, from, to, Part::isData);
+  public ViewDiff(Router router, ViewReader reader, Lookups lookups, View from, View to) {
+    this(router, reader, lookups, from, to, Part::isData);
   }
 
-  public ViewDiff(Gateway gateway, View from, View to, Predicate<Part> wanted) {
-    this(gateway, new Lookups(gateway), from, to, wanted);
+  public ViewDiff(Router router, ViewReader reader, View from, View to, Predicate<Part> wanted) {
+    this(router, reader, new Lookups(reader), from, to, wanted);
   }
 
-  public ViewDiff(Gateway gateway, Lookups lookups, View from, View to, Predicate<Part> wanted) {
-    this.gateway = gateway;
+  public ViewDiff(
+      Router router,
+      ViewReader reader,
+      Lookups lookups,
+      View from,
+      View to,
+      Predicate<Part> wanted) {
+    this.router = router;
+    this.reader = reader;
     this.wanted = wanted;
     this.lookups = lookups;
     shared = common(from, to);
@@ -151,21 +159,27 @@ public final class ViewDiff {
   }
 
   /** The first page of the older versions too, of a span. */
-  public static Page history(Gateway gateway, ScanSpec.Builder spec, Span span, Deadline deadline) {
-    return read(gateway, spec.setHistory(true).build(), span, deadline);
+  public static Page history(
+      Router router, ViewReader reader, ScanSpec.Builder spec, Span span, Deadline deadline) {
+    return read(router, reader, spec.setHistory(true).build(), span, deadline);
   }
 
   /** The first page of a span of one layer. */
-  public static Page read(Gateway gateway, ScanSpec read, Span span, Deadline deadline) {
-    return read(gateway, read, span, false, deadline);
+  public static Page read(
+      Router router, ViewReader reader, ScanSpec read, Span span, Deadline deadline) {
+    return read(router, reader, read, span, false, deadline);
   }
 
   private static Page read(
-      Gateway gateway, ScanSpec read, Span span, boolean ownedOnly, Deadline deadline) {
+      Router router,
+      ViewReader reader,
+      ScanSpec read,
+      Span span,
+      boolean ownedOnly,
+      Deadline deadline) {
     if (read.getSince() == 0) {
-      return gateway.reader().layers().scan(read, span, deadline);
+      return reader.layers().scan(read, span, deadline);
     }
-    Router router = gateway.router();
     return router.routed(
         deadline,
         map -> {
@@ -192,7 +206,7 @@ public final class ViewDiff {
   }
 
   private ChangePage step(Span span, int limit, Deadline deadline) {
-    Promise<Side> reading = gateway.lane().spawn(() -> side(onlyFrom, span, limit, deadline));
+    Promise<Side> reading = router.lane().spawn(() -> side(onlyFrom, span, limit, deadline));
     Side newer = side(onlyTo, span, limit, deadline);
     Side older = reading.await();
     Page to = Pages.overlay(newer.own(), older.shared());
@@ -257,7 +271,7 @@ public final class ViewDiff {
     Promise<Side> reading =
         last.since() == 0
             ? Promise.of(new Side(Pages.EMPTY, Pages.EMPTY))
-            : gateway.lane().spawn(() -> side(last, span, limit, deadline));
+            : router.lane().spawn(() -> side(last, span, limit, deadline));
     Page upper = whole.isEmpty() ? Pages.EMPTY : overlaid(whole, span, limit, deadline);
     Side lower = reading.await();
     return new Side(Pages.overlay(upper, lower.own()), lower.shared());
@@ -270,7 +284,7 @@ public final class ViewDiff {
         layer ->
             layer.spec(limit, false).setSince(requireNonNull(byLayer.get(layer)).since()).build();
     return lookups
-        .inTurn(() -> gateway.reader().fold(view, specs, List.of(span), Pages::overlay, deadline))
+        .inTurn(() -> reader.fold(view, specs, List.of(span), Pages::overlay, deadline))
         .getFirst();
   }
 
@@ -280,7 +294,7 @@ public final class ViewDiff {
     long since = stretch.since();
     ScanSpec asked = stretch.layer().spec(limit, false).setSince(since).setSuperseded(true).build();
     boolean ownedOnly = Stream.of(Part.values()).filter(wanted).allMatch(Part::isOwned);
-    Page page = lookups.inTurn(() -> read(gateway, asked, span, ownedOnly, deadline));
+    Page page = lookups.inTurn(() -> read(router, reader, asked, span, ownedOnly, deadline));
     PageWriter own = new PageWriter();
     List<Version> superseded = new ArrayList<>();
     boolean inherits = shared.layers().size() > 1;

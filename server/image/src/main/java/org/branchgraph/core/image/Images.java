@@ -3,15 +3,19 @@ package org.branchgraph.core.image;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replicas;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.InheritedCache;
+import org.branchgraph.core.view.ViewReader;
 
 /** One node's share in images: it reads them and extracts for them, and may keep and hold some. */
 public final class Images {
@@ -28,56 +32,54 @@ public final class Images {
   }
 
   /** Call it once for each lane. */
-  public void install(Gateway gateway, Replicas replicas) {
-    Rpc rpc = gateway.rpc();
-    ImageReader reader =
-        new ImageReader(rpc, gateway.router(), gateway.heap(), holder, roster, counts);
-    gateway.transactions().walkWith(reader::linksFor);
-    gateway.reader().useImages(reader);
-    rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc, replicas, gateway.heap())::extract);
-    holder.serve(rpc, gateway.catalog(), replicas, gateway.heap());
+  public void install(
+      Rpc rpc,
+      Catalog catalog,
+      Router router,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      Replicas replicas) {
+    ImageReader images = new ImageReader(rpc, router, heap, holder, roster, counts);
+    transactions.walkWith(images::linksFor);
+    reader.useImages(images);
+    rpc.serve(ImageCalls.EXTRACT, new Extractor(rpc, replicas, heap)::extract);
+    holder.serve(rpc, catalog, replicas, heap);
     if (rpc.otherLaneFor(ImageCalls.SLOT) == 0) {
-      serveAsKeeper(gateway);
+      serveAsKeeper(rpc, catalog, router, reader, heap);
     }
-    readers.put(rpc.lane(), reader);
+    readers.put(rpc.lane(), images);
   }
 
   public ImageReader readerOn(Lane lane) {
     return Invariants.present(readers.get(lane), "a lane's reader of images");
   }
 
-  private void serveAsKeeper(Gateway gateway) {
-    Holders holders = new Holders(gateway.rpc());
+  private void serveAsKeeper(
+      Rpc rpc, Catalog catalog, Router router, ViewReader reader, HeapBudget heap) {
+    Holders holders = new Holders(rpc);
     BaseLayer.Changes changes =
         (spec, span, deadline) -> {
-          try (Account account = gateway.heap().openForExtras()) {
-            return ViewDiff.read(gateway, spec, span, deadline.chargedTo(account));
+          try (Account account = heap.openForExtras()) {
+            return ViewDiff.read(router, reader, spec, span, deadline.chargedTo(account));
           }
         };
     Function<ImageSubject, Keeper> begin =
-        subject ->
-            new Keeper(
-                new BaseLayer(subject, gateway.router(), gateway.catalog(), changes),
-                holders,
-                memory);
+        subject -> new Keeper(new BaseLayer(subject, router, catalog, changes), holders, memory);
     Map<ImageSubject, Keeper> keepers = new HashMap<>();
-    gateway
-        .rpc()
-        .serveSteps(
-            ImageCalls.ROSTER,
-            (slot, subject) ->
-                Promise.of(
-                    keepers.get(subject) instanceof Keeper keeper
-                        ? keeper.roster()
-                        : RosterMessage.getDefaultInstance()));
-    gateway
-        .rpc()
-        .serveSteps(
-            ImageCalls.DEMAND,
-            (slot, demand) -> {
-              keepers.values().removeIf(Keeper::isForgettable);
-              return Promise.of(keepers.computeIfAbsent(demand.getSubject(), begin).note(demand));
-            });
+    rpc.serveSteps(
+        ImageCalls.ROSTER,
+        (slot, subject) ->
+            Promise.of(
+                keepers.get(subject) instanceof Keeper keeper
+                    ? keeper.roster()
+                    : RosterMessage.getDefaultInstance()));
+    rpc.serveSteps(
+        ImageCalls.DEMAND,
+        (slot, demand) -> {
+          keepers.values().removeIf(Keeper::isForgettable);
+          return Promise.of(keepers.computeIfAbsent(demand.getSubject(), begin).note(demand));
+        });
   }
 
   /** The memory that is set aside for the parts that it holds. */

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.ViewDiff;
@@ -28,30 +29,53 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.sync.lineage.Histories;
 import org.branchgraph.core.sync.lineage.LostCopies;
 import org.branchgraph.core.sync.lineage.Markers;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /**
  * Reads what a snapshot holds of each branch, on whichever cluster, as one stamp for each. A
  * branch's commits form a line, so that names all of its ancestors: those that it descends from,
  * and those that markers record.
  */
-record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<GlobalSnapshot>> lost) {
-  Ancestry(Gateway gateway, Supplier<Deadline> deadline) {
-    this(gateway, deadline, Suppliers.memoize(() -> LostCopies.all(gateway.catalog().view())));
+record Ancestry(
+    Catalog catalog,
+    Router router,
+    Views views,
+    ViewReader reader,
+    Supplier<Deadline> deadline,
+    Supplier<Set<GlobalSnapshot>> lost) {
+  Ancestry(
+      Catalog catalog, Router router, Views views, ViewReader reader, Supplier<Deadline> deadline) {
+    this(
+        catalog,
+        router,
+        views,
+        reader,
+        deadline,
+        Suppliers.memoize(() -> LostCopies.all(catalog.view())));
   }
 
   /** What a layer has above a stamp. */
   record Stretch(Branch branch, Layer layer, long since) {}
 
+  View latest(Branch branch) {
+    return views.latest(branch, deadline.get());
+  }
+
+  Witnesses witnesses(View base, View holder) {
+    return new Witnesses(catalog, router, reader, this, base, holder);
+  }
+
   Descents descents() {
-    return new Descents(gateway.catalog().view());
+    return new Descents(catalog.view());
   }
 
   /** The commit at which the side came to hold just this stamp of the branch; else 0. */
@@ -90,7 +114,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
 
   Map<GlobalBranch, Long> lostPart(View view) {
     Map<GlobalBranch, Long> lostPart = new LinkedHashMap<>();
-    Histories histories = new Histories(gateway.catalog().view());
+    Histories histories = new Histories(catalog.view());
     for (Histories.Placed ancestor : histories.ancestorsOf(view)) {
       if (histories.isLost(ancestor)) {
         GlobalSnapshot name = LostCopies.alias(ancestor.name());
@@ -101,7 +125,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
   }
 
   Map<GlobalBranch, Long> held(View view, Collection<GlobalBranch> branches) {
-    return held(view, MergeSide.of(gateway, view, deadline), branches);
+    return held(view, MergeSide.of(reader, view, deadline), branches);
   }
 
   /** The last stamp that all the views descend from, merges aside; 0 if there is none. */
@@ -117,23 +141,25 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
 
   /** Whether the branch that has the snapshot's id now had no commit of its own by then. */
   boolean isOfEarlierBranch(GlobalSnapshot snapshot) {
-    Branch branch = gateway.catalog().view().branch(descents().localId(snapshot));
+    Branch branch = catalog.view().branch(descents().localId(snapshot));
     return branch != null
         && (snapshot.getStamp() <= Math.max(branch.getForkedAt(), branch.getIdFreeSince())
             || (lost.get().contains(snapshot)
-                && LostCopies.startedElsewhere(gateway.catalog().view(), snapshot, branch)));
+                && LostCopies.startedElsewhere(catalog.view(), snapshot, branch)));
   }
 
   /** The last stamp at which the view may have merged any of the branches; 0 if it never has. */
   long lastMerge(View view, MergeSide side, Collection<GlobalBranch> branches) {
-    CatalogView catalog = gateway.catalog().view();
-    Descents descents = new Descents(catalog);
+    CatalogView catalogView = catalog.view();
+    Descents descents = new Descents(catalogView);
     return LongStream.concat(
             markers(side, branches).stream().mapToLong(Version::getStamp),
             view.layers().stream()
                 .mapToLong(
                     layer ->
-                        descents.of(Snapshots.branch(catalog, layer.id())).getMergesUnknownUntil()))
+                        descents
+                            .of(Snapshots.branch(catalogView, layer.id()))
+                            .getMergesUnknownUntil()))
         .reduce(0, Math::max);
   }
 
@@ -151,7 +177,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
       MergeSide newer =
           (spans, limit, content) -> {
             ScanSpec spec = stretch.layer().spec(limit, content).setSince(stretch.since()).build();
-            return gateway.reader().layers().scan(spec, spans, deadline.get());
+            return reader.layers().scan(spec, spans, deadline.get());
           };
       newer.forEach(List.of(Markers.ALL), false, records::addAll);
     }
@@ -177,12 +203,12 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
    * merged the same snapshots as its parent, the copy's markers lie there.
    */
   List<Stretch> borrowed(View view) {
-    CatalogView catalog = gateway.catalog().view();
-    Descents descents = new Descents(catalog);
+    CatalogView catalogView = catalog.view();
+    Descents descents = new Descents(catalogView);
     List<Stretch> stretches = new ArrayList<>();
     long since = Long.MAX_VALUE;
     for (Layer layer : view.layers()) {
-      Branch branch = Snapshots.branch(catalog, layer.id());
+      Branch branch = Snapshots.branch(catalogView, layer.id());
       if (since < layer.stamp()) {
         stretches.add(new Stretch(branch, layer, since));
       }
@@ -193,11 +219,11 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
 
   /** The parts of the view's layers that lie above the stamps that are held. */
   List<Stretch> stretches(View view, Map<GlobalBranch, Long> held) {
-    CatalogView catalog = gateway.catalog().view();
-    Descents descents = new Descents(catalog);
+    CatalogView catalogView = catalog.view();
+    Descents descents = new Descents(catalogView);
     List<Stretch> stretches = new ArrayList<>();
     for (Layer layer : view.layers()) {
-      Branch branch = Snapshots.branch(catalog, layer.id());
+      Branch branch = Snapshots.branch(catalogView, layer.id());
       long since = 0;
       for (GlobalSnapshot end : descents.own(branch, layer.stamp())) {
         since =
@@ -223,8 +249,8 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
    * line, and keep their stamps in every copy, whichever layers that has put them in.
    */
   List<Stretch> unheld(View view, Map<GlobalBranch, Long> held) {
-    CatalogView catalog = gateway.catalog().view();
-    Descents descents = new Descents(catalog);
+    CatalogView catalogView = catalog.view();
+    Descents descents = new Descents(catalogView);
     Map<GlobalBranch, Long> line = descents.held(view);
     long since = 0;
     long start = 0;
@@ -235,7 +261,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
     }
     List<Stretch> stretches = new ArrayList<>();
     for (Layer layer : view.layers()) {
-      Branch branch = Snapshots.branch(catalog, layer.id());
+      Branch branch = Snapshots.branch(catalogView, layer.id());
       // A copy may stand on a later stamp of its parent than it was forked at.
       long until = 0;
       for (GlobalSnapshot end : descents.own(branch, layer.stamp())) {
@@ -255,7 +281,7 @@ record Ancestry(Gateway gateway, Supplier<Deadline> deadline, Supplier<Set<Globa
     Version header = Version.getDefaultInstance();
     for (Span span = Spans.all(); span != null; ) {
       ScanSpec.Builder spec = stretch.layer().spec(0, false).setSince(stretch.since());
-      Page page = ViewDiff.read(gateway, spec.build(), span, deadline.get());
+      Page page = ViewDiff.read(router, reader, spec.build(), span, deadline.get());
       for (Version each : Pages.versions(page)) {
         header = Keys.part(each.getKey()) == Part.HEADER ? each : header;
         if (Keys.part(each.getKey()).isMerged()

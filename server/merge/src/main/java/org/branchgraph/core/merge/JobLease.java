@@ -11,10 +11,11 @@ import org.branchgraph.api.MergeProgress;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,39 +29,41 @@ final class JobLease {
   private static final long RENEWAL_MILLIS = 1000;
   private static final long STEP_MILLIS = 120_000;
 
-  private final Gateway gateway;
+  private final Lane lane;
+  private final Catalog catalog;
+  private final Clock clock;
   private Job job;
   private boolean ended;
   private Supplier<MergeProgress> progress = MergeProgress::getDefaultInstance;
   private Runnable leases = () -> {};
 
-  private JobLease(Gateway gateway, Job job) {
-    this.gateway = gateway;
+  private JobLease(Lane lane, Catalog catalog, Clock clock, Job job) {
+    this.lane = lane;
+    this.catalog = catalog;
+    this.clock = clock;
     this.job = job;
   }
 
   /** Stores the row that the function gives, if it gives one, and drives that job. */
   static Optional<JobLease> claim(
-      Gateway gateway, Deadline deadline, Function<Catalog.Update, Optional<Job.Builder>> row) {
-    long token = gateway.lane().random().nextLong();
+      Lane lane,
+      Catalog catalog,
+      Clock clock,
+      Deadline deadline,
+      Function<Catalog.Update, Optional<Job.Builder>> row) {
+    long token = lane.random().nextLong();
     Optional<JobLease> driver =
-        gateway
-            .catalog()
+        catalog
             .update(
                 deadline,
-                update ->
-                    row.apply(update).map(job -> store(gateway, update, job.setDriver(token))))
-            .map(job -> new JobLease(gateway, job));
-    driver.ifPresent(each -> gateway.lane().start(each::keepAlive));
+                update -> row.apply(update).map(job -> store(clock, update, job.setDriver(token))))
+            .map(job -> new JobLease(lane, catalog, clock, job));
+    driver.ifPresent(each -> lane.start(each::keepAlive));
     return driver;
   }
 
   static @Nullable Job jobOn(CatalogView catalog, int target) {
     return catalog.get(JOBS, Integer.toString(target));
-  }
-
-  Gateway gateway() {
-    return gateway;
   }
 
   /** As of this driver's last change. */
@@ -73,7 +76,7 @@ final class JobLease {
     if (ended) {
       throw lost();
     }
-    return gateway.lane().deadline(STEP_MILLIS);
+    return lane.deadline(STEP_MILLIS);
   }
 
   void report(MergeProgress.Phase phase, Supplier<Float> share) {
@@ -93,15 +96,13 @@ final class JobLease {
 
   /** Removes the job's row, and changes whatever else. */
   void finish(Consumer<Catalog.Update> change) {
-    gateway
-        .catalog()
-        .change(
-            step(),
-            update -> {
-              own(update);
-              change.accept(update);
-              update.remove(JOBS, Integer.toString(job.getTarget()));
-            });
+    catalog.change(
+        step(),
+        update -> {
+          own(update);
+          change.accept(update);
+          update.remove(JOBS, Integer.toString(job.getTarget()));
+        });
   }
 
   /** If the job is not finished, it will soon be taken over. */
@@ -110,15 +111,13 @@ final class JobLease {
   }
 
   private Job update(BiConsumer<Catalog.Update, Job.Builder> change) {
-    return gateway
-        .catalog()
-        .update(
-            step(),
-            update -> {
-              Job.Builder row = own(update).toBuilder().setProgress(progress.get());
-              change.accept(update, row);
-              return store(gateway, update, row);
-            });
+    return catalog.update(
+        step(),
+        update -> {
+          Job.Builder row = own(update).toBuilder().setProgress(progress.get());
+          change.accept(update, row);
+          return store(clock, update, row);
+        });
   }
 
   private Job own(Catalog.Update update) {
@@ -132,16 +131,16 @@ final class JobLease {
 
   private void keepAlive() {
     Promise<Job> renewal = Promise.of(job);
-    for (gateway.lane().sleep(RENEWAL_MILLIS); !ended; gateway.lane().sleep(RENEWAL_MILLIS)) {
+    for (lane.sleep(RENEWAL_MILLIS); !ended; lane.sleep(RENEWAL_MILLIS)) {
       leases.run();
       if (renewal.isDone()) {
-        renewal = gateway.lane().spawn(() -> update((update, row) -> {}));
+        renewal = lane.spawn(() -> update((update, row) -> {}));
       }
     }
   }
 
-  private static Job store(Gateway gateway, Catalog.Update update, Job.Builder row) {
-    Job job = row.setTouchedAt(gateway.clock().now()).build();
+  private static Job store(Clock clock, Catalog.Update update, Job.Builder row) {
+    Job job = row.setTouchedAt(clock.now()).build();
     update.put(JOBS, Integer.toString(job.getTarget()), job);
     return job;
   }

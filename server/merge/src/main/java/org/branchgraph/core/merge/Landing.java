@@ -9,6 +9,7 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
@@ -16,14 +17,19 @@ import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.compare.Attribution;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Rewrite;
 import org.branchgraph.core.shard.route.LayerStates;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.receive.LayerWriter;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.StagedCommit;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +41,37 @@ final class Landing {
   static final CatalogTable<Ending> ENDINGS = new CatalogTable<>("merged", Ending.parser());
 
   private final JobLease driver;
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
   private final int target;
   private final int pieceRecords;
   private float shareCopied;
   private @Nullable StagedCommit staged;
 
-  Landing(JobLease driver, int pieceRecords) {
+  Landing(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      JobLease driver,
+      int pieceRecords) {
     this.driver = driver;
     this.pieceRecords = pieceRecords;
-    gateway = driver.gateway();
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
     target = driver.job().getTarget();
   }
 
@@ -54,8 +81,8 @@ final class Landing {
 
   /** A stamp at or above all of the target's commits, and above any that this gave before. */
   long latest() {
-    Branch branch = Snapshots.branch(gateway.catalog().view(), target);
-    return gateway.views().barrier(List.of(branch), driver.step());
+    Branch branch = Snapshots.branch(catalog.view(), target);
+    return views.barrier(List.of(branch), driver.step());
   }
 
   /** Stops the target's commits. */
@@ -81,7 +108,7 @@ final class Landing {
    * @param last the key of a record that may still change, which is left for {@link #stageLast}
    */
   void stage(OutcomeSpool spool, ByteString last) {
-    StagedCommit commit = gateway.transactions().stage(target, false);
+    StagedCommit commit = transactions.stage(target, false);
     staged = commit;
     copy(
         spool,
@@ -138,10 +165,10 @@ final class Landing {
     if (stamp != 0 && !driver.job().getCopied()) {
       copy(stamp);
     }
-    Lifecycle lifecycle = new Lifecycle(gateway);
+    Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
     if (!driver.job().getEnding().getResult().getRebased().isEmpty()) {
       // Before the thaw, or a node with an old catalog could commit to the branch that is replaced.
-      Branch replaced = gateway.catalog().view().branch(target);
+      Branch replaced = catalog.view().branch(target);
       lifecycle.awaitShards(
           replaced == null ? Set.of() : Set.of(replaced.getName()), driver.step());
     }
@@ -156,17 +183,17 @@ final class Landing {
             lifecycle.markDeleted(update, draft);
           }
           if (job.hasEnding()) {
-            Ending ending = job.getEnding().toBuilder().setAt(gateway.clock().now()).build();
+            Ending ending = job.getEnding().toBuilder().setAt(clock.now()).build();
             update.put(ENDINGS, Long.toHexString(job.getRequestId()), ending);
           }
         });
   }
 
   private void copy(long stamp) {
-    driver.lease(() -> gateway.transactions().lease(stamp - 1));
+    driver.lease(() -> transactions.lease(stamp - 1));
     // A target that was deleted meanwhile is finished too, since it may have forks or come back.
-    if (gateway.catalog().view().branch(target) != null) {
-      announce(gateway, driver.job(), driver.step());
+    if (catalog.view().branch(target) != null) {
+      announce(catalog, router, driver.job(), driver.step());
       Rewrite shell =
           Rewrite.newBuilder()
               .setLayer(target)
@@ -175,10 +202,12 @@ final class Landing {
               .setAuthor(driver.job().getAuthor())
               .setMessage(driver.job().getMessage())
               .build();
-      LayerWriter pieces = new LayerWriter(gateway.router(), shell);
+      LayerWriter pieces = new LayerWriter(router, shell);
       long stage = driver.job().getStage();
       if (stage == 0 || !pieces.adopt(stage, driver.step())) {
-        copy(new OutcomeSpool(driver, pieceRecords), records -> pieces.put(records, driver.step()));
+        copy(
+            new OutcomeSpool(router, reader, heap, driver, pieceRecords),
+            records -> pieces.put(records, driver.step()));
       }
     }
     // Before the release, or weak reads could stay behind later commits.
@@ -199,33 +228,38 @@ final class Landing {
   }
 
   /** Lets the target's shards serve the stamp before a decided merge. Anybody may tell them. */
-  static void announce(Gateway gateway, Job job, Deadline deadline) {
+  static void announce(Catalog catalog, Router router, Job job, Deadline deadline) {
     long stamp = job.getEnding().getResult().getStamp();
     if (stamp != 0 && !job.getCopied()) {
-      tell(gateway, job, LayerHold.Phase.DECIDED, stamp - 1, deadline);
+      tell(catalog, router, job, LayerHold.Phase.DECIDED, stamp - 1, deadline);
     }
   }
 
   /** For a hold that no job has. */
-  static void release(Gateway gateway, int target, long epoch, Deadline deadline) {
+  static void release(Catalog catalog, Router router, int target, long epoch, Deadline deadline) {
     Job ended = Job.newBuilder().setTarget(target).setEpoch(epoch).build();
-    tell(gateway, ended, LayerHold.Phase.RELEASED, 0, deadline);
+    tell(catalog, router, ended, LayerHold.Phase.RELEASED, 0, deadline);
   }
 
   private void tell(LayerHold.Phase phase) {
-    tell(gateway, driver.job(), phase, 0, driver.step());
+    tell(catalog, router, driver.job(), phase, 0, driver.step());
   }
 
   private static void tell(
-      Gateway gateway, Job job, LayerHold.Phase phase, long readableUntil, Deadline deadline) {
-    if (gateway.catalog().view().branch(job.getTarget()) != null) {
+      Catalog catalog,
+      Router router,
+      Job job,
+      LayerHold.Phase phase,
+      long readableUntil,
+      Deadline deadline) {
+    if (catalog.view().branch(job.getTarget()) != null) {
       LayerState.Builder state = LayerState.newBuilder().setLayer(job.getTarget());
       state
           .getHoldBuilder()
           .setEpoch(job.getEpoch())
           .setPhase(phase)
           .setReadableUntil(readableUntil);
-      LayerStates.tell(gateway.router(), state.build(), deadline);
+      LayerStates.tell(router, state.build(), deadline);
     }
   }
 }

@@ -15,6 +15,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.hosting.RoomCheck;
 import org.branchgraph.core.compare.ChangePage;
@@ -27,10 +28,16 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +55,14 @@ final class LargeMerge {
 
   private final JobLease driver;
   private final Caller caller;
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
   private final MergeRequest request;
   private final SourcePin source;
   private final Landing landing;
@@ -58,13 +72,42 @@ final class LargeMerge {
 
   private LongSupplier spooledBytes = () -> 0;
 
-  LargeMerge(JobLease driver, Caller caller, MergeRequest request, SourcePin source) {
+  LargeMerge(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      JobLease driver,
+      Caller caller,
+      MergeRequest request,
+      SourcePin source) {
     this.driver = driver;
     this.caller = caller;
     this.request = request;
     this.source = source;
-    gateway = driver.gateway();
-    landing = new Landing(driver, SmallMerge.recordsMax(request));
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
+    landing =
+        new Landing(
+            catalog,
+            clock,
+            router,
+            views,
+            reader,
+            heap,
+            transactions,
+            driver,
+            SmallMerge.recordsMax(request));
   }
 
   void run() {
@@ -114,16 +157,13 @@ final class LargeMerge {
 
   /** For more of the spool, or for its copy in the target, which nothing could take back. */
   private @Nullable Failure lackOfRoom() {
-    CatalogView view = gateway.catalog().view();
+    CatalogView view = catalog.view();
     long bytes = spooledBytes.getAsLong();
-    Failure inTarget = RoomCheck.refusal(gateway.rpc(), view, driver.job().getTarget(), bytes);
+    Failure inTarget = RoomCheck.refusal(rpc, view, driver.job().getTarget(), bytes);
     return inTarget != null
         ? inTarget
         : RoomCheck.refusal(
-            gateway.rpc(),
-            view,
-            driver.job().getSpool(),
-            Math.min(bytes, OutcomeSpool.BUFFER_BYTES));
+            rpc, view, driver.job().getSpool(), Math.min(bytes, OutcomeSpool.BUFFER_BYTES));
   }
 
   /** Null if a commit on the target has spoiled the outcome. */
@@ -132,26 +172,32 @@ final class LargeMerge {
     driver.change(
         (update, job) -> {
           OutcomeSpool.discard(update, job.getSpool());
-          job.setSpool(OutcomeSpool.create(update, gateway.lane().random()));
+          job.setSpool(OutcomeSpool.create(update, rpc.lane().random()));
         });
     checked = landing.latest();
     driver.lease(
         () -> {
           source.lease();
-          gateway.transactions().lease(checked);
+          transactions.lease(checked);
         });
     View target = targetAt(checked);
     Merge merge =
         new Merge(
-            gateway,
+            catalog,
+            clock,
+            router,
+            views,
+            reader,
+            heap,
             request,
             source,
-            MergeSide.of(gateway, target, driver::step),
+            MergeSide.of(reader, target, driver::step),
             () -> target,
             side -> side,
             driver::step);
     driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
-    OutcomeSpool spool = new OutcomeSpool(driver, SmallMerge.recordsMax(request));
+    OutcomeSpool spool =
+        new OutcomeSpool(router, reader, heap, driver, SmallMerge.recordsMax(request));
     spooledBytes = spool::flushedBytes;
     MergeResult result =
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));
@@ -186,10 +232,9 @@ final class LargeMerge {
   /** It takes room for a third copy, and gains nothing if the target is frozen already. */
   private void stage(OutcomeSpool spool, ByteString receipt) {
     Job job = driver.job();
-    CatalogView view = gateway.catalog().view();
+    CatalogView view = catalog.view();
     if (job.getEpoch() != 0
-        || RoomCheck.refusal(gateway.rpc(), view, job.getTarget(), 2 * spool.flushedBytes())
-            != null) {
+        || RoomCheck.refusal(rpc, view, job.getTarget(), 2 * spool.flushedBytes()) != null) {
       return;
     }
     stageIfPossible(() -> landing.stage(spool, receipt));
@@ -233,9 +278,7 @@ final class LargeMerge {
 
   /** Leaves the target frozen, and says whether the outcome holds for all of its commits. */
   private boolean catchUp(Merge merge, OutcomeSpool spool) {
-    for (int rounds = 0;
-        rounds < CATCH_UPS_MAX && gateway.clock().now() - checked > CAUGHT_UP;
-        rounds++) {
+    for (int rounds = 0; rounds < CATCH_UPS_MAX && clock.now() - checked > CAUGHT_UP; rounds++) {
       if (!holdsUntil(landing.latest(), merge, spool)) {
         return false;
       }
@@ -246,7 +289,8 @@ final class LargeMerge {
 
   private boolean holdsUntil(long stamp, Merge merge, OutcomeSpool spool) {
     View later = targetAt(stamp);
-    ViewDiff delta = new ViewDiff(gateway, targetAt(checked), later, Part::isMerged).withRemains();
+    ViewDiff delta =
+        new ViewDiff(router, reader, targetAt(checked), later, Part::isMerged).withRemains();
     Predicate<ChangePage> bears =
         page ->
             (request.hasResetTo() && !page.list().isEmpty())
@@ -303,10 +347,10 @@ final class LargeMerge {
   private <T> T readingTarget(Supplier<T> work) {
     T result = work.get();
     Snapshot read = Snapshots.of(driver.job().getTarget(), checked);
-    return new Snapshots(gateway).reading(List.of(read), driver.step(), catalog -> result);
+    return new Snapshots(catalog, views).reading(List.of(read), driver.step(), catalog -> result);
   }
 
   private View targetAt(long stamp) {
-    return Snapshots.view(gateway.catalog().view(), Snapshots.of(driver.job().getTarget(), stamp));
+    return Snapshots.view(catalog.view(), Snapshots.of(driver.job().getTarget(), stamp));
   }
 }

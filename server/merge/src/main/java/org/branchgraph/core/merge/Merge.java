@@ -24,6 +24,8 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
@@ -42,13 +44,17 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.sync.send.ShardMarker;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /** Works out one merge, from a snapshot of the source into one of the target. */
@@ -60,7 +66,12 @@ final class Merge {
   /** A small change can bring a large entity with it, so pages start small. */
   private static final int FIRST_PAGE_RECORDS = 64;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
   private final MergeRequest request;
   private final Snapshot from;
   private final @Nullable Replay replay;
@@ -87,21 +98,31 @@ final class Merge {
    * @param deadline each read may take until the next that is supplied
    */
   Merge(
-      Gateway gateway,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
       MergeRequest request,
       SourcePin source,
       MergeSide target,
       Supplier<View> targetRead,
       UnaryOperator<MergeSide> checked,
       Supplier<Deadline> deadline) {
-    this.gateway = gateway;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
     this.request = request;
     from = source.snapshot();
     replay = source.replay();
     this.target = target;
     this.targetRead = targetRead;
     this.checked = checked;
-    uncollected = new Uncollected(gateway);
+    uncollected = new Uncollected(reader);
     this.deadline = deadline;
   }
 
@@ -148,7 +169,7 @@ final class Merge {
    * @param fibers how many may read the target at once
    */
   MergeResult decide(Supplier<View> targetView, int fibers, Outcome outcome) {
-    View source = Snapshots.view(gateway.catalog().view(), from);
+    View source = Snapshots.view(catalog.view(), from);
     MergeReceipts receipts = new MergeReceipts(target, from.getBranch());
     earlier = receipts.find(request.getRequestId());
     if (earlier != null) {
@@ -164,29 +185,28 @@ final class Merge {
     }
     if (writes()) {
       receipts
-          .issue(request.getRequestId(), result.build(), gateway.ages())
+          .issue(request.getRequestId(), result.build(), Ages.now(catalog, clock))
           .forEach(outcome::write);
     }
     return result.build();
   }
 
   private Edits mergeAll(View source, View into, int fibers, Outcome outcome) {
-    ShardMarker.checkAncestors(gateway, source, deadline.get());
-    ShardMarker.checkAncestors(gateway, into, deadline.get());
-    Ancestry ancestry = new Ancestry(gateway, deadline);
+    ShardMarker.checkAncestors(catalog, clock, router, source, deadline.get());
+    ShardMarker.checkAncestors(catalog, clock, router, into, deadline.get());
+    Ancestry ancestry = new Ancestry(catalog, router, views, reader, deadline);
     Map<GlobalBranch, Long> offered =
         ancestry.beyond(source, ancestry.held(into, target, ancestry.descent(source).keySet()));
     Map<GlobalBranch, Long> held = ancestry.held(into, target, offered.keySet());
     offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
     List<View> bases =
-        new MergeBase(
-                ancestry, gateway.catalog().refresh(deadline.get()), source, offered, into, held)
+        new MergeBase(ancestry, catalog.refresh(deadline.get()), source, offered, into, held)
             .find(request);
     long exchangedUntil =
         request.getFromForkPoint()
             ? Math.max(
                 ancestry.lastMerge(
-                    source, MergeSide.of(gateway, source, deadline), offered.keySet()),
+                    source, MergeSide.of(reader, source, deadline), offered.keySet()),
                 ancestry.lastMerge(into, target, offered.keySet()))
             : 0;
     Edits edits = compare(source, bases, exchangedUntil, fibers, outcome);
@@ -207,10 +227,9 @@ final class Merge {
   private Edits replay(View source, @Nullable Snapshot base, int fibers, Outcome outcome) {
     // The log shows it even if it changes nothing.
     sourceHasCommits = true;
-    List<View> bases =
-        base == null ? List.of() : List.of(Snapshots.view(gateway.catalog().view(), base));
+    List<View> bases = base == null ? List.of() : List.of(Snapshots.view(catalog.view(), base));
     for (View view : Iterables.concat(bases, List.of(source))) {
-      if (!MergeSide.of(gateway, view, deadline).missing(List.of(Keys.ROOT)).isEmpty()) {
+      if (!MergeSide.of(reader, view, deadline).missing(List.of(Keys.ROOT)).isEmpty()) {
         throw EXPIRED.because(
             "the stamp is from before the cluster was founded; choose a later one");
       }
@@ -223,9 +242,10 @@ final class Merge {
 
   private Edits reset(View source, Outcome outcome) {
     Edits edits = new Edits(outcome);
-    ViewDiff back = new ViewDiff(gateway, targetRead.get(), source, Part::isOwned).withRemains();
+    ViewDiff back =
+        new ViewDiff(router, reader, targetRead.get(), source, Part::isOwned).withRemains();
     new BranchReset(
-            MergeSide.of(gateway, source, deadline),
+            MergeSide.of(reader, source, deadline),
             remains -> uncollected.withContent(source, remains, deadline.get()),
             edits)
         .write(pages(back, deadline).iterator());
@@ -237,7 +257,7 @@ final class Merge {
     bases.stream()
         .filter(base -> !base.layers().isEmpty())
         .forEach(base -> read.add(Snapshots.of(base.top().id(), base.stamp())));
-    new Snapshots(gateway).reading(read, deadline.get(), catalog -> catalog);
+    new Snapshots(catalog, views).reading(read, deadline.get(), catalog -> catalog);
   }
 
   /** Whether the target's later changes, together with the outcome, cut off what both reach. */
@@ -281,7 +301,7 @@ final class Merge {
    */
   private boolean searchCuts(Sides sides, Outcome outcome, Predicate<Cuts> search) {
     for (Reach.Roots roots : List.of(Reach.Roots.ROOT, Reach.Roots.ROOT_AND_KEPT)) {
-      try (WalkMemory memory = new WalkMemory(gateway.heap())) {
+      try (WalkMemory memory = new WalkMemory(heap)) {
         Cuts cuts = new Cuts(sides, outcome.written(), roots, sourcesAlone, memory);
         if (search.test(cuts)) {
           return true;
@@ -305,7 +325,7 @@ final class Merge {
   }
 
   private boolean bringsOldImports(View source, List<View> bases) {
-    return source.withUnkeptImports(gateway.catalog().view()).stream()
+    return source.withUnkeptImports(catalog.view()).stream()
         .anyMatch(
             old ->
                 bases.stream()
@@ -322,8 +342,7 @@ final class Merge {
     MissingRecords inSource = absences(side(() -> source), () -> source, views);
     MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
     boolean lackMarks =
-        views.stream()
-            .anyMatch(view -> !view.withUnkeptImports(gateway.catalog().view()).isEmpty());
+        views.stream().anyMatch(view -> !view.withUnkeptImports(catalog.view()).isEmpty());
     Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
     Sides sides =
         new Sides(
@@ -338,7 +357,7 @@ final class Merge {
     Edits edits = new Edits(outcome);
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
-    try (WalkMemory memory = new WalkMemory(gateway.heap())) {
+    try (WalkMemory memory = new WalkMemory(heap)) {
       JunctionRoutes junctions = junctionRoutes(source, views, sides, edits, memory);
       ThreeWay threeWay =
           new ThreeWay(
@@ -366,12 +385,12 @@ final class Merge {
       }
       threeWay.finish(outcome);
       listUnproven(bygones, picks);
-      MergeSide live = MergeSide.of(gateway, source, deadline);
+      MergeSide live = MergeSide.of(reader, source, deadline);
       if (uncollected.metReturn() && !isStopped()) {
         Repeats repeats = new Repeats(sides, live, target, outcome.written(), edits);
         for (View base : views) {
           pageAll(
-              new Difference(gateway, base, source),
+              new Difference(router, reader, base, source),
               1,
               changes -> repeats.carry(picks.among(changes)));
         }
@@ -395,7 +414,7 @@ final class Merge {
   private JunctionRoutes junctionRoutes(
       View source, List<View> bases, Sides sides, Edits edits, WalkMemory memory) {
     return new JunctionRoutes(
-        gateway.lane(),
+        router.lane(),
         changedLinks(bases, () -> source),
         changedLinks(bases, targetRead),
         sides.target(),
@@ -411,7 +430,8 @@ final class Merge {
             base ->
                 () ->
                     pages(
-                            new ViewDiff(gateway, base, side.get(), Part.OUT::equals).withRemains(),
+                            new ViewDiff(router, reader, base, side.get(), Part.OUT::equals)
+                                .withRemains(),
                             deadline)
                         .iterator()));
   }
@@ -422,7 +442,7 @@ final class Merge {
           new AmbiguousChanges(
               stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
       page(
-          new Difference(gateway, targetRead.get(), source, uncollected),
+          new Difference(router, reader, targetRead.get(), source, uncollected),
           Spans.all(),
           differences -> doubts.list(picks.among(differences), conflicts));
       hashesDone = 0;
@@ -436,21 +456,22 @@ final class Merge {
       Sides sides,
       int fibers,
       Consumer<Version> formerLinks,
-      Consumer<Difference.Slice> reader) {
+      Consumer<Difference.Slice> slices) {
     for (int i = 0; i < views.size(); i++) {
       int base = i;
       pageAll(
-          new Difference(gateway, views.get(base), source, uncollected).onFormerLinks(formerLinks),
+          new Difference(router, reader, views.get(base), source, uncollected)
+              .onFormerLinks(formerLinks),
           fibers,
           changes -> {
             sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-            reader.accept(sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)));
+            slices.accept(sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)));
           });
     }
   }
 
   private Bygones bygones(View source, List<View> bases) {
-    Ancestry ancestry = new Ancestry(gateway, deadline);
+    Ancestry ancestry = new Ancestry(catalog, router, views, reader, deadline);
     View into = targetRead.get();
     return new Bygones(
         bases.stream().map(view -> new Party(ancestry, view, stored(() -> view))).toList(),
@@ -467,7 +488,7 @@ final class Merge {
 
   private MissingRecords absences(MergeSide side, Supplier<View> view, List<View> bases) {
     MissingRecords.Trust trust =
-        MissingRecords.Trust.of(gateway.catalog().view(), view.get(), bases, gateway.clock().now());
+        MissingRecords.Trust.of(catalog.view(), view.get(), bases, clock.now());
     return new MissingRecords(
         side,
         stored(view),
@@ -481,7 +502,8 @@ final class Merge {
     Iterable<ChangePage> targetChanges =
         () ->
             pages(
-                    new ViewDiff(gateway, base, targetRead.get(), Part::isOwned).withRemains(),
+                    new ViewDiff(router, reader, base, targetRead.get(), Part::isOwned)
+                        .withRemains(),
                     deadline)
                 .iterator();
     // Settling a conflict, or a limit, may have dropped a link that the source added.
@@ -502,7 +524,7 @@ final class Merge {
   /** Hands over the source's changes. */
   private void pageAll(Difference difference, int fibers, Consumer<Difference.Slice> decide) {
     Parallel.forEach(
-        gateway.lane(), Slices.of(fibers), fibers, span -> page(difference, span, decide));
+        router.lane(), Slices.of(fibers), fibers, span -> page(difference, span, decide));
   }
 
   private void page(Difference difference, Span whole, Consumer<Difference.Slice> decide) {
@@ -510,7 +532,7 @@ final class Merge {
     int records = Math.min(FIRST_PAGE_RECORDS, most);
     for (Span span = whole; span != null; ) {
       Difference.Slice changes;
-      try (Account account = gateway.heap().open()) {
+      try (Account account = heap.open()) {
         Deadline paid = deadline.get().chargedTo(account);
         changes = difference.page(span, records, paid);
         account.cover(weightOfDeciding(changes), paid);
@@ -544,6 +566,6 @@ final class Merge {
 
   private MergeSide stored(Supplier<View> view) {
     return (spans, limit, content) ->
-        gateway.reader().readStored(view.get(), spans, limit, content, deadline.get());
+        reader.readStored(view.get(), spans, limit, content, deadline.get());
   }
 }

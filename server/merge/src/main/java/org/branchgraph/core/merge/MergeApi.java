@@ -21,12 +21,20 @@ import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.cluster.hosting.RoomCheck;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.usage.Tabs;
+import org.branchgraph.core.usage.Task;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,25 +50,64 @@ public final class MergeApi {
   /** Every node holds the row, and thousands of merges may be stopped within its lifetime. */
   private static final int CONFLICTS_RECORDED_MAX = 100;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
+  private final Tabs tabs;
 
   /** These bound the memory that a lane's merges take. */
   private final Gate smallMerges = new Gate(1, WAITING_MAX);
 
   private final Gate largeMerges = Gate.oneAtATime();
 
-  private MergeApi(Gateway gateway) {
-    this.gateway = gateway;
+  private MergeApi(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      Tabs tabs) {
+    this.tabs = tabs;
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
   }
 
-  public static void register(Api api, Gateway gateway) {
-    api.serve(MergesGrpc.getMergeMethod(), Caller.Role.WRITER, new MergeApi(gateway)::mergeAndLog);
+  public static void register(
+      Api api,
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      Tabs tabs) {
+    api.serve(
+        MergesGrpc.getMergeMethod(),
+        Caller.Role.WRITER,
+        new MergeApi(rpc, catalog, clock, router, views, reader, heap, transactions, tabs)
+            ::mergeAndLog);
   }
 
   private MergeResult mergeAndLog(Caller caller, MergeRequest request, Deadline deadline) {
     MergeResult result = merge(caller, request, deadline);
     if (result.getStamp() != 0) {
-      CatalogView catalog = gateway.catalog().view();
+      CatalogView catalogView = catalog.view();
       LOG.info(
           "User '{}' {} '{}' into '{}' at {}: {} entities and {} links",
           caller.user(),
@@ -71,8 +118,8 @@ public final class MergeApi {
             case RESET_TO -> "reset";
             case REBASE_AT -> "rebased";
           },
-          catalog.nameOf(request.getSource()),
-          catalog.nameOf(request.getTarget()),
+          catalogView.nameOf(request.getSource()),
+          catalogView.nameOf(request.getTarget()),
           result.getStamp(),
           result.getEntities(),
           result.getLinks());
@@ -85,8 +132,7 @@ public final class MergeApi {
       return advance(caller, request, deadline);
     }
     // A caller that gives no id cannot ask again, so it is kept waiting.
-    MergeRequest named =
-        request.toBuilder().setRequestId(gateway.lane().random().nextLong()).build();
+    MergeRequest named = request.toBuilder().setRequestId(rpc.lane().random().nextLong()).build();
     MergeResult result = advance(caller, named, deadline);
     while (result.hasProgress()) {
       if (deadline.millisLeft() < REPORT_MILLIS) {
@@ -100,7 +146,7 @@ public final class MergeApi {
   private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
     Branch target;
     try {
-      target = gateway.views().branch(request.getTarget(), deadline);
+      target = views.branch(request.getTarget(), deadline);
     } catch (Failure failure) {
       if (failure.kind() != NOT_FOUND || !hasBegun(request.getRequestId())) {
         throw failure;
@@ -109,22 +155,22 @@ public final class MergeApi {
       return follow(request.getRequestId(), deadline.within(REPORT_MILLIS));
     }
     forgetPastLackOfRoom(request.getRequestId(), target, deadline);
-    CatalogView catalog = gateway.catalog().view();
-    Job job = JobLease.jobOn(catalog, target.getId());
-    boolean begun = jobOf(catalog, request.getRequestId()).isPresent();
+    CatalogView catalogView = catalog.view();
+    Job job = JobLease.jobOn(catalogView, target.getId());
+    boolean begun = jobOf(catalogView, request.getRequestId()).isPresent();
     // A held target could not take a small merge either.
     boolean held = job != null && job.getEpoch() != 0;
-    boolean ended = Landing.endingOf(catalog, request.getRequestId()) != null;
+    boolean ended = Landing.endingOf(catalogView, request.getRequestId()) != null;
     // A job answers for itself, since it may have committed before the right was taken away.
     if (!begun && !ended) {
       caller.requireWriterOf(target);
     }
     if (!begun && !held && !ended) {
       Limits.checkMessage(request.getMessage());
-      Branch source = gateway.views().branch(request.getSource(), deadline);
+      Branch source = views.branch(request.getSource(), deadline);
       check(request, source, target);
       if (!request.getDryRun()) {
-        gateway.views().quotas().requireRoom(target, deadline);
+        views.quotas().requireRoom(target, deadline);
       }
       Optional<MergeResult> result =
           request.hasRebaseAt()
@@ -133,7 +179,7 @@ public final class MergeApi {
       if (result.isPresent()) {
         return result.get();
       }
-    } else if (!ended && !gateway.catalog().isInReach()) {
+    } else if (!ended && !catalog.isInReach()) {
       // Never from the call that began the job, whose caller must learn that it is under way.
       throw UNAVAILABLE.because("this node is cut off; the merge may go on without it");
     }
@@ -141,8 +187,9 @@ public final class MergeApi {
   }
 
   private boolean hasBegun(long requestId) {
-    CatalogView catalog = gateway.catalog().view();
-    return Landing.endingOf(catalog, requestId) != null || jobOf(catalog, requestId).isPresent();
+    CatalogView catalogView = catalog.view();
+    return Landing.endingOf(catalogView, requestId) != null
+        || jobOf(catalogView, requestId).isPresent();
   }
 
   private static Optional<Job> jobOf(CatalogView catalog, long requestId) {
@@ -152,21 +199,18 @@ public final class MergeApi {
   }
 
   private void forgetPastLackOfRoom(long requestId, Branch target, Deadline deadline) {
-    CatalogView catalog = gateway.catalog().view();
-    Ending ending = Landing.endingOf(catalog, requestId);
+    CatalogView catalogView = catalog.view();
+    Ending ending = Landing.endingOf(catalogView, requestId);
     if (ending != null
         && ending.hasLackingBytes()
-        && RoomCheck.refusal(gateway.rpc(), catalog, target.getId(), ending.getLackingBytes())
-            == null) {
-      gateway
-          .catalog()
-          .change(
-              deadline,
-              update -> {
-                if (ending.equals(Landing.endingOf(update, requestId))) {
-                  update.remove(Landing.ENDINGS, Long.toHexString(requestId));
-                }
-              });
+        && RoomCheck.refusal(rpc, catalogView, target.getId(), ending.getLackingBytes()) == null) {
+      catalog.change(
+          deadline,
+          update -> {
+            if (ending.equals(Landing.endingOf(update, requestId))) {
+              update.remove(Landing.ENDINGS, Long.toHexString(requestId));
+            }
+          });
     }
   }
 
@@ -194,11 +238,13 @@ public final class MergeApi {
   /** Empty if the merge is large and has been begun, or if it has to wait for another. */
   private Optional<MergeResult> begin(
       Caller caller, MergeRequest asked, Branch source, Branch target, Deadline deadline) {
-    Replay replay = Replay.of(gateway, asked, source, deadline);
+    Replay replay = Replay.of(catalog, clock, router, views, reader, heap, asked, source, deadline);
     String message = replay == null ? "Merge " + source.getName() : replay.message();
     MergeRequest request =
         asked.getMessage().isEmpty() ? asked.toBuilder().setMessage(message).build() : asked;
-    SourcePin from = new SourcePin(gateway, source, target, replay, deadline);
+    SourcePin from =
+        new SourcePin(
+            catalog, clock, router, views, reader, transactions, source, target, replay, deadline);
     // The caller may have had its answer from another node, and changed the source since.
     if (deadline.abandoned().getAsBoolean()) {
       throw UNAVAILABLE.because("the caller left before the merge began");
@@ -210,19 +256,45 @@ public final class MergeApi {
     Optional<MergeResult> result =
         request.hasResetTo()
             ? Optional.empty()
-            : new SmallMerge(gateway, request, from, deadline).into(target.getId(), caller);
+            : new SmallMerge(
+                    catalog,
+                    clock,
+                    router,
+                    views,
+                    reader,
+                    heap,
+                    transactions,
+                    request,
+                    from,
+                    deadline)
+                .into(target.getId(), caller);
     if (result.isEmpty()) {
       JobLease.claim(
-              gateway,
+              rpc.lane(),
+              catalog,
+              clock,
               deadline,
               update -> newJob(update, caller, request, target).filter(job -> from.stands(update)))
           .ifPresentOrElse(
               driver ->
-                  JobTask.show(
+                  show(
                       driver,
                       caller,
                       "merge",
-                      start(new LargeMerge(driver, caller, request, from))),
+                      start(
+                          new LargeMerge(
+                              rpc,
+                              catalog,
+                              clock,
+                              router,
+                              views,
+                              reader,
+                              heap,
+                              transactions,
+                              driver,
+                              caller,
+                              request,
+                              from))),
               () -> from.release(0, deadline));
     }
     return result.filter(
@@ -233,9 +305,12 @@ public final class MergeApi {
   private Optional<MergeResult> beginRebase(
       Caller caller, MergeRequest request, Branch old, Deadline deadline) {
     ToIntFunction<Catalog.Update> draft =
-        Rebase.prepare(gateway, caller, old, request.getRebaseAt(), deadline);
+        Rebase.prepare(
+            catalog, clock, router, views, reader, caller, old, request.getRebaseAt(), deadline);
     JobLease.claim(
-            gateway,
+            rpc.lane(),
+            catalog,
+            clock,
             deadline,
             update ->
                 newJob(update, caller, request, old)
@@ -244,8 +319,18 @@ public final class MergeApi {
             driver -> {
               Rebase rebase =
                   new Rebase(
-                      driver, caller, request, (merge, step) -> advance(caller, merge, step));
-              JobTask.show(driver, caller, "rebase", gateway.lane().start(rebase::run));
+                      catalog,
+                      clock,
+                      router,
+                      views,
+                      reader,
+                      heap,
+                      transactions,
+                      driver,
+                      caller,
+                      request,
+                      (merge, step) -> advance(caller, merge, step));
+              show(driver, caller, "rebase", rpc.lane().start(rebase::run));
             });
     return Optional.empty();
   }
@@ -266,21 +351,19 @@ public final class MergeApi {
         result.toBuilder()
             .clearConflicts()
             .addAllConflicts(Iterables.limit(result.getConflictsList(), CONFLICTS_RECORDED_MAX));
-    Ending ending = Ending.newBuilder().setResult(brief).setAt(gateway.clock().now()).build();
+    Ending ending = Ending.newBuilder().setResult(brief).setAt(clock.now()).build();
     long id = request.getRequestId();
-    return gateway
-        .catalog()
-        .update(
-            deadline,
-            update -> {
-              Job job = JobLease.jobOn(update, target.getId());
-              boolean first =
-                  Landing.endingOf(update, id) == null && (job == null || job.getRequestId() != id);
-              if (first) {
-                update.put(Landing.ENDINGS, Long.toHexString(id), ending);
-              }
-              return first;
-            });
+    return catalog.update(
+        deadline,
+        update -> {
+          Job job = JobLease.jobOn(update, target.getId());
+          boolean first =
+              Landing.endingOf(update, id) == null && (job == null || job.getRequestId() != id);
+          if (first) {
+            update.put(Landing.ENDINGS, Long.toHexString(id), ending);
+          }
+          return first;
+        });
   }
 
   private static Optional<Job.Builder> newJob(
@@ -297,16 +380,14 @@ public final class MergeApi {
   }
 
   private Promise<Done> start(LargeMerge merge) {
-    return gateway
-        .lane()
-        .spawn(() -> largeMerges.pass(() -> gateway.lane().start(merge::run).await()));
+    return rpc.lane().spawn(() -> largeMerges.pass(() -> rpc.lane().start(merge::run).await()));
   }
 
   /** How the request's job has ended, or else by the deadline how far it is. */
   private MergeResult follow(long requestId, Deadline deadline) {
     while (true) {
-      CatalogView catalog = gateway.catalog().view();
-      Ending ending = Landing.endingOf(catalog, requestId);
+      CatalogView catalogView = catalog.view();
+      Ending ending = Landing.endingOf(catalogView, requestId);
       if (ending != null && ending.hasResult()) {
         return ending.getResult();
       } else if (ending != null) {
@@ -314,12 +395,17 @@ public final class MergeApi {
       } else if (deadline.millisLeft() < 2 * POLL_MILLIS) {
         return MergeResult.newBuilder()
             .setProgress(
-                jobOf(catalog, requestId)
+                jobOf(catalogView, requestId)
                     .map(Job::getProgress)
                     .orElse(MergeProgress.getDefaultInstance()))
             .build();
       }
-      gateway.lane().sleep(POLL_MILLIS);
+      rpc.lane().sleep(POLL_MILLIS);
     }
+  }
+
+  private void show(JobLease driver, Caller caller, String operation, Promise<?> work) {
+    Task.Label label = new Task.Label(caller.user(), rpc.lane().nanos());
+    tabs.show(new JobTask(rpc.lane(), catalog, driver, operation, label), work);
   }
 }

@@ -27,10 +27,10 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.view.SpanReader;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the base, the source or the target of a merge. */
@@ -41,11 +41,11 @@ interface MergeSide {
   /** One page of records for each span, with about as many as the limit, unless that is 0. */
   List<Page> pages(List<Span> spans, int limit, boolean content);
 
-  static MergeSide of(Gateway gateway, View view, Supplier<Deadline> deadline) {
+  static MergeSide of(ViewReader reader, View view, Supplier<Deadline> deadline) {
     return (spans, limit, content) ->
         view.layers().isEmpty()
             ? Collections.nCopies(spans.size(), Pages.EMPTY)
-            : gateway.reader().read(view, spans, limit, content, deadline.get());
+            : reader.read(view, spans, limit, content, deadline.get());
   }
 
   /** Reads what the transaction has just read, so that its commit checks these reads too. */

@@ -19,11 +19,13 @@ import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.receive.LayerWriter;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * A large merge's outcome, in a hidden layer. The records to be written have one stamp, and the
@@ -42,7 +44,9 @@ final class OutcomeSpool implements Outcome {
   private static final int COPIES = 8;
 
   private final JobLease driver;
-  private final Gateway gateway;
+  private final Router router;
+  private final ViewReader reader;
+  private final HeapBudget heap;
   private final int layer;
   private final int bufferRecords;
   private List<Version> buffer = new ArrayList<>();
@@ -52,10 +56,13 @@ final class OutcomeSpool implements Outcome {
   private long stamp = WRITTEN;
 
   /** The one that the driver's job has. */
-  OutcomeSpool(JobLease driver, int bufferRecords) {
+  OutcomeSpool(
+      Router router, ViewReader reader, HeapBudget heap, JobLease driver, int bufferRecords) {
     this.driver = driver;
     this.bufferRecords = Math.min(bufferRecords, BUFFER_RECORDS);
-    gateway = driver.gateway();
+    this.router = router;
+    this.reader = reader;
+    this.heap = heap;
     layer = driver.job().getSpool();
     settledAt = driver.job().getSettledAt();
   }
@@ -122,7 +129,7 @@ final class OutcomeSpool implements Outcome {
     flushedBytes += bytes;
     bytes = 0;
     full.sort(Comparator.comparing(Version::getKey, Spans.ORDER));
-    long written = new LayerWriter(gateway.router(), layer, 0).put(full, driver.step());
+    long written = new LayerWriter(router, layer, 0).put(full, driver.step());
     settledAt = Math.max(settledAt, written);
     return settledAt;
   }
@@ -154,7 +161,7 @@ final class OutcomeSpool implements Outcome {
   /** Hands over the records, and reports the share of the keys that each page covered. */
   void copyTo(Consumer<List<Version>> target, DoubleConsumer progress) {
     Parallel.forEach(
-        gateway.lane(),
+        router.lane(),
         Slices.of(FIBERS),
         FIBERS,
         whole -> {
@@ -168,10 +175,10 @@ final class OutcomeSpool implements Outcome {
 
   /** Returns only where the page ended. */
   private Page copyPage(Span span, Consumer<List<Version>> target) {
-    try (Account account = gateway.heap().open()) {
+    try (Account account = heap.open()) {
       Deadline paid = driver.step().chargedTo(account);
       ScanSpec spec = stored().spec(bufferRecords, true).setSince(KEPT).build();
-      Page page = gateway.reader().layers().scan(spec, span, paid);
+      Page page = reader.layers().scan(spec, span, paid);
       account.cover((long) COPIES * page.bytes(), paid);
       target.accept(Pages.versions(page));
       return Pages.EMPTY.resumingAt(page.getResume());
@@ -183,6 +190,6 @@ final class OutcomeSpool implements Outcome {
   }
 
   private List<Page> read(ScanSpec.Builder spec, List<Span> spans) {
-    return gateway.reader().layers().scan(spec.build(), spans, driver.step());
+    return reader.layers().scan(spec.build(), spans, driver.step());
   }
 }

@@ -27,12 +27,17 @@ import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.commits.LayerLog;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.LayerState;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /**
  * Moves a fork onto a later snapshot of its parent. What a branch inherits never changes, so this
@@ -44,7 +49,10 @@ import org.branchgraph.core.transaction.Gateway;
  */
 final class Rebase {
   private final JobLease driver;
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
   private final Caller caller;
   private final MergeRequest request;
   private final Landing landing;
@@ -53,6 +61,13 @@ final class Rebase {
   private final BiFunction<MergeRequest, Deadline, MergeResult> merges;
 
   Rebase(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
       JobLease driver,
       Caller caller,
       MergeRequest request,
@@ -61,13 +76,24 @@ final class Rebase {
     this.caller = caller;
     this.request = request;
     this.merges = merges;
-    gateway = driver.gateway();
-    landing = new Landing(driver, 0);
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    landing = new Landing(catalog, clock, router, views, reader, heap, transactions, driver, 0);
   }
 
   /** Returns what adds the draft to the catalog, and gives its id. */
   static ToIntFunction<Catalog.Update> prepare(
-      Gateway gateway, Caller caller, Branch old, long at, Deadline deadline) {
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      Caller caller,
+      Branch old,
+      long at,
+      Deadline deadline) {
     if (old.getParent() == 0) {
       throw INVALID_ARGUMENT.because(
           "'" + old.getName() + "' is no fork, so it has no parent to be rebased onto");
@@ -77,8 +103,8 @@ final class Rebase {
               .formatted(old.getName(), at));
     }
     Lifecycle.requireMayDelete(caller, old);
-    return new Forks(gateway)
-        .prepareDraft(caller, parent(gateway.catalog().refresh(deadline), old), at, deadline);
+    return new Forks(catalog, clock, router, views, reader)
+        .prepareDraft(caller, parent(catalog.refresh(deadline), old), at, deadline);
   }
 
   /** If that has been rebased itself, the branch that has taken its place. */
@@ -122,7 +148,7 @@ final class Rebase {
 
   private void decide() {
     driver.report(MergeProgress.Phase.COMPARING, () -> 0f);
-    long revivals = Figure.REVIVALS.in(gateway.catalog().view());
+    long revivals = Figure.REVIVALS.in(catalog.view());
     long merged = landing.latest();
     MergeResult result = merge();
     if (result.getStamp() != 0) {
@@ -148,25 +174,25 @@ final class Rebase {
   /** A stamp above every snapshot of the old branch, and below every later commit of the new. */
   private long handOver() {
     landing.seal();
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     List<Branch> both =
         List.of(
-            Snapshots.branch(catalog, driver.job().getTarget()),
-            Snapshots.branch(catalog, driver.job().getDraft()));
-    return gateway.views().barrier(both, driver.step());
+            Snapshots.branch(catalogView, driver.job().getTarget()),
+            Snapshots.branch(catalogView, driver.job().getDraft()));
+    return views.barrier(both, driver.step());
   }
 
   private MergeResult merge() {
-    CatalogView catalog = gateway.catalog().view();
-    Branch old = Snapshots.branch(catalog, driver.job().getTarget());
+    CatalogView catalogView = catalog.view();
+    Branch old = Snapshots.branch(catalogView, driver.job().getTarget());
     MergeRequest merge =
         request.toBuilder()
             .clearKind()
             .setSource(BranchRef.of(old).text())
-            .setTarget(BranchRef.of(Snapshots.branch(catalog, driver.job().getDraft())).text())
+            .setTarget(BranchRef.of(Snapshots.branch(catalogView, driver.job().getDraft())).text())
             .setMessage(
                 request.getMessage().isEmpty() ? "Rebase " + old.getName() : request.getMessage())
-            .setRequestId(gateway.lane().random().nextLong())
+            .setRequestId(router.lane().random().nextLong())
             .build();
     while (true) {
       MergeResult result = merges.apply(merge, driver.step());
@@ -185,7 +211,7 @@ final class Rebase {
             .setUntil(landing.latest())
             .setLimit(1)
             .build();
-    IndexedCommits found = new LayerLog(gateway.router()).read(query, driver.step());
+    IndexedCommits found = new LayerLog(router).read(query, driver.step());
     return found.getCommitsCount() > 0
         || Math.max(found.getReached(), found.getForgottenUntil()) > stamp;
   }
@@ -228,7 +254,7 @@ final class Rebase {
         .filter(id -> !Pins.tags(update, id).isEmpty())
         .forEach(heir::addTagHolders);
     Retention.setOwn(update, draft.getId(), Retention.own(update, old.getId()));
-    Lifecycle lifecycle = new Lifecycle(gateway);
+    Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
     lifecycle.markDeleted(update, old);
     if (old.getWritersCount() > 0) {
       lifecycle.setLife(update, heir, LayerState.Life.LIVE);

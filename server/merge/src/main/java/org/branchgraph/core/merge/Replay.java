@@ -9,10 +9,15 @@ import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.commits.BranchLog;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +36,21 @@ import org.jspecify.annotations.Nullable;
 record Replay(Snapshot source, @Nullable Snapshot base, String message) {
   /** Null for an ordinary merge. */
   static @Nullable Replay of(
-      Gateway gateway, MergeRequest request, Branch branch, Deadline deadline) {
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      MergeRequest request,
+      Branch branch,
+      Deadline deadline) {
     LongFunction<Snapshot> at =
         stamp ->
-            new Snapshots(gateway).at(List.of(branch), stamp, deadline).getFirst().getSnapshot();
+            new Snapshots(catalog, views)
+                .at(List.of(branch), stamp, deadline)
+                .getFirst()
+                .getSnapshot();
     if (request.hasResetTo()) {
       return new Replay(at.apply(request.getResetTo()), null, "Reset to " + request.getResetTo());
     } else if (!request.hasRevert() && !request.hasPick()) {
@@ -45,7 +61,9 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
     String name = before + ".." + range.getLast();
     String message = "";
     if (range.hasFirst()) {
-      CommitInfo first = BranchLog.commit(gateway, branch, range.getFirst(), deadline);
+      CommitInfo first =
+          BranchLog.commit(
+              catalog, clock, router, views, reader, heap, branch, range.getFirst(), deadline);
       before = first.getStampBefore();
       boolean alone = range.getFirst() == range.getLast();
       name = (alone ? "" : before + "..") + range.getLast();

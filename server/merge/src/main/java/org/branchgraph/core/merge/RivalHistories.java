@@ -65,17 +65,14 @@ record RivalHistories(
       return false;
     }
     return histories.startedAlike(holder, placed)
-        || new Witnesses(ancestry, base, readable(viewOf(holder).orElse(heir))).showBaseWasHeld();
+        || ancestry.witnesses(base, readable(viewOf(holder).orElse(heir))).showBaseWasHeld();
   }
 
   /** The target of a small merge stands for all its commits, and has no stamp to be read at. */
   private View readable(View side) {
     return side.stamp() < Long.MAX_VALUE
         ? side
-        : ancestry
-            .gateway()
-            .views()
-            .latest(Snapshots.branch(catalog, side.top().id()), ancestry.deadline().get());
+        : ancestry.latest(Snapshots.branch(catalog, side.top().id()));
   }
 
   private boolean hasCommitAfter(View base, long parting) {

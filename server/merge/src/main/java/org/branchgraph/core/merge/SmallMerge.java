@@ -10,16 +10,22 @@ import java.util.function.Supplier;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /**
  * A merge in one strong transaction, which is given up as soon as it turns out too large, or too
@@ -33,7 +39,13 @@ final class SmallMerge implements Outcome {
   /** Only a large merge can outlast a call, or stop the commits that keep overtaking it. */
   private static final long PATIENCE_MILLIS = 5000;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
   private final MergeRequest request;
   private final SourcePin source;
   private final Deadline deadline;
@@ -43,12 +55,28 @@ final class SmallMerge implements Outcome {
   private long records;
   private long bytes;
 
-  SmallMerge(Gateway gateway, MergeRequest request, SourcePin source, Deadline deadline) {
-    this.gateway = gateway;
+  SmallMerge(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
+      MergeRequest request,
+      SourcePin source,
+      Deadline deadline) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
     this.request = request;
     this.source = source;
     this.deadline = deadline;
-    memory = gateway.heap().open();
+    memory = heap.open();
     patience = deadline.halfWithin(PATIENCE_MILLIS);
   }
 
@@ -60,14 +88,13 @@ final class SmallMerge implements Outcome {
   /** Empty if the merge is too large. */
   Optional<MergeResult> into(int target, Caller caller) {
     try (memory) {
-      return Optional.of(
-          gateway.transactions().run(target, true, deadline, tx -> attempt(tx, caller)));
+      return Optional.of(transactions.run(target, true, deadline, tx -> attempt(tx, caller)));
     } catch (Failure failure) {
       if (isTooLarge()) {
         return Optional.empty();
       } else if (failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
         // Else merges in the opposite direction would wait until the janitor had looked.
-        gateway.lane().start(() -> source.release(0, gateway.lane().deadline(RELEASE_MILLIS)));
+        router.lane().start(() -> source.release(0, router.lane().deadline(RELEASE_MILLIS)));
       }
       throw failure;
     }
@@ -79,11 +106,15 @@ final class SmallMerge implements Outcome {
     writes.clear();
     records = 0;
     bytes = 0;
-    Supplier<View> read =
-        () -> Snapshots.view(gateway.catalog().view(), tx.branch(), tx.snapshot());
+    Supplier<View> read = () -> Snapshots.view(catalog.view(), tx.branch(), tx.snapshot());
     Merge merge =
         new Merge(
-            gateway,
+            catalog,
+            clock,
+            router,
+            views,
+            reader,
+            heap,
             request,
             source,
             MergeSide.of(tx),
@@ -93,11 +124,10 @@ final class SmallMerge implements Outcome {
     // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
     // commits above that stamp would pass for changes of the source.
     MergeResult result =
-        merge.decide(
-            () -> Snapshots.view(gateway.catalog().view(), tx.branch(), Long.MAX_VALUE), 1, this);
+        merge.decide(() -> Snapshots.view(catalog.view(), tx.branch(), Long.MAX_VALUE), 1, this);
     if (merge.isWanted()) {
       source.requireStanding();
-      if (Landing.endingOf(gateway.catalog().view(), request.getRequestId()) != null) {
+      if (Landing.endingOf(catalog.view(), request.getRequestId()) != null) {
         throw Failure.Kind.UNAVAILABLE.because("another node has answered this request; ask again");
       }
       writes.values().forEach(tx::write);
@@ -146,7 +176,7 @@ final class SmallMerge implements Outcome {
     if (isTooLarge()) {
       throw INVALID_ARGUMENT.because("the merge is too large for a transaction");
     }
-    memory.claim(bytes, gateway.lane());
+    memory.claim(bytes, router.lane());
   }
 
   private boolean isTooLarge() {

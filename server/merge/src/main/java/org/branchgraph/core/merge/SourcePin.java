@@ -17,11 +17,15 @@ import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.ViewDiff;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +43,12 @@ final class SourcePin {
   /** By then a merge that is alive has ended, or has become a job. */
   private static final long PATIENCE = 10 * Stamps.SECOND;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final Transactions transactions;
   private final Branch source;
   private final Snapshot snapshot;
   private final @Nullable Replay replay;
@@ -52,12 +61,26 @@ final class SourcePin {
 
   /** With every commit acknowledged so far, unless it is a replay's, which needs no pin. */
   SourcePin(
-      Gateway gateway, Branch source, Branch target, @Nullable Replay replay, Deadline deadline) {
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      Transactions transactions,
+      Branch source,
+      Branch target,
+      @Nullable Replay replay,
+      Deadline deadline) {
     this.replay = replay;
-    this.gateway = gateway;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.transactions = transactions;
     this.source = source;
     opposite = BasePin.pair(target.getId(), source.getId());
-    CatalogView before = gateway.catalog().refresh(deadline);
+    CatalogView before = catalog.refresh(deadline);
     revivals = Figure.REVIVALS.in(before);
     oppositeEndedBefore =
         Sets.difference(
@@ -66,7 +89,10 @@ final class SourcePin {
     snapshot =
         replay != null
             ? replay.source()
-            : new Snapshots(gateway).latest(List.of(source), deadline).getFirst().getSnapshot();
+            : new Snapshots(catalog, views)
+                .latest(List.of(source), deadline)
+                .getFirst()
+                .getSnapshot();
     this.target = target.getId();
     key = new BasePin(source.getId(), snapshot.getStamp(), target.getId(), 0).key();
   }
@@ -77,47 +103,64 @@ final class SourcePin {
   }
 
   /** Asks the targets about the pins of merges that failed, or lost their nodes. */
-  static void settleAbandoned(Gateway gateway, Deadline deadline) {
-    CatalogView catalog = gateway.catalog().view();
-    catalog
+  static void settleAbandoned(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      Transactions transactions,
+      Deadline deadline) {
+    CatalogView catalogView = catalog.view();
+    catalogView
         .rows(TRIALS, "")
         .forEach(
             (key, trial) -> {
-              if (trial.getUntil() < gateway.clock().now()
-                  && JobLease.jobOn(catalog, trial.getTarget()) == null) {
-                gateway.lane().start(() -> settle(gateway, key, trial, deadline)).settle();
+              if (trial.getUntil() < clock.now()
+                  && JobLease.jobOn(catalogView, trial.getTarget()) == null) {
+                router
+                    .lane()
+                    .start(
+                        () ->
+                            settle(
+                                catalog, router, views, reader, transactions, key, trial, deadline))
+                    .settle();
               }
             });
   }
 
-  private static void settle(Gateway gateway, String key, Trial trial, Deadline deadline) {
+  private static void settle(
+      Catalog catalog,
+      Router router,
+      Views views,
+      ViewReader reader,
+      Transactions transactions,
+      String key,
+      Trial trial,
+      Deadline deadline) {
     long mergedAt =
-        gateway.catalog().view().branch(trial.getTarget()) == null
+        catalog.view().branch(trial.getTarget()) == null
             ? 0
-            : gateway
-                .transactions()
-                .run(
-                    trial.getTarget(),
-                    true,
-                    deadline,
-                    tx -> {
-                      long markedAt =
-                          new Ancestry(gateway, () -> deadline)
-                              .markedAt(MergeSide.of(tx), trial.getSource(), trial.getStamp());
-                      if (trial.getRevoked() && markedAt == 0) {
-                        tx.write(MergeReceipts.fence(trial.getSource()));
-                      }
-                      return markedAt;
-                    });
-    gateway
-        .catalog()
-        .change(
-            deadline,
-            update -> {
-              if (trial.equals(update.get(TRIALS, key))) {
-                release(update, key, mergedAt);
-              }
-            });
+            : transactions.run(
+                trial.getTarget(),
+                true,
+                deadline,
+                tx -> {
+                  long markedAt =
+                      new Ancestry(catalog, router, views, reader, () -> deadline)
+                          .markedAt(MergeSide.of(tx), trial.getSource(), trial.getStamp());
+                  if (trial.getRevoked() && markedAt == 0) {
+                    tx.write(MergeReceipts.fence(trial.getSource()));
+                  }
+                  return markedAt;
+                });
+    catalog.change(
+        deadline,
+        update -> {
+          if (trial.equals(update.get(TRIALS, key))) {
+            release(update, key, mergedAt);
+          }
+        });
   }
 
   Snapshot snapshot() {
@@ -136,14 +179,12 @@ final class SourcePin {
             .setSource(source.getId())
             .setTarget(target)
             .setStamp(stamp)
-            .setBeganAt(gateway.clock().now())
-            .setUntil(
-                gateway.clock().now() + deadline.millisLeft() * Stamps.MILLISECOND + TRIAL_SLACK)
+            .setBeganAt(clock.now())
+            .setUntil(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND + TRIAL_SLACK)
             .build();
-    pinned = gateway.catalog().update(deadline, update -> pin(update, trial));
+    pinned = catalog.update(deadline, update -> pin(update, trial));
     if (!pinned) {
-      gateway
-          .catalog()
+      catalog
           .view()
           .rows(TRIALS, opposite)
           .forEach((other, its) -> revokeIfSilent(other, its, deadline));
@@ -153,26 +194,24 @@ final class SourcePin {
 
   /** Ends the wait for a merge whose node may have died. */
   private void revokeIfSilent(String other, Trial trial, Deadline deadline) {
-    if (gateway.clock().now() - trial.getBeganAt() < PATIENCE) {
+    if (clock.now() - trial.getBeganAt() < PATIENCE) {
       return;
     }
     Trial revoked = trial.toBuilder().setRevoked(true).build();
     boolean isRevoked =
-        gateway
-            .catalog()
-            .update(
-                deadline,
-                update -> {
-                  boolean silent =
-                      trial.equals(update.get(TRIALS, other))
-                          && JobLease.jobOn(update, trial.getTarget()) == null;
-                  if (silent) {
-                    update.put(TRIALS, other, revoked);
-                  }
-                  return silent;
-                });
+        catalog.update(
+            deadline,
+            update -> {
+              boolean silent =
+                  trial.equals(update.get(TRIALS, other))
+                      && JobLease.jobOn(update, trial.getTarget()) == null;
+              if (silent) {
+                update.put(TRIALS, other, revoked);
+              }
+              return silent;
+            });
     if (isRevoked) {
-      settle(gateway, other, revoked, deadline);
+      settle(catalog, router, views, reader, transactions, other, revoked, deadline);
     }
   }
 
@@ -184,8 +223,8 @@ final class SourcePin {
 
   /** The node's catalog must have been refreshed since the merge read its {@link MergeReceipts}. */
   void requireStanding() {
-    requireNoRevival(gateway.catalog().view());
-    if (!stands(gateway.catalog().view())) {
+    requireNoRevival(catalog.view());
+    if (!stands(catalog.view())) {
       throw UNAVAILABLE.because("a merge in the opposite direction has gone first; try again");
     }
   }
@@ -216,8 +255,8 @@ final class SourcePin {
   void lease() {
     if (!source.getMirror()) {
       Stream.of(snapshot, replay == null ? null : replay.base())
-          .filter(each -> each != null && each.getStamp() >= gateway.catalog().view().horizon())
-          .forEach(each -> gateway.transactions().lease(each.getStamp()));
+          .filter(each -> each != null && each.getStamp() >= catalog.view().horizon())
+          .forEach(each -> transactions.lease(each.getStamp()));
     }
   }
 
@@ -230,9 +269,9 @@ final class SourcePin {
     if (!pinned || (mergedAt == 0 && source.getMirror())) {
       return;
     }
-    gateway
+    router
         .lane()
-        .start(() -> gateway.catalog().change(deadline, update -> release(update, key, mergedAt)))
+        .start(() -> catalog.change(deadline, update -> release(update, key, mergedAt)))
         .settle();
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.RecordChange;
@@ -17,9 +18,10 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * Shows from the records that a snapshot of another history, the holder, once had a base's commits.
@@ -36,7 +38,9 @@ final class Witnesses {
   private static final int PAGE_RECORDS = 2500;
 
   private final Ancestry ancestry;
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Router router;
+  private final ViewReader reader;
   private final Lookups lookups;
   private final View base;
   private final View holder;
@@ -46,12 +50,20 @@ final class Witnesses {
 
   private final Map<Integer, Long> witnessed = new HashMap<>();
 
-  Witnesses(Ancestry ancestry, View base, View holder) {
+  Witnesses(
+      Catalog catalog,
+      Router router,
+      ViewReader reader,
+      Ancestry ancestry,
+      View base,
+      View holder) {
     this.ancestry = ancestry;
     this.base = base;
     this.holder = holder;
-    gateway = ancestry.gateway();
-    lookups = new Lookups(gateway);
+    this.catalog = catalog;
+    this.router = router;
+    this.reader = reader;
+    lookups = new Lookups(reader);
   }
 
   /** Reads both snapshots whole, once or twice. */
@@ -73,7 +85,11 @@ final class Witnesses {
     for (Span span = Spans.all(); span != null; ) {
       Page page =
           ViewDiff.read(
-              gateway, layer.spec(PAGE_RECORDS, false).build(), span, ancestry.deadline().get());
+              router,
+              reader,
+              layer.spec(PAGE_RECORDS, false).build(),
+              span,
+              ancestry.deadline().get());
       List<Version> versions =
           Pages.versions(page).stream()
               .filter(each -> Keys.part(each.getKey()).isMerged())
@@ -98,7 +114,7 @@ final class Witnesses {
   }
 
   private boolean differOnlyWhereProven(long allProvenUntil) {
-    ViewDiff delta = new ViewDiff(gateway, lookups, holder, base);
+    ViewDiff delta = new ViewDiff(router, reader, lookups, holder, base);
     for (Span span = Spans.all(); ; ) {
       ChangePage page = delta.page(span, PAGE_RECORDS, ancestry.deadline().get());
       Iterator<Version> versions =
@@ -107,9 +123,7 @@ final class Witnesses {
       while (versions.hasNext()) {
         long stamp = Remains.writtenAt(versions.next());
         // A record with no version may have had a deletion, which has been pruned.
-        if (stamp == 0
-            ? gateway.catalog().view().horizon() > allProvenUntil
-            : stamp > provenUntil(stamp)) {
+        if (stamp == 0 ? catalog.view().horizon() > allProvenUntil : stamp > provenUntil(stamp)) {
           return false;
         }
       }

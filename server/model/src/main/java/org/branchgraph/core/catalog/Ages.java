@@ -3,6 +3,7 @@ package org.branchgraph.core.catalog;
 import com.google.protobuf.Int64Value;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Stamps;
 
 /**
@@ -36,6 +37,11 @@ public final class Ages {
     if (inGap) {
       gaps.add(Gap.newBuilder().setFrom(seen).setTo(now).build());
     }
+  }
+
+  /** Whatever ends with age must measure that here, not on the clock. */
+  public static Ages now(Catalog catalog, Clock clock) {
+    return at(catalog.view(), clock.now());
   }
 
   /**

@@ -9,7 +9,13 @@ import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.BranchNames;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.backup.Restorer;
 import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.receive.ChunkInbox;
@@ -19,7 +25,8 @@ import org.branchgraph.core.sync.receive.Settler;
 import org.branchgraph.core.sync.receive.Spreader;
 import org.branchgraph.core.sync.send.GlobMatching;
 import org.branchgraph.core.sync.send.SyncSource;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** Serves both ends of sync on one lane. */
 public final class SyncApi {
@@ -31,21 +38,32 @@ public final class SyncApi {
    * The gate bounds the lane's long jobs. The listener is told whenever a sync or an export asks
    * for chunks. A backup does not count, or it would hide a sync that has stopped.
    */
-  public static void register(Api api, Gateway gateway, Gate gate, Runnable sending) {
-    SyncSource source = new SyncSource(gateway);
+  public static void register(
+      Api api,
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Gate gate,
+      Runnable sending) {
+    SyncSource source = new SyncSource(catalog, clock, router, views, reader, heap);
     // Pins hold disk space, so a reader may not set them.
     api.serve(SyncSourceGrpc.getPlanMethod(), Caller.Role.WRITER, source::plan);
     api.serve(SyncSourceGrpc.getReleaseMethod(), Caller.Role.WRITER, source::release);
     api.serve(
         SyncSourceGrpc.getListPartnersMethod(),
         Caller.Role.READER,
-        (caller, request, deadline) ->
-            PartnerReports.partners(gateway.catalog().refresh(deadline)));
+        (caller, request, deadline) -> PartnerReports.partners(catalog.refresh(deadline)));
     api.serve(
         SyncSourceGrpc.getForgetPartnerMethod(),
         Caller.Role.ADMIN,
         (caller, request, deadline) ->
-            source.forget(request.getId(), gateway.change(caller, request, deadline)));
+            source.forget(
+                request.getId(),
+                ClientChange.of(caller.token(), request, catalog, clock, deadline)));
     api.serve(
         SyncSourceGrpc.getCutChunksMethod(),
         Caller.Role.READER,
@@ -55,27 +73,27 @@ public final class SyncApi {
           }
           return gate.pass(deadline, () -> source.cut(request, deadline));
         });
-    registerTarget(api, gateway, gate);
-    registerUpkeep(api, gateway);
+    registerTarget(api, rpc, catalog, clock, router, views, reader, heap, gate);
+    registerUpkeep(api, catalog, clock);
   }
 
-  private static void registerUpkeep(Api api, Gateway gateway) {
+  private static void registerUpkeep(Api api, Catalog catalog, Clock clock) {
     api.serve(
         SyncSourceGrpc.getMatchMethod(),
         Caller.Role.READER,
         (caller, request, deadline) ->
-            new GlobMatching(gateway.catalog().refresh(deadline), deadline).of(request));
+            new GlobMatching(catalog.refresh(deadline), deadline).of(request));
     api.serve(
         SyncTargetGrpc.getPruneMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
-          Pruning pruning = new Pruning(caller, origin, gateway.clock().now());
-          gateway.catalog().refresh(deadline);
+          Pruning pruning = new Pruning(caller, origin, clock.now());
+          catalog.refresh(deadline);
           return Retries.update(
-              gateway, deadline, update -> pruning.prune(update, request.getMirrorsList()));
+              catalog, deadline, update -> pruning.prune(update, request.getMirrorsList()));
         });
-    MirrorDigests digests = new MirrorDigests(api, gateway.catalog());
+    MirrorDigests digests = new MirrorDigests(api, catalog);
     api.serve(
         SyncTargetGrpc.getMirrorSnapshotsMethod(),
         Caller.Role.PARTNER,
@@ -90,26 +108,37 @@ public final class SyncApi {
                 origin(caller, request.getOrigin().getName()), request.getPage(), deadline));
   }
 
-  private static void registerTarget(Api api, Gateway gateway, Gate gate) {
+  private static void registerTarget(
+      Api api,
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Gate gate) {
     api.serve(
         SyncTargetGrpc.getGetHoldingsMethod(),
         Caller.Role.PARTNER,
         (caller, asked, deadline) ->
-            PartnerReports.holdings(
-                gateway.catalog().refresh(deadline), origin(caller, asked.getName())));
+            PartnerReports.holdings(catalog.refresh(deadline), origin(caller, asked.getName())));
     api.serve(
         SyncTargetGrpc.getApplyChunksMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
-              deadline, () -> new ChunkInbox(gateway, caller).apply(origin, request, deadline));
+              deadline,
+              () ->
+                  new ChunkInbox(catalog, clock, router, reader, heap, caller)
+                      .apply(origin, request, deadline));
         });
     api.serve(
         SyncTargetGrpc.getSpreadMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
-          new Spreader(gateway, origin(caller, request.getOrigin().getName()), deadline)
+          new Spreader(rpc, catalog, origin(caller, request.getOrigin().getName()), deadline)
               .spread(request.getRunsList());
           return SpreadResult.getDefaultInstance();
         });
@@ -119,19 +148,28 @@ public final class SyncApi {
         (caller, request, deadline) -> {
           String origin = origin(caller, request.getOrigin().getName());
           return gate.pass(
-              deadline, () -> new Settler(gateway, caller, origin, deadline).settle(request));
+              deadline,
+              () ->
+                  new Settler(catalog, clock, router, views, reader, heap, caller, origin, deadline)
+                      .settle(request));
         });
     api.serve(
         SyncTargetGrpc.getRestoreMethod(),
         Caller.Role.ADMIN,
         (caller, asked, deadline) ->
-            new Restorer(gateway, origin(caller, asked.getOrigin()), asked.getManifestsList())
-                .restore(gateway.change(caller, asked, deadline)));
+            new Restorer(
+                    catalog,
+                    clock,
+                    router,
+                    views,
+                    reader,
+                    origin(caller, asked.getOrigin()),
+                    asked.getManifestsList())
+                .restore(ClientChange.of(caller.token(), asked, catalog, clock, deadline)));
     api.serve(
         SyncTargetGrpc.getGetSyncProgressMethod(),
         Caller.Role.READER,
-        (caller, request, deadline) ->
-            PartnerReports.progress(gateway.catalog().view(), gateway.clock().now()));
+        (caller, request, deadline) -> PartnerReports.progress(catalog.view(), clock.now()));
   }
 
   /** A partner's token is good for its own name only. */

@@ -8,14 +8,15 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.compare.Retained;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.backup.Freeze;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.KeptBases;
 import org.branchgraph.core.sync.receive.Arrival;
 import org.branchgraph.core.sync.receive.Bookings;
 import org.branchgraph.core.sync.send.ShardMarker;
-import org.branchgraph.core.transaction.Gateway;
 
 /**
  * Clears away what sync left on a partner and nobody has come back for. After a full stop, it looks
@@ -31,37 +32,35 @@ public final class SyncJanitor {
 
   private SyncJanitor() {}
 
-  public static void register(Gateway gateway, Duties duties) {
+  public static void register(Catalog catalog, Clock clock, Router router, Duties duties) {
     AtomicLong checkedEra = new AtomicLong();
     duties.every(
         PERIOD_MILLIS,
         () -> {
-          sweep(gateway);
-          long era = gateway.clock().era();
+          sweep(catalog, clock, router);
+          long era = clock.era();
           if (era != 0 && era != checkedEra.get()) {
-            ShardMarker.checkAll(gateway, gateway.lane().deadline(PERIOD_MILLIS));
+            ShardMarker.checkAll(catalog, clock, router, router.lane().deadline(PERIOD_MILLIS));
             checkedEra.set(era);
           }
         });
   }
 
-  private static void sweep(Gateway gateway) {
-    long now = gateway.clock().now();
-    gateway
-        .catalog()
-        .change(
-            gateway.lane().deadline(PERIOD_MILLIS),
-            update -> {
-              Bookings bookings = new Bookings(gateway, Caller.SYSTEM, update, 0);
-              long abandoned = Ages.at(update.unguarded(), now).ago(DELIVERY_KEPT);
-              for (Arrival arrival : Arrival.under(update.unguarded(), "")) {
-                if (arrival.delivery().getOpenedAt() < abandoned) {
-                  bookings.drop(arrival);
-                }
-              }
-              sweepCopies(update, now);
-              new Freeze(gateway).end(update, now - FREEZE_KEPT);
-            });
+  private static void sweep(Catalog catalog, Clock clock, Router router) {
+    long now = clock.now();
+    catalog.change(
+        router.lane().deadline(PERIOD_MILLIS),
+        update -> {
+          Bookings bookings = new Bookings(router.lane(), clock, Caller.SYSTEM, update, 0);
+          long abandoned = Ages.at(update.unguarded(), now).ago(DELIVERY_KEPT);
+          for (Arrival arrival : Arrival.under(update.unguarded(), "")) {
+            if (arrival.delivery().getOpenedAt() < abandoned) {
+              bookings.drop(arrival);
+            }
+          }
+          sweepCopies(update, now);
+          new Freeze(catalog, clock, router).end(update, now - FREEZE_KEPT);
+        });
   }
 
   private static void sweepCopies(Catalog.Update update, long now) {

@@ -167,9 +167,15 @@ final class Scene {
     Runnable sweep =
         () -> {
           long old = gateway.clock().now() - gateway.catalog().view().retention();
-          Fences fences = new Fences(gateway);
+          Fences fences = new Fences(gateway.rpc(), gateway.catalog(), gateway.clock());
           new Sweep(
-                  gateway,
+                  gateway.rpc(),
+                  gateway.catalog(),
+                  gateway.clock(),
+                  gateway.views(),
+                  gateway.reader(),
+                  gateway.heap(),
+                  gateway.transactions(),
                   gateway.views().branch(branch.id(), gateway.lane().deadline(5000)),
                   old,
                   new Listed(unmarked),

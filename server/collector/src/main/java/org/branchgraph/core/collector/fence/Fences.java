@@ -10,15 +10,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.session.Session;
 
 /** The coordinator's side of the fence: it polls every node, once for any number of branches. */
@@ -62,15 +65,19 @@ public final class Fences {
     }
   }
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Clock clock;
   private final Lane lane;
   private final Batcher<FenceRequest, Poll> polls;
   private final Map<String, Long> heardNanos = new HashMap<>();
   private Deadline unbroken;
 
-  public Fences(Gateway gateway) {
-    this.gateway = gateway;
-    lane = gateway.lane();
+  public Fences(Rpc rpc, Catalog catalog, Clock clock) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.clock = clock;
+    lane = rpc.lane();
     polls = new Batcher<>(lane, requests -> poll(together(requests)));
     unbroken = lane.deadline(0);
   }
@@ -120,9 +127,9 @@ public final class Fences {
     }
     unbroken = lane.deadline(2 * POLL_MILLIS_MAX);
     long began = lane.nanos();
-    long oldestPossible = gateway.ages().ago(LIFETIME);
+    long oldestPossible = Ages.now(catalog, clock).ago(LIFETIME);
     Deadline deadline = lane.deadline(ANSWER_MILLIS);
-    boolean current = lane.spawn(() -> gateway.catalog().refresh(deadline)).settle() == null;
+    boolean current = lane.spawn(() -> catalog.refresh(deadline)).settle() == null;
     Map<String, Promise<FenceReport>> asked = new TreeMap<>();
     for (String node : nodesWithClients()) {
       asked.put(node, ask(node, request));
@@ -138,7 +145,7 @@ public final class Fences {
         reports.add(each.getValue().await());
       } else {
         // A node that is cut off cannot be told from a dead one, and its clients may still read.
-        NodeRow row = gateway.catalog().view().get(CatalogTable.NODES, each.getKey());
+        NodeRow row = catalog.view().get(CatalogTable.NODES, each.getKey());
         boolean givenUp =
             silentMillis(each.getKey(), began) > RETIRED_SILENCE_MILLIS
                 && (row == null || row.getRetiring());
@@ -167,7 +174,7 @@ public final class Fences {
 
   /** A node that joins or comes back says so first, and then begins no transaction in the past. */
   private Collection<String> nodesWithClients() {
-    Map<String, NodeRow> nodes = gateway.catalog().view().rows(CatalogTable.NODES, "");
+    Map<String, NodeRow> nodes = catalog.view().rows(CatalogTable.NODES, "");
     return Maps.filterValues(nodes, node -> !node.getStopped()).keySet();
   }
 
@@ -176,9 +183,7 @@ public final class Fences {
   }
 
   private Promise<FenceReport> ask(String node, FenceRequest request) {
-    return gateway
-        .rpc()
-        .call(node, CONTROL_SLOT, Gatekeeper.FENCE, request, lane.deadline(ANSWER_MILLIS));
+    return rpc.call(node, CONTROL_SLOT, Gatekeeper.FENCE, request, lane.deadline(ANSWER_MILLIS));
   }
 
   static FenceReport combine(List<FenceReport> reports) {

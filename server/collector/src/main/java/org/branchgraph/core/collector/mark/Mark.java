@@ -9,18 +9,22 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +53,11 @@ public final class Mark implements AutoCloseable {
   private static final int REVISIONS_MIN = 4;
   private static final long REPOLL_MILLIS = 1000;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Router router;
+  private final HeapBudget heap;
   private final Lane lane;
-  private final CatalogView catalog;
+  private final CatalogView catalogView;
   private final Staffing staffing;
   private final StepTimes times;
   private final long beganNanos;
@@ -75,27 +81,37 @@ public final class Mark implements AutoCloseable {
    * @param scope a plan with only {@code old}, {@code by_retention}, {@code alone} and {@code
    *     dry_run}
    */
-  public Mark(Gateway gateway, Staffing staffing, StepTimes times, MarkPlan.Builder scope) {
-    this.gateway = gateway;
+  public Mark(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      HeapBudget heap,
+      Staffing staffing,
+      StepTimes times,
+      MarkPlan.Builder scope) {
+    this.rpc = rpc;
+    this.router = router;
+    this.heap = heap;
     this.staffing = staffing;
     this.times = times;
-    lane = gateway.lane();
+    lane = rpc.lane();
     beganNanos = lane.nanos();
-    catalog = gateway.catalog().view();
+    catalogView = catalog.view();
     plan =
         scope
             .setId(lane.random().nextLong())
-            .setRecent(Math.max(scope.getOld(), gateway.clock().now() - LATENESS))
-            .setCatalogVersion(catalog.version())
+            .setRecent(Math.max(scope.getOld(), clock.now() - LATENESS))
+            .setCatalogVersion(catalogView.version())
             .build();
   }
 
   /** A copy that lacks a new fork would not know what that fork keeps. */
-  static CatalogView catalogFor(MarkPlan plan, Gateway gateway) {
-    CatalogView copy = gateway.catalog().view();
+  static CatalogView catalogFor(MarkPlan plan, Lane lane, Catalog catalog) {
+    CatalogView copy = catalog.view();
     return copy.version() >= plan.getCatalogVersion()
         ? copy
-        : gateway.catalog().refresh(gateway.lane().deadline(TIMEOUT_MILLIS));
+        : catalog.refresh(lane.deadline(TIMEOUT_MILLIS));
   }
 
   /** Marks, and meanwhile tells the workers' states, summed up. */
@@ -139,7 +155,7 @@ public final class Mark implements AutoCloseable {
           graph.addAndGet(SAMPLE_SLICES * MarkGraph.bytesFor(scan));
           shortcuts.addAndGet(SAMPLE_SLICES * SkipLinks.bytesFor(scan));
         };
-    new SliceLoader(gateway, sample, page -> page.getLayersList().forEach(count)).load(catalog);
+    new SliceLoader(router, sample, page -> page.getLayersList().forEach(count)).load(catalogView);
     return staffing.choose(graph.get(), graph.get() + shortcuts.get());
   }
 
@@ -254,7 +270,7 @@ public final class Mark implements AutoCloseable {
   public @Nullable AllClear allClear() {
     return anySuspects || state.getKeptByYouth() || plan.getRevision() > 0
         ? null
-        : new AllClear(catalog, plan.getRecent(), state.getKeptByForks());
+        : new AllClear(catalogView, plan.getRecent(), state.getKeptByForks());
   }
 
   private void keepAlive() {
@@ -270,7 +286,7 @@ public final class Mark implements AutoCloseable {
 
   /** The next lot of suspects, by branch; none once all have been taken. */
   public List<Suspects> nextSuspects(long bytesMax) {
-    try (Account memory = gateway.heap().open()) {
+    try (Account memory = heap.open()) {
       List<SuspectsPage> pages = nextPages(bytesMax, memory);
       List<Suspects> lot = lane.offload(() -> Suspects.of(pages)).await();
       anySuspects |= !lot.isEmpty();
@@ -313,7 +329,7 @@ public final class Mark implements AutoCloseable {
 
   private <T> T ask(Function<MarkWorkers, T> question) {
     while (true) {
-      MarkWorkers asked = new MarkWorkers(gateway, finished);
+      MarkWorkers asked = new MarkWorkers(rpc, finished);
       Promise<T> answer = lane.spawn(() -> question.apply(asked));
       if (!(answer.settle() instanceof Failure failure)) {
         return answer.await();
@@ -347,6 +363,6 @@ public final class Mark implements AutoCloseable {
   }
 
   private MarkWorkers workers() {
-    return new MarkWorkers(gateway, plan);
+    return new MarkWorkers(rpc, plan);
   }
 }

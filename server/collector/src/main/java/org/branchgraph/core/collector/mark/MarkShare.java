@@ -19,15 +19,17 @@ import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 
 /**
  * One worker's part in one mark: it loads its share from the shards, finds its shortcuts, and then
@@ -52,7 +54,8 @@ final class MarkShare {
   /** What only one thread at a time may use. */
   private record Parts(MarkGraph graph, SkipLinks shortcuts, Trace trace) {}
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Router router;
   private final Lane lane;
   private final BackgroundThrottle pace;
   private final int index;
@@ -71,14 +74,21 @@ final class MarkShare {
   private boolean ended;
 
   MarkShare(
-      Gateway gateway, BackgroundThrottle pace, MarkPlan plan, CatalogView catalog, long bytesMax) {
+      Rpc rpc,
+      Router router,
+      HeapBudget heap,
+      BackgroundThrottle pace,
+      MarkPlan plan,
+      CatalogView catalog,
+      long bytesMax) {
     this.pace = pace;
-    this.gateway = gateway;
-    this.lane = gateway.lane();
+    this.rpc = rpc;
+    this.router = router;
+    this.lane = rpc.lane();
     this.plan = plan;
     this.bytesMax = bytesMax;
-    memory = gateway.heap().open();
-    index = plan.getWorkersList().indexOf(gateway.rpc().self());
+    memory = heap.open();
+    index = plan.getWorkersList().indexOf(rpc.self());
     firstRevision = plan.getRevision();
     int workers = plan.getWorkersCount();
     shared = workers > 1;
@@ -108,7 +118,7 @@ final class MarkShare {
     if (revised.getRevision() <= plan.getRevision()) {
       return true;
     } else if (revised.getRevision() > plan.getRevision() + 1
-        || !revised.getWorkers(index).equals(gateway.rpc().self())
+        || !revised.getWorkers(index).equals(rpc.self())
         || working.failure() != null) {
       return false;
     }
@@ -199,7 +209,7 @@ final class MarkShare {
   private void work(CatalogView catalog) {
     ScanRequest.Builder slice =
         ScanRequest.newBuilder().setPlan(plan).setSlice(index).setSlices(plan.getWorkersCount());
-    new SliceLoader(gateway, slice, this::add).load(catalog);
+    new SliceLoader(router, slice, this::add).load(catalog);
     List<IntList> doubles = inTurn(false, mine -> index(mine.graph.homes));
     inTurn(true, mine -> mine.graph.join(doubles));
     state.setLoaded(true);
@@ -275,7 +285,7 @@ final class MarkShare {
     while (page.hasResume()) {
       CatchUpRequest request =
           CatchUpRequest.newBuilder()
-              .setMark(new MarkWorkers(gateway, plan).share(other))
+              .setMark(new MarkWorkers(rpc, plan).share(other))
               .setWorker(index)
               .setFrom(page.getResume())
               .build();
@@ -327,7 +337,7 @@ final class MarkShare {
       requireRunning();
       String node = plan.getWorkers(worker);
       Promise<R> reply =
-          gateway.rpc().call(node, CONTROL_SLOT, method, request, lane.deadline(TIMEOUT_MILLIS));
+          rpc.call(node, CONTROL_SLOT, method, request, lane.deadline(TIMEOUT_MILLIS));
       while (!reply.isDone() && node.equals(plan.getWorkers(worker))) {
         reply.endsBy(lane.deadline(POLL_MILLIS));
       }

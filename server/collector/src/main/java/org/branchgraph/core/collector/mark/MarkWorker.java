@@ -4,12 +4,14 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
 import java.util.function.LongSupplier;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.shard.route.Router;
 import org.jspecify.annotations.Nullable;
 
 /** A node's service to marks, on its control lane. It holds a share of one at a time. */
@@ -17,21 +19,32 @@ public final class MarkWorker {
   /** A share is freed once nobody has asked about it for this long. */
   static final long ABANDONED_MILLIS = 60_000;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Router router;
+  private final HeapBudget heap;
   private final BackgroundThrottle pace;
   private final LongSupplier bytesMax;
   private @Nullable MarkShare share;
   private Deadline abandoned;
 
-  public MarkWorker(Gateway gateway, BackgroundThrottle pace, LongSupplier bytesMax) {
+  public MarkWorker(
+      Rpc rpc,
+      Catalog catalog,
+      Router router,
+      HeapBudget heap,
+      BackgroundThrottle pace,
+      LongSupplier bytesMax) {
     this.pace = pace;
-    this.gateway = gateway;
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.router = router;
+    this.heap = heap;
     this.bytesMax = bytesMax;
-    abandoned = gateway.lane().deadline(0);
+    abandoned = rpc.lane().deadline(0);
   }
 
   public void start() {
-    Rpc rpc = gateway.rpc();
     rpc.serve(MarkCalls.BEGIN, (slot, plan) -> begin(plan));
     rpc.serve(MarkCalls.POLL, (slot, mark) -> poll(mark));
     rpc.serve(MarkCalls.ANCESTORS, (slot, asked) -> held(asked.getMark()).ancestorsOf(asked));
@@ -44,15 +57,15 @@ public final class MarkWorker {
     rpc.serve(
         MarkCalls.END,
         (slot, mark) -> endIf(share != null && share.plan().getId() == mark.getId()));
-    gateway.lane().every(ABANDONED_MILLIS / 2, () -> endIf(abandoned.passed()));
+    rpc.lane().every(ABANDONED_MILLIS / 2, () -> endIf(abandoned.passed()));
   }
 
   private Empty begin(MarkPlan plan) {
-    CatalogView catalog = Mark.catalogFor(plan, gateway);
-    abandoned = gateway.lane().deadline(ABANDONED_MILLIS);
+    CatalogView catalogView = Mark.catalogFor(plan, rpc.lane(), catalog);
+    abandoned = rpc.lane().deadline(ABANDONED_MILLIS);
     if (share == null || share.plan().getId() != plan.getId() || !share.follow(plan)) {
       endIf(true);
-      share = new MarkShare(gateway, pace, plan, catalog, bytesMax.getAsLong());
+      share = new MarkShare(rpc, router, heap, pace, plan, catalogView, bytesMax.getAsLong());
     }
     return Empty.getDefaultInstance();
   }
@@ -62,7 +75,7 @@ public final class MarkWorker {
     if (held.plan().getRevision() != asked.getRevision()) {
       throw lost();
     }
-    abandoned = gateway.lane().deadline(ABANDONED_MILLIS);
+    abandoned = rpc.lane().deadline(ABANDONED_MILLIS);
     return held.poll();
   }
 
@@ -88,14 +101,14 @@ public final class MarkWorker {
   private MarkShare held(ShareId asked) {
     if (share == null
         || share.plan().getId() != asked.getId()
-        || !share.plan().getWorkers(asked.getWorker()).equals(gateway.rpc().self())) {
+        || !share.plan().getWorkers(asked.getWorker()).equals(rpc.self())) {
       throw lost();
     }
     return share;
   }
 
   private Failure lost() {
-    return UNAVAILABLE.because("node " + gateway.rpc().self() + " has lost its share of the mark");
+    return UNAVAILABLE.because("node " + rpc.self() + " has lost its share of the mark");
   }
 
   private Empty endIf(boolean over) {

@@ -13,12 +13,12 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.transaction.Gateway;
 
 /** Calls the nodes that hold a mark's shares, by one revision of its plan. */
-public record MarkWorkers(Gateway gateway, MarkPlan plan) {
+public record MarkWorkers(Rpc rpc, MarkPlan plan) {
   /** A worker that is silent for longer is taken for lost. */
   private static final long ANSWER_MILLIS = 5000;
 
@@ -63,7 +63,7 @@ public record MarkWorkers(Gateway gateway, MarkPlan plan) {
   <Q extends MessageLite, R extends MessageLite> Promise<R> call(
       int worker, Method<Q, R> method, Q request) {
     Deadline deadline =
-        gateway.lane().deadline(plan.getWorkersCount() > 1 ? ANSWER_MILLIS : TIMEOUT_MILLIS);
-    return gateway.rpc().call(plan.getWorkers(worker), CONTROL_SLOT, method, request, deadline);
+        rpc.lane().deadline(plan.getWorkersCount() > 1 ? ANSWER_MILLIS : TIMEOUT_MILLIS);
+    return rpc.call(plan.getWorkers(worker), CONTROL_SLOT, method, request, deadline);
   }
 }

@@ -12,7 +12,7 @@ import java.util.Objects;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 
 /** Asks the shards for the ids behind fingerprints. */
 public final class Naming {
@@ -23,19 +23,17 @@ public final class Naming {
   private Naming() {}
 
   /** In the same order, but without those that the layer has no records for. */
-  public static List<String> ids(Gateway gateway, int layer, List<Long> entities) {
-    Lane lane = gateway.lane();
+  public static List<String> ids(Router router, int layer, List<Long> entities) {
+    Lane lane = router.lane();
     List<Names> answers =
-        gateway
-            .router()
-            .routed(
-                lane.deadline(TIMEOUT_MILLIS),
-                map ->
-                    Parallel.map(
-                        lane,
-                        lane.offload(() -> questions(map, layer, entities)).await(),
-                        Math.clamp(4L * map.shardsOf(layer).size(), 1, MarkCalls.AT_ONCE),
-                        question -> ask(gateway, layer, question)));
+        router.routed(
+            lane.deadline(TIMEOUT_MILLIS),
+            map ->
+                Parallel.map(
+                    lane,
+                    lane.offload(() -> questions(map, layer, entities)).await(),
+                    Math.clamp(4L * map.shardsOf(layer).size(), 1, MarkCalls.AT_ONCE),
+                    question -> ask(router, layer, question)));
     return lane.offload(() -> inOrder(answers, entities)).await();
   }
 
@@ -51,13 +49,11 @@ public final class Naming {
     return questions;
   }
 
-  private static Names ask(Gateway gateway, int layer, Question question) {
+  private static Names ask(Router router, int layer, Question question) {
     NamesRequest request =
         NamesRequest.newBuilder().setLayer(layer).addAllEntities(question.entities).build();
-    return gateway
-        .router()
-        .slowLeaderCall(
-            question.shard, MarkCalls.NAMES, request, gateway.lane().deadline(TIMEOUT_MILLIS));
+    return router.slowLeaderCall(
+        question.shard, MarkCalls.NAMES, request, router.lane().deadline(TIMEOUT_MILLIS));
   }
 
   private static List<String> inOrder(List<Names> answers, List<Long> entities) {

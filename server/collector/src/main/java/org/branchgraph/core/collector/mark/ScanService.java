@@ -9,16 +9,17 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.VersionCursor;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
-import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas on one lane do for a mark. They read whatever the store has at the moment. */
@@ -28,7 +29,8 @@ public final class ScanService {
   /** All workers end up waiting for the largest fork, and a longer queue would time out. */
   private static final int SCANS_MAX = 24;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
   private final Replicas replicas;
   private final Store store;
   private final BackgroundThrottle pace;
@@ -40,21 +42,25 @@ public final class ScanService {
   private Deadline idle;
 
   public ScanService(
-      Gateway gateway, Replicas replicas, Store store, BackgroundThrottle pace, Allowance memory) {
-    this.gateway = gateway;
+      Rpc rpc,
+      Catalog catalog,
+      Replicas replicas,
+      Store store,
+      BackgroundThrottle pace,
+      Allowance memory) {
+    this.rpc = rpc;
+    this.catalog = catalog;
     this.replicas = replicas;
     this.store = store;
     this.pace = pace;
     this.memory = memory;
-    idle = gateway.lane().deadline(0);
+    idle = rpc.lane().deadline(0);
   }
 
   public void start() {
-    gateway
-        .rpc()
-        .serve(MarkCalls.SCAN, (shard, request) -> scanUnlessBusy(replicas.get(shard), request));
-    gateway.rpc().serve(MarkCalls.NAMES, (shard, request) -> names(replicas.get(shard), request));
-    gateway.lane().every(TIDY_MILLIS, this::tidy);
+    rpc.serve(MarkCalls.SCAN, (shard, request) -> scanUnlessBusy(replicas.get(shard), request));
+    rpc.serve(MarkCalls.NAMES, (shard, request) -> names(replicas.get(shard), request));
+    rpc.lane().every(TIDY_MILLIS, this::tidy);
   }
 
   private ScanPage scanUnlessBusy(Replica replica, ScanRequest request) {
@@ -70,7 +76,7 @@ public final class ScanService {
   }
 
   private ScanPage scan(Replica replica, ScanRequest request) {
-    idle = gateway.lane().deadline(TIDY_MILLIS);
+    idle = rpc.lane().deadline(TIDY_MILLIS);
     Lineage branches = lineage(request.getPlan());
     if (request.getPlan().getDryRun() && replica.isDraining(0, 0)) {
       throw Replica.draining();
@@ -82,7 +88,7 @@ public final class ScanService {
     ShardScan scan = new ShardScan(store, branches, earlier, request, end);
     ScanPage page =
         pace.run(
-            gateway.lane(),
+            rpc.lane(),
             () -> {
               try (scan) {
                 return scan.page();
@@ -96,9 +102,9 @@ public final class ScanService {
 
   /** Built once for each mark. */
   private Lineage lineage(MarkPlan plan) {
-    CatalogView catalog = Mark.catalogFor(plan, gateway);
+    CatalogView catalogView = Mark.catalogFor(plan, rpc.lane(), catalog);
     if (lineage == null || plan.getId() != lineageFor) {
-      lineage = gateway.lane().offload(() -> Lineage.of(catalog, plan));
+      lineage = rpc.lane().offload(() -> Lineage.of(catalogView, plan));
       lineageFor = plan.getId();
     }
     return lineage.await();
@@ -107,7 +113,7 @@ public final class ScanService {
   private ScanCache cache(Replica replica, long mark) {
     ScanCache cache = caches.get(replica.id());
     if (cache == null || cache.mark != mark) {
-      cache = new ScanCache(mark, gateway.lane(), replica, memory, cache);
+      cache = new ScanCache(mark, rpc.lane(), replica, memory, cache);
       caches.put(replica.id(), cache);
     }
     return cache;
@@ -126,7 +132,7 @@ public final class ScanService {
     request
         .getEntitiesList()
         .forEach(entity -> replica.requireHolds(Fingerprints.position(layer, entity)));
-    return pace.run(gateway.lane(), () -> names(layer, request.getEntitiesList()));
+    return pace.run(rpc.lane(), () -> names(layer, request.getEntitiesList()));
   }
 
   /** With one cursor, which costs more to open than to move. */

@@ -14,7 +14,6 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Gateway;
 
 /** Fetches one range of hashes of every layer from the shards' leaders. */
 final class SliceLoader {
@@ -23,7 +22,7 @@ final class SliceLoader {
   private static final int AT_ONCE_MAX = 48;
   private static final long BUSY_MILLIS = 250;
 
-  private final Gateway gateway;
+  private final Router router;
   private final Lane lane;
   private final ScanRequest slice;
   private final Consumer<ScanPage> pages;
@@ -32,12 +31,12 @@ final class SliceLoader {
    * @param slice a request without its range
    * @param pages may wait, or throw to end the load
    */
-  SliceLoader(Gateway gateway, ScanRequest.Builder slice, Consumer<ScanPage> pages) {
-    this.gateway = gateway;
+  SliceLoader(Router router, ScanRequest.Builder slice, Consumer<ScanPage> pages) {
+    this.router = router;
     this.pages = pages;
     slice.getPlanBuilder().clearWorkers();
     this.slice = slice.build();
-    lane = gateway.lane();
+    lane = router.lane();
   }
 
   void load(CatalogView catalog) {
@@ -86,7 +85,6 @@ final class SliceLoader {
 
   private ScanPage scan(ScanRequest request) {
     Deadline deadline = lane.deadline(TIMEOUT_MILLIS);
-    Router router = gateway.router();
     return router.routed(
         deadline,
         map ->

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.branchgraph.core.branch.Layers;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -15,11 +16,12 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.fence.Milestone;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.LayerStates;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
 
 /**
  * Removes deleted branches, in two steps. A layer is erased once the horizon has passed its
@@ -41,10 +43,14 @@ public final class Burials {
 
   private static final long CALL_MILLIS = 10_000;
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
 
-  public Burials(Gateway gateway) {
-    this.gateway = gateway;
+  public Burials(Catalog catalog, Clock clock, Router router) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
   }
 
   static boolean isErased(CatalogView catalog, Branch branch) {
@@ -52,12 +58,12 @@ public final class Burials {
   }
 
   public void run() {
-    CatalogView catalog = gateway.catalog().view();
-    long now = gateway.clock().now();
-    long mourned = gateway.ages().ago(MOURNING);
+    CatalogView catalogView = catalog.view();
+    long now = clock.now();
+    long mourned = Ages.now(catalog, clock).ago(MOURNING);
     Milestone erased = Milestone.newBuilder().setStamp(now).build();
     advance(
-        gateway.lane().offload(() -> erasable(catalog)).await(),
+        router.lane().offload(() -> erasable(catalogView)).await(),
         LayerState.Life.DROPPED,
         (update, layers) -> {
           for (int layer : layers) {
@@ -74,7 +80,7 @@ public final class Burials {
           }
         });
     advance(
-        gateway.lane().offload(() -> erasedBefore(catalog, mourned)).await(),
+        router.lane().offload(() -> erasedBefore(catalogView, mourned)).await(),
         LayerState.Life.FORGOTTEN,
         (update, layers) -> {
           for (int layer : layers) {
@@ -125,16 +131,14 @@ public final class Burials {
       LayerState.Life life,
       BiConsumer<Catalog.Update, List<Integer>> record) {
     for (List<Integer> some : Lists.partition(layers, PER_UPDATE)) {
-      Parallel.forEach(gateway.lane(), some, AT_ONCE, layer -> tellShards(layer, life));
-      gateway
-          .catalog()
-          .change(
-              gateway.lane().deadline(CALL_MILLIS),
-              update ->
-                  record.accept(
-                      update, some.stream().filter(layer -> isBuried(update, layer)).toList()));
+      Parallel.forEach(router.lane(), some, AT_ONCE, layer -> tellShards(layer, life));
+      catalog.change(
+          router.lane().deadline(CALL_MILLIS),
+          update ->
+              record.accept(
+                  update, some.stream().filter(layer -> isBuried(update, layer)).toList()));
       if (some.size() == PER_UPDATE) {
-        gateway.lane().sleep(REST_MILLIS);
+        router.lane().sleep(REST_MILLIS);
       }
     }
   }
@@ -146,16 +150,16 @@ public final class Burials {
   }
 
   private void tellShards(int layer, LayerState.Life life) {
-    CatalogView catalog = gateway.catalog().view();
-    if (isBuried(catalog, layer)) {
+    CatalogView catalogView = catalog.view();
+    if (isBuried(catalogView, layer)) {
       LayerState state =
           LayerState.newBuilder()
               .setLayer(layer)
               .setLife(life)
               .setEpoch(Long.MAX_VALUE)
-              .setKnownIn(catalog.version())
+              .setKnownIn(catalogView.version())
               .build();
-      LayerStates.tell(gateway.router(), state, gateway.lane().deadline(CALL_MILLIS));
+      LayerStates.tell(router, state, router.lane().deadline(CALL_MILLIS));
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
@@ -16,8 +17,9 @@ import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.fence.Milestone;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.route.Outcomes;
-import org.branchgraph.core.transaction.Gateway;
 
 /** Raises the horizon in the catalog, from where each shard's leader takes it. */
 public final class Horizons {
@@ -31,11 +33,15 @@ public final class Horizons {
   private static final CatalogTable<Milestone> JOURNAL =
       new CatalogTable<>("journal", Milestone.parser());
 
-  private final Gateway gateway;
+  private final Lane lane;
+  private final Catalog catalog;
+  private final Clock clock;
   private final Fences fences;
 
-  public Horizons(Gateway gateway, Fences fences) {
-    this.gateway = gateway;
+  public Horizons(Lane lane, Catalog catalog, Clock clock, Fences fences) {
+    this.lane = lane;
+    this.catalog = catalog;
+    this.clock = clock;
     this.fences = fences;
   }
 
@@ -47,52 +53,49 @@ public final class Horizons {
   /** Raises it as far as retention and the open snapshots allow, but not past the limit. */
   public void raise(long limit) {
     // Read before the poll: a snapshot that the poll misses is taken later, within retention.
-    Ages ages = gateway.ages();
-    CatalogView catalog = gateway.catalog().view();
-    Map<String, Pin> lingering = catalog.rows(Pins.LINGERING, "");
+    Ages ages = Ages.now(catalog, clock);
+    CatalogView catalogView = catalog.view();
+    Map<String, Pin> lingering = catalogView.rows(Pins.LINGERING, "");
     Fences.Poll poll = fences.poll();
     release(lingering, poll);
-    raiseOwn(catalog, ages, Math.min(catalog.horizon(), poll.oldestSnapshot()));
-    long horizon = Math.min(Math.min(limit, ages.ago(catalog.retention())), poll.oldestSnapshot());
-    if (horizon - catalog.horizon() <= catalog.retention() / STEPS_PER_RETENTION) {
+    raiseOwn(catalogView, ages, Math.min(catalogView.horizon(), poll.oldestSnapshot()));
+    long horizon =
+        Math.min(Math.min(limit, ages.ago(catalogView.retention())), poll.oldestSnapshot());
+    if (horizon - catalogView.horizon() <= catalogView.retention() / STEPS_PER_RETENTION) {
       return;
     }
     long journal =
         Math.min(
             horizon,
             Math.min(ages.ago(Outcomes.KEPT_MIN), decidedEverywhere(poll) - Outcomes.KEPT_MIN));
-    gateway
-        .catalog()
-        .change(
-            gateway.lane().deadline(UPDATE_MILLIS),
-            update -> {
-              if (Figure.RETENTION.in(update) != catalog.retention()) {
-                return;
-              }
-              update.raiseHorizon(horizon);
-              if (journal > journalHorizon(update)) {
-                update.put(JOURNAL, "", Milestone.newBuilder().setStamp(journal).build());
-              }
-            });
+    catalog.change(
+        lane.deadline(UPDATE_MILLIS),
+        update -> {
+          if (Figure.RETENTION.in(update) != catalogView.retention()) {
+            return;
+          }
+          update.raiseHorizon(horizon);
+          if (journal > journalHorizon(update)) {
+            update.put(JOURNAL, "", Milestone.newBuilder().setStamp(journal).build());
+          }
+        });
   }
 
-  private void raiseOwn(CatalogView catalog, Ages ages, long limit) {
+  private void raiseOwn(CatalogView catalogView, Ages ages, long limit) {
     Set<Integer> due =
         Sets.filter(
-            Retention.ownHorizons(catalog).keySet(),
-            branch -> Retention.nextHorizon(catalog, branch, ages, limit) != 0);
+            Retention.ownHorizons(catalogView).keySet(),
+            branch -> Retention.nextHorizon(catalogView, branch, ages, limit) != 0);
     for (List<Integer> some : Iterables.partition(due, RELEASES_PER_UPDATE)) {
-      gateway
-          .catalog()
-          .change(
-              gateway.lane().deadline(UPDATE_MILLIS),
-              update -> {
-                for (int branch : some) {
-                  if (Retention.own(update, branch) == Retention.own(catalog, branch)) {
-                    Retention.raiseHorizon(update, branch, ages, limit);
-                  }
-                }
-              });
+      catalog.change(
+          lane.deadline(UPDATE_MILLIS),
+          update -> {
+            for (int branch : some) {
+              if (Retention.own(update, branch) == Retention.own(catalogView, branch)) {
+                Retention.raiseHorizon(update, branch, ages, limit);
+              }
+            }
+          });
     }
   }
 
@@ -102,11 +105,9 @@ public final class Horizons {
         Maps.filterValues(lingering, pin -> pin.getStamp() < poll.oldestSnapshot());
     if (poll.unheardSince() == Long.MAX_VALUE) {
       for (List<String> keys : Iterables.partition(unread.keySet(), RELEASES_PER_UPDATE)) {
-        gateway
-            .catalog()
-            .change(
-                gateway.lane().deadline(UPDATE_MILLIS),
-                update -> keys.forEach(key -> update.remove(Pins.LINGERING, key)));
+        catalog.change(
+            lane.deadline(UPDATE_MILLIS),
+            update -> keys.forEach(key -> update.remove(Pins.LINGERING, key)));
       }
     }
   }
@@ -114,7 +115,7 @@ public final class Horizons {
   /** A shard with an undecided prepare will ask the other participants' journals about it. */
   private long decidedEverywhere(Fences.Poll poll) {
     long decided = Long.MAX_VALUE;
-    for (Shard shard : gateway.catalog().view().shards()) {
+    for (Shard shard : catalog.view().shards()) {
       decided = Math.min(decided, poll.report().getDecidedOrDefault(shard.getId(), 0));
     }
     return decided;

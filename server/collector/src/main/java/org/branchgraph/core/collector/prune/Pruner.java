@@ -3,8 +3,10 @@ package org.branchgraph.core.collector.prune;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.collector.scan.BackgroundThrottle;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
@@ -12,7 +14,7 @@ import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
 import org.branchgraph.core.store.Store;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.ViewReader;
 
 /** Has the shards that one lane leads follow the catalog's horizon, one shard at a time. */
 public final class Pruner {
@@ -27,7 +29,9 @@ public final class Pruner {
 
   private static final int REST_PER_FULL_SCAN = 20;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final ViewReader reader;
   private final Lane lane;
   private final Replicas replicas;
   private final Store store;
@@ -36,12 +40,20 @@ public final class Pruner {
   private final Map<Integer, PruneDeferral> backlogs = new HashMap<>();
   private Deadline fullScanRest;
 
-  public Pruner(Gateway gateway, Replicas replicas, Store store, BackgroundThrottle pace) {
-    this.gateway = gateway;
+  public Pruner(
+      Rpc rpc,
+      Catalog catalog,
+      ViewReader reader,
+      Replicas replicas,
+      Store store,
+      BackgroundThrottle pace) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.reader = reader;
     this.replicas = replicas;
     this.store = store;
     this.pace = pace;
-    lane = gateway.lane();
+    lane = rpc.lane();
     fullScanRest = lane.deadline(0);
   }
 
@@ -50,8 +62,8 @@ public final class Pruner {
   }
 
   private void pruneAll() {
-    CatalogView catalog = gateway.catalog().view();
-    List<Replica> due = replicas.all().stream().filter(each -> isDue(each, catalog)).toList();
+    CatalogView catalogView = catalog.view();
+    List<Replica> due = replicas.all().stream().filter(each -> isDue(each, catalogView)).toList();
     List<Integer> led = replicas.all().stream().filter(Replica::isLeader).map(Replica::id).toList();
     held.keySet().retainAll(led);
     backlogs.keySet().retainAll(led);
@@ -59,7 +71,7 @@ public final class Pruner {
       return;
     }
     long began = lane.nanos();
-    Holds holds = lane.offload(() -> new Holds(catalog)).await();
+    Holds holds = lane.offload(() -> new Holds(catalogView)).await();
     boolean mayScan = fullScanRest.passed();
     long scanMillis = 0;
     for (Replica replica : due) {
@@ -70,7 +82,8 @@ public final class Pruner {
       long shardBegan = lane.nanos();
       ShardPruning pruning =
           new ShardPruning(
-              gateway,
+              rpc,
+              reader,
               replica,
               store,
               pace,
@@ -83,7 +96,7 @@ public final class Pruner {
     if (scanMillis > 0) {
       fullScanRest = lane.deadline(REST_PER_FULL_SCAN * scanMillis);
     }
-    long least = Math.min(REST_MILLIS_MIN, catalog.retention() / Stamps.MILLISECOND);
+    long least = Math.min(REST_MILLIS_MIN, catalogView.retention() / Stamps.MILLISECOND);
     lane.sleep(Math.clamp(REST_PER_WORK * millisSince(began), least, REST_MILLIS_MAX));
   }
 

@@ -33,8 +33,8 @@ import org.branchgraph.core.shard.state.ChangedPositions;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * One round of pruning on a shard's leader. A version stops being needed when the horizon passes
@@ -56,7 +56,8 @@ final class ShardPruning {
 
   private static final long CALL_MILLIS = 10_000;
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final ViewReader reader;
   private final Replica replica;
   private final Store store;
   private final BackgroundThrottle pace;
@@ -70,14 +71,16 @@ final class ShardPruning {
   private long judged;
 
   ShardPruning(
-      Gateway gateway,
+      Rpc rpc,
+      ViewReader reader,
       Replica replica,
       Store store,
       BackgroundThrottle pace,
       Holds holds,
       HeldVersions held) {
     this.held = held;
-    this.gateway = gateway;
+    this.rpc = rpc;
+    this.reader = reader;
     this.replica = replica;
     this.store = store;
     this.pace = pace;
@@ -139,7 +142,7 @@ final class ShardPruning {
   private void pruneChanged(long since) {
     KeyRange all = KeyRange.ofPositions(Column.GRAPH, shard.getFrom(), shard.getTo());
     long seeksPerScan =
-        gateway.lane().offload(() -> store.approximateBytes(all)).await() / BYTES_SCANNED_PER_SEEK;
+        rpc.lane().offload(() -> store.approximateBytes(all)).await() / BYTES_SCANNED_PER_SEEK;
     for (long after = since; after < horizon; ) {
       ChangedPositions changes = replica.changes(after, horizon, POSITIONS_PER_WINDOW);
       double windows = (double) (horizon - after) / (changes.until() - after);
@@ -165,7 +168,7 @@ final class ShardPruning {
     for (Stop stop = new Stop(0, new byte[0]); stop.start() < starts.length; ) {
       Stop from = stop;
       Gleaning gleaning = new Gleaning(this::needs, lastCommits);
-      stop = pace.run(gateway.lane(), () -> glean(gleaning, starts, width, from));
+      stop = pace.run(rpc.lane(), () -> glean(gleaning, starts, width, from));
       held.addAll(gleaning.held(), holds);
       remove(gleaning.finds());
     }
@@ -206,7 +209,7 @@ final class ShardPruning {
   private void remove(SortedMap<Integer, Gleaning.Finds> finds) {
     List<Rewrite> rewrites = new ArrayList<>();
     Parallel.map(
-            gateway.lane(),
+            rpc.lane(),
             List.copyOf(finds.entrySet()),
             LAYERS_AT_ONCE,
             each -> rewrites(each.getKey(), each.getValue()))
@@ -276,7 +279,7 @@ final class ShardPruning {
     Set<ByteString> keys = new HashSet<>();
     Branch branch = holds.catalog().branch(layer);
     if (branch != null && branch.getParent() != 0) {
-      new SpanReading(gateway)
+      new SpanReading(reader)
           .inherited(
               View.of(holds.catalog(), branch, branch.getForkedAt()),
               tombstones.stream()
@@ -302,7 +305,6 @@ final class ShardPruning {
     if (term == 0 || replica.status(0).getTerm() != term) {
       throw WRONG_REPLICA.because("the leader of shard " + shard.getId() + " has changed");
     }
-    Rpc rpc = gateway.rpc();
     return rpc.call(
         rpc.self(),
         shard.getId(),

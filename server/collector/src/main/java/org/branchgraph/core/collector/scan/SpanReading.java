@@ -18,10 +18,10 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.InheritedRead;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * Reads any number of spans to their ends. The visitor gets each span's records in key order, with
@@ -35,10 +35,10 @@ public final class SpanReading {
 
   private record Rest(Span span, int index) {}
 
-  private final Gateway gateway;
+  private final ViewReader reader;
 
-  public SpanReading(Gateway gateway) {
-    this.gateway = gateway;
+  public SpanReading(ViewReader reader) {
+    this.reader = reader;
   }
 
   /** The view's live records. */
@@ -57,17 +57,16 @@ public final class SpanReading {
   /** A leader keeps the rows, so one seek serves this read, the next, and the commit's check. */
   private List<Page> atLeaders(View view, List<Span> spans, Deadline deadline) {
     if (view.top().pinned()) {
-      return gateway.reader().read(view, spans, 0, false, deadline);
+      return reader.read(view, spans, 0, false, deadline);
     }
-    InheritedRead below = gateway.reader().inherited(view.inherited(), spans, 0, false, deadline);
+    InheritedRead below = reader.inherited(view.inherited(), spans, 0, false, deadline);
     GetRequest own =
         GetRequest.newBuilder()
             .setLayer(view.top().id())
             .setStamp(view.stamp())
             .setFreshness(Freshness.LATEST)
             .build();
-    return below.under(
-        gateway.reader().layers().get(own, spans, deadline, Router.Patience.PATIENT).pages());
+    return below.under(reader.layers().get(own, spans, deadline, Router.Patience.PATIENT).pages());
   }
 
   /** The newest versions below the view's own layer, tombstones included. */
@@ -77,7 +76,7 @@ public final class SpanReading {
         visitor,
         index -> true,
         (some, deadline) ->
-            gateway.reader().readStored(new View(view.inherited()), some, 0, false, deadline));
+            reader.readStored(new View(view.inherited()), some, 0, false, deadline));
   }
 
   /** Every version of one layer above the stamp, tombstones included. */
@@ -87,8 +86,7 @@ public final class SpanReading {
         visitor,
         index -> true,
         (some, deadline) ->
-            gateway
-                .reader()
+            reader
                 .layers()
                 .scan(
                     layer.spec(0, false).setSince(since).setHistory(true).build(), some, deadline));
@@ -121,7 +119,7 @@ public final class SpanReading {
       open = new ArrayList<>();
       List<Page> pages =
           source.apply(
-              asked.stream().map(Rest::span).toList(), gateway.lane().deadline(CALL_MILLIS));
+              asked.stream().map(Rest::span).toList(), reader.lane().deadline(CALL_MILLIS));
       for (int i = 0; i < asked.size(); i++) {
         int index = asked.get(i).index();
         Pages.versions(pages.get(i)).forEach(version -> visitor.accept(version, index));

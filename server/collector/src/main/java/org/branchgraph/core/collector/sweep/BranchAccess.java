@@ -7,27 +7,39 @@ import java.util.function.Function;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.sync.lineage.Descents;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.transaction.StagedCommit;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** How a sweep reads and writes its branch. */
-record BranchAccess(Gateway gateway, Branch branch) {
+record BranchAccess(
+    Rpc rpc,
+    Catalog catalog,
+    Views views,
+    ViewReader reader,
+    HeapBudget heap,
+    Transactions transactions,
+    Branch branch) {
   private static final long CALL_MILLIS = 15_000;
   private static final int WRITES_PER_MILLI = 10;
 
   Lane lane() {
-    return gateway.lane();
+    return rpc.lane();
   }
 
   String name() {
@@ -35,11 +47,11 @@ record BranchAccess(Gateway gateway, Branch branch) {
   }
 
   SpanReading reading() {
-    return new SpanReading(gateway);
+    return new SpanReading(reader);
   }
 
   View latest() {
-    return gateway.views().latest(branch, deadline(0));
+    return views.latest(branch, deadline(0));
   }
 
   /** For a request to another node. */
@@ -53,34 +65,32 @@ record BranchAccess(Gateway gateway, Branch branch) {
   }
 
   View view(SweptBranch at) {
-    return View.of(gateway.catalog().view(), branch, at.getSnapshot());
+    return View.of(catalog.view(), branch, at.getSnapshot());
   }
 
   List<Shard> shards() {
-    return gateway.catalog().view().shardsOf(branch.getId());
+    return catalog.view().shardsOf(branch.getId());
   }
 
   int shardOf(ByteString key) {
-    return gateway.catalog().view().shardAt(Keys.position(branch.getId(), key)).getId();
+    return catalog.view().shardAt(Keys.position(branch.getId(), key)).getId();
   }
 
   /** What every cluster calls a sweep that has judged this snapshot, and so commits after it. */
   GlobalSnapshot sweepAfter(View snapshot) {
-    return new Descents(gateway.catalog().view()).name(branch.getId(), snapshot.stamp() + 1);
+    return new Descents(catalog.view()).name(branch.getId(), snapshot.stamp() + 1);
   }
 
   /** Commits the records whatever else has happened, and returns the stamp. */
   long write(List<Version> writes) {
-    return gateway
-        .transactions()
-        .run(
-            branch.getId(),
-            false,
-            deadline(writes.size()),
-            transaction -> {
-              writes.forEach(transaction::write);
-              return transaction.commit();
-            });
+    return transactions.run(
+        branch.getId(),
+        false,
+        deadline(writes.size()),
+        transaction -> {
+          writes.forEach(transaction::write);
+          return transaction.commit();
+        });
   }
 
   /**
@@ -107,14 +117,12 @@ record BranchAccess(Gateway gateway, Branch branch) {
 
   /** Fails with {@code CONFLICT} if any of the spans has changed since the snapshot. */
   long commit(View snapshot, List<Span> spans, List<Version> writes) {
-    return gateway
-        .transactions()
-        .commitIfUnchanged(
-            branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size()));
+    return transactions.commitIfUnchanged(
+        branch.getId(), snapshot.stamp(), spans, writes, deadline(writes.size()));
   }
 
   StagedCommit stage() {
-    return gateway.transactions().stage(branch.getId(), true);
+    return transactions.stage(branch.getId(), true);
   }
 
   private Deadline deadline(int writes) {

@@ -66,7 +66,7 @@ final class ComponentSearch {
       ComponentRequest request,
       UnaryOperator<List<String>> unmarkedOf,
       Gate large) {
-    try (Account memory = branch.gateway().heap().open()) {
+    try (Account memory = branch.heap().open()) {
       ComponentSearch survey =
           new ComponentSearch(
               branch,

@@ -124,7 +124,7 @@ final class Crew {
     String node = Collections.min(underWay.entrySet(), Map.Entry.comparingByValue()).getKey();
     underWay.merge(node, 1, Integer::sum);
     Deadline deadline = branch.lane().deadline(SweepService.CALL_MILLIS);
-    Promise<R> reply = branch.gateway().rpc().call(node, CONTROL_SLOT, method, request, deadline);
+    Promise<R> reply = branch.rpc().call(node, CONTROL_SLOT, method, request, deadline);
     if (reply.settle() != null) {
       underWay.remove(node);
       return Optional.empty();

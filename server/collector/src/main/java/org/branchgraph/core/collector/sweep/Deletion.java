@@ -52,7 +52,7 @@ final class Deletion {
 
   /** Returns the ids of the entities that it removed. */
   static EntityIds run(BranchAccess branch, DeletionRequest request) {
-    try (Account memory = branch.gateway().heap().open()) {
+    try (Account memory = branch.heap().open()) {
       memory.claim(request.getRecords() * Sweep.Terms.BYTES_PER_RECORD, branch.lane());
       Component all = new Component(request.getIdsList().stream().map(Candidate::new).toList());
       return EntityIds.newBuilder()

@@ -18,17 +18,24 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.branchgraph.api.Pass;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.Fingerprints;
 import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** One pass's sweep of one branch, in rounds of bounded size. */
 public final class Sweep {
@@ -130,22 +137,28 @@ public final class Sweep {
    * @param removals is told the ids of the entities as they go
    */
   public Sweep(
-      Gateway gateway,
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions,
       Branch branch,
       long old,
       Advice advice,
       LongUnaryOperator fence,
       Consumer<List<String>> removals,
       Terms terms) {
-    this.branch = new BranchAccess(gateway, branch);
+    this.branch = new BranchAccess(rpc, catalog, views, reader, heap, transactions, branch);
     this.old =
-        Math.min(old, gateway.ages().ago(Retention.of(gateway.catalog().view(), branch.getId())));
+        Math.min(old, Ages.now(catalog, clock).ago(Retention.of(catalog.view(), branch.getId())));
     this.advice = advice;
     this.fence = fence;
     this.removals = removals;
     this.terms = terms;
     pass = terms.pass;
-    memory = gateway.heap().open();
+    memory = heap.open();
     flags = new Flags(this.branch);
     surveyRecords = Math.clamp(terms.recordsMax() / 2, RECORDS_PER_SEED, SURVEY_RECORDS_MAX);
     seedsPerSurvey = (int) (surveyRecords / RECORDS_PER_SEED);

@@ -2,11 +2,15 @@ package org.branchgraph.core.collector.sweep;
 
 import com.google.protobuf.Empty;
 import org.branchgraph.core.catalog.BranchRef;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.collector.mark.MarkWorkers;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /**
  * What a node does for another's sweep, on its control lane. It keeps nothing from one call to the
@@ -24,15 +28,30 @@ public final class SweepService {
   static final Method<FlagRequest, Empty> LIFT =
       new Method<>("sweep.lift", FlagRequest.parser(), Empty.parser());
 
-  private final Gateway gateway;
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
   private final Gate largeSurveys = ComponentSearch.newGate();
 
-  public SweepService(Gateway gateway) {
-    this.gateway = gateway;
+  public SweepService(
+      Rpc rpc,
+      Catalog catalog,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
   }
 
   public void start() {
-    Rpc rpc = gateway.rpc();
     rpc.serve(SURVEY, (slot, request) -> survey(request));
     rpc.serve(CONDEMN, (slot, request) -> new Flags(open(request.getBranch())).condemn(request));
     rpc.serve(DELETE, (slot, request) -> Deletion.run(open(request.getBranch()), request));
@@ -41,7 +60,7 @@ public final class SweepService {
   }
 
   private SurveyReport survey(ComponentRequest request) {
-    MarkWorkers workers = new MarkWorkers(gateway, request.getMark());
+    MarkWorkers workers = new MarkWorkers(rpc, request.getMark());
     int layer = request.getBranch().getId();
     return ComponentSearch.run(
         open(request.getBranch()), request, ids -> workers.unmarked(layer, ids), largeSurveys);
@@ -50,6 +69,12 @@ public final class SweepService {
   private BranchAccess open(SweptBranch branch) {
     BranchRef ref = new BranchRef(branch.getId(), branch.getGeneration());
     return new BranchAccess(
-        gateway, gateway.views().branch(ref, gateway.lane().deadline(CALL_MILLIS)));
+        rpc,
+        catalog,
+        views,
+        reader,
+        heap,
+        transactions,
+        views.branch(ref, rpc.lane().deadline(CALL_MILLIS)));
   }
 }

@@ -7,18 +7,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.image.HashRange;
 import org.branchgraph.core.image.ImageReader;
 import org.branchgraph.core.net.Method;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Replicas;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.session.Sessions;
 import org.branchgraph.core.usage.Tabs;
+import org.branchgraph.core.view.ViewReader;
 
 /** Runs other nodes' fragments on one lane's share of the entities. */
 public final class FragmentService {
@@ -51,28 +55,44 @@ public final class FragmentService {
   private boolean tidies;
 
   private FragmentService(
-      Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
+      Catalog catalog,
+      Router router,
+      ViewReader reader,
+      HeapBudget heap,
+      Sessions sessions,
+      Replicas replicas,
+      ImageReader images,
+      TableCache cache) {
     this.cache = cache;
     this.images = images;
-    lane = gateway.lane();
-    heap = gateway.heap();
-    tabs = gateway.sessions().tabs();
+    lane = router.lane();
+    this.heap = heap;
+    tabs = sessions.tabs();
     lastWrites = new LastWrites(replicas);
     workers = new QueryWorkers(lane, replicas);
     ViewScanner scanner =
         new ViewScanner(
-            gateway.reader(),
-            (spec, span, deadline) -> ViewDiff.read(gateway, spec, span, deadline),
-            gateway.catalog(),
+            reader,
+            (spec, span, deadline) -> ViewDiff.read(router, reader, spec, span, deadline),
+            catalog,
             workers);
     tables = new Tables(cache, scanner, workers);
   }
 
   public static void serve(
-      Gateway gateway, Replicas replicas, ImageReader images, TableCache cache) {
-    FragmentService service = new FragmentService(gateway, replicas, images, cache);
-    gateway.rpc().serve(RUN, (_, request) -> service.poll(request));
-    gateway.rpc().serve(LastWrites.ASK, service::lastWrite);
+      Rpc rpc,
+      Catalog catalog,
+      Router router,
+      ViewReader reader,
+      HeapBudget heap,
+      Sessions sessions,
+      Replicas replicas,
+      ImageReader images,
+      TableCache cache) {
+    FragmentService service =
+        new FragmentService(catalog, router, reader, heap, sessions, replicas, images, cache);
+    rpc.serve(RUN, (_, request) -> service.poll(request));
+    rpc.serve(LastWrites.ASK, service::lastWrite);
   }
 
   private LastWriteReply lastWrite(int shard, LastWriteRequest request) {

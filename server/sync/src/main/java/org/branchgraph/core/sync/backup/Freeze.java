@@ -8,16 +8,17 @@ import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.LayerState;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.chunk.Retries;
-import org.branchgraph.core.transaction.Gateway;
 
 /**
  * Keeps commits out of the branch that a restore replaces, from before it is found empty until it
  * is deleted. Its shards take it for deleted already, so a freeze that leads nowhere must be ended.
  */
-public record Freeze(Gateway gateway) {
+public record Freeze(Catalog catalog, Clock clock, Router router) {
   /** Keyed by decimal branch id: when it began. */
   private static final CatalogTable<Int64Value> TABLE =
       new CatalogTable<>("frozen", Int64Value.parser());
@@ -26,7 +27,7 @@ public record Freeze(Gateway gateway) {
   long begin(Branch seen, Deadline deadline) {
     long epoch =
         Retries.update(
-            gateway,
+            catalog,
             deadline,
             update -> {
               Branch branch = update.branch(seen.getId());
@@ -34,14 +35,14 @@ public record Freeze(Gateway gateway) {
                 throw UNAVAILABLE.because("another restore has just ended; try again");
               }
               Branch.Builder frozen = branch.toBuilder();
-              new Lifecycle(gateway).setLife(update, frozen, LayerState.Life.RETIRED);
-              update.put(
-                  TABLE, Integer.toString(seen.getId()), Int64Value.of(gateway.clock().now()));
+              new Lifecycle(catalog, clock, router)
+                  .setLife(update, frozen, LayerState.Life.RETIRED);
+              update.put(TABLE, Integer.toString(seen.getId()), Int64Value.of(clock.now()));
               return frozen.getEpoch();
             });
     return Retries.repeatable(
         () -> {
-          new Lifecycle(gateway).awaitShards(Set.of(seen.getName()), deadline);
+          new Lifecycle(catalog, clock, router).awaitShards(Set.of(seen.getName()), deadline);
           return epoch;
         });
   }
@@ -65,7 +66,8 @@ public record Freeze(Gateway gateway) {
                 update.remove(TABLE, id);
                 Branch branch = update.branch(Integer.parseInt(id));
                 if (branch != null && branch.getDeletedAt() == 0) {
-                  new Lifecycle(gateway).setLife(update, branch.toBuilder(), LayerState.Life.LIVE);
+                  new Lifecycle(catalog, clock, router)
+                      .setLife(update, branch.toBuilder(), LayerState.Life.LIVE);
                 }
               }
             });

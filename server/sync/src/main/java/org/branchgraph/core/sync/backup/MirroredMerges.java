@@ -23,8 +23,8 @@ import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.sync.lineage.Markers;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.ViewReader;
 
 /**
  * The merges that mirrors' sources have made. This cluster has no pins for their bases, which the
@@ -37,12 +37,12 @@ public final class MirroredMerges {
 
   /** Returns whether any of the mirrors had not been read before. */
   public boolean read(
-      Gateway gateway, CatalogView catalog, List<Branch> mirrors, Deadline deadline) {
+      ViewReader reader, CatalogView catalog, List<Branch> mirrors, Deadline deadline) {
     List<Branch> unread =
         mirrors.stream().filter(each -> !markers.containsKey(each.getId())).toList();
-    Lookups lookups = new Lookups(gateway);
+    Lookups lookups = new Lookups(reader);
     Parallel.forEach(
-        gateway.lane(),
+        reader.lane(),
         unread,
         MIRRORS_AT_ONCE,
         mirror -> {

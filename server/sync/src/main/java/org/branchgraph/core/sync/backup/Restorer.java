@@ -33,8 +33,10 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
@@ -44,52 +46,62 @@ import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.TimelineStamp;
 import org.branchgraph.core.sync.receive.Arrival;
 import org.branchgraph.core.sync.receive.Bookings;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /**
  * Makes an origin's mirrors the cluster's own branches. No record moves: the layers are declared
  * writable and take their source's names, in one catalog update.
  */
-public record Restorer(Gateway gateway, String origin, List<Manifest> manifests) {
+public record Restorer(
+    Catalog catalog,
+    Clock clock,
+    Router router,
+    Views views,
+    ViewReader reader,
+    String origin,
+    List<Manifest> manifests) {
   public RestoreResult restore(ClientChange change) {
     Receipt receipt;
     try {
       receipt = change.prepareAndMake(() -> prepare(change));
     } catch (Failure failure) {
       // The janitor does this too, if it fails.
-      gateway.lane().start(() -> thaw(change.deadline())).settle();
+      router.lane().start(() -> thaw(change.deadline())).settle();
       throw failure;
     }
     RestoreResult result = Protos.parse(RestoreResult.parser(), receipt.getReply());
-    new Lifecycle(gateway).awaitShards(Set.of(Charter.MAIN), change.deadline());
+    new Lifecycle(catalog, clock, router).awaitShards(Set.of(Charter.MAIN), change.deadline());
     return result;
   }
 
   private void thaw(Deadline deadline) {
-    gateway.catalog().change(deadline, update -> new Freeze(gateway).end(update, Long.MAX_VALUE));
-    new Lifecycle(gateway).awaitShards(Set.of(Charter.MAIN), deadline);
+    catalog.change(
+        deadline, update -> new Freeze(catalog, clock, router).end(update, Long.MAX_VALUE));
+    new Lifecycle(catalog, clock, router).awaitShards(Set.of(Charter.MAIN), deadline);
   }
 
   private ClientChange.Body prepare(ClientChange change) {
     Deadline deadline = change.deadline();
-    CatalogView catalog = gateway.catalog().refresh(deadline);
-    List<Copies.Held> copies = Copies.under(catalog, origin);
+    CatalogView catalogView = catalog.refresh(deadline);
+    List<Copies.Held> copies = Copies.under(catalogView, origin);
     List<Copies.Held> mirrors = copies.stream().filter(each -> !each.isHidden()).toList();
     if (mirrors.isEmpty()) {
       throw NOT_FOUND.because("there is no mirror under '" + origin + "/' to restore");
     }
-    ManifestReader backup = new ManifestReader(catalog, origin, manifests);
+    ManifestReader backup = new ManifestReader(catalogView, origin, manifests);
     Optional<Branch> replaced =
-        Optional.ofNullable(catalog.branchNamed(Charter.MAIN))
+        Optional.ofNullable(catalogView.branchNamed(Charter.MAIN))
             .filter(main -> mirrors.stream().map(backup::nameOf).anyMatch(Charter.MAIN::equals));
     // A cluster that is in use must not be frozen, even briefly.
     replaced.ifPresent(main -> requireEmpty(main, deadline));
     long newest = copies.stream().mapToLong(Copies.Held::last).max().orElseThrow();
-    ForeignStamps.overtake(gateway, newest, deadline);
+    ForeignStamps.overtake(catalog, clock, newest, deadline);
     List<Branch> branches = copies.stream().map(Copies.Held::branch).toList();
-    long settledAt = new Snapshots(gateway).settle(branches, deadline);
-    long epoch = replaced.map(main -> new Freeze(gateway).begin(main, deadline)).orElse(0L);
+    long settledAt = new Snapshots(catalog, views).settle(branches, deadline);
+    long epoch =
+        replaced.map(main -> new Freeze(catalog, clock, router).begin(main, deadline)).orElse(0L);
     replaced.ifPresent(main -> requireEmpty(main, deadline));
     return update -> {
       replaced.ifPresent(main -> Freeze.requireUnbroken(update, main, epoch));
@@ -99,11 +111,11 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
   }
 
   private void requireEmpty(Branch main, Deadline deadline) {
-    long stamp = new Snapshots(gateway).settle(List.of(main), deadline);
-    View view = Snapshots.view(gateway.catalog().view(), main, stamp);
+    long stamp = new Snapshots(catalog, views).settle(List.of(main), deadline);
+    View view = Snapshots.view(catalog.view(), main, stamp);
     for (Span span = Spans.all(); span != null; ) {
       Difference.Slice slice =
-          new Difference(gateway, ViewDiff.NOTHING, view).page(span, 16, deadline);
+          new Difference(router, reader, ViewDiff.NOTHING, view).page(span, 16, deadline);
       if (!slice.links().isEmpty() || !slice.entities().stream().allMatch(Restorer::isBareRoot)) {
         throw ALREADY_EXISTS.because(
             "'main' holds data; restore into a new cluster, or use `sync --apply` for mirrors");
@@ -125,7 +137,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
           "a sync into '" + origin + "/' is unfinished; apply the rest of its files first");
     }
     ManifestReader backup = new ManifestReader(update.unguarded(), origin, manifests);
-    long now = gateway.clock().now();
+    long now = clock.now();
     RestoreResult.Builder restored = RestoreResult.newBuilder();
     for (Copies.Held copy : copies) {
       Manifest.Entry entry = backup.entryOf(copy);
@@ -185,7 +197,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
   /** What refused or interrupted restores of other backups have loaded. */
   private void discardOtherAttempts(Catalog.Update update, long now) {
     Predicate<String> abandoned = other -> Origins.isRestoring(other) && !other.equals(origin);
-    Bookings bookings = new Bookings(gateway, Caller.SYSTEM, update, 0);
+    Bookings bookings = new Bookings(router.lane(), clock, Caller.SYSTEM, update, 0);
     Arrival.under(update.unguarded(), "").stream()
         .filter(arrival -> abandoned.test(arrival.delivery().getOrigin()))
         .forEach(bookings::drop);
@@ -226,7 +238,7 @@ public record Restorer(Gateway gateway, String origin, List<Manifest> manifests)
     if (holder != null && !name.equals(Charter.MAIN)) {
       throw ALREADY_EXISTS.because("the branch '" + name + "' exists; restore into a new cluster");
     } else if (holder != null) {
-      new Lifecycle(gateway).markDeleted(update, holder);
+      new Lifecycle(catalog, clock, router).markDeleted(update, holder);
     }
   }
 }

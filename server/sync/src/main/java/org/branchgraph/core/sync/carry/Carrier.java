@@ -22,14 +22,16 @@ import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Parallel;
-import org.branchgraph.core.transaction.Gateway;
 
 /** Serves one lane's parts of syncs, backups and restores. */
 public final class Carrier {
@@ -50,13 +52,17 @@ public final class Carrier {
   private static final Pattern CHUNK = Pattern.compile("chunks/[0-9a-f]{16}/[0-9a-f-]+\\.chunk");
 
   private final Api api;
-  private final Gateway gateway;
+  private final Lane lane;
+  private final Catalog catalog;
+  private final HeapBudget heap;
   private final Outside outside;
   private final Gate gate = new Gate(CALLS_AT_ONCE, CALLS_WAITING);
 
-  public Carrier(Api api, Gateway gateway, Outside outside) {
+  public Carrier(Api api, Lane lane, Catalog catalog, HeapBudget heap, Outside outside) {
     this.api = api;
-    this.gateway = gateway;
+    this.lane = lane;
+    this.catalog = catalog;
+    this.heap = heap;
     this.outside = outside;
   }
 
@@ -98,7 +104,7 @@ public final class Carrier {
     List<CutChunk> cut =
         api.call(SyncSourceGrpc.getCutChunksMethod(), caller, request.getCut(), deadline)
             .getChunksList();
-    try (Account account = gateway.heap().open()) {
+    try (Account account = heap.open()) {
       account.take(2 * cut.stream().mapToLong(CutChunk::getSerializedSize).sum(), deadline);
       return unlessHindered(
           () -> deliver(request, cut, inTimeToAnswer(deadline)),
@@ -116,7 +122,7 @@ public final class Carrier {
     }
     String folder = request.getPassKey().substring(0, request.getPassKey().lastIndexOf('/') + 1);
     return Parallel.map(
-        gateway.lane(),
+        lane,
         cut,
         OBJECTS_AT_ONCE,
         chunk -> {
@@ -134,14 +140,14 @@ public final class Carrier {
     } else if (!wanted.stream().allMatch(each -> CHUNK.matcher(each.getKey()).matches())) {
       throw INVALID_ARGUMENT.because("only a backup's chunks can be fetched");
     }
-    try (Account account = gateway.heap().open()) {
+    try (Account account = heap.open()) {
       account.take(bytes, deadline);
       Deadline patience =
           request.hasApply() ? inTimeToAnswer(deadline) : deadline.halfWithin(REACH_MILLIS);
       Function<CarriedChunk, ByteString> read =
           each -> read(request.getRepository(), each, patience);
       return unlessHindered(
-          () -> Parallel.map(gateway.lane(), wanted, OBJECTS_AT_ONCE, read),
+          () -> Parallel.map(lane, wanted, OBJECTS_AT_ONCE, read),
           chunks -> {
             // Applying draws for the chunks too, and must not wait for what its own call holds.
             account.giveBack(bytes);
@@ -170,7 +176,7 @@ public final class Carrier {
 
   private Carried advice() {
     int lanes =
-        NodeRoster.staying(gateway.catalog().view()).stream()
+        NodeRoster.staying(catalog.view()).stream()
             .mapToInt(node -> Math.max(1, node.getShardLanes()))
             .sum();
     return Carried.newBuilder().setCallsMax(CALLS_ADVISED_PER_LANE * lanes).build();

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.RecordChange;
@@ -33,12 +34,13 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.Cargo;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /** Cuts chunks out of one run. */
 public final class Cutter {
@@ -54,7 +56,9 @@ public final class Cutter {
     }
   }
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Router router;
+  private final ViewReader reader;
   private final Lookups lookups;
   private final View base;
   private final long since;
@@ -66,13 +70,17 @@ public final class Cutter {
 
   /** The copy may have published all up to {@code since}, so every record gets a later stamp. */
   public Cutter(
-      Gateway gateway,
+      Catalog catalog,
+      Router router,
+      ViewReader reader,
       Lookups lookups,
       View base,
       long since,
       List<Long> stops,
       Function<Long, View> viewAt) {
-    this.gateway = gateway;
+    this.catalog = catalog;
+    this.router = router;
+    this.reader = reader;
     this.lookups = lookups;
     this.base = base;
     this.since = since;
@@ -118,7 +126,7 @@ public final class Cutter {
         sampled
             ? taken.list().stream().map(each -> Probes.sampled(each, stops.getFirst())).toList()
             : taken.list();
-    gateway
+    router
         .lane()
         .offload(() -> VersionTrail.hashSteps(hashed, stops))
         .await()
@@ -137,7 +145,7 @@ public final class Cutter {
     if (Keys.part(record.getKey()) != Part.MERGED || !record.hasValue()) {
       return record;
     }
-    Descents descents = new Descents(gateway.catalog().view());
+    Descents descents = new Descents(catalog.view());
     return record.toBuilder().setValue(Markers.read(record, descents).toByteString()).build();
   }
 
@@ -227,7 +235,7 @@ public final class Cutter {
       Span span, int limit, SortedMap<Long, Long> committed, Deadline deadline) {
     long firstStop = stops.getFirst();
     ChangePage changes =
-        new ViewDiff(gateway, lookups, base, viewAt.apply(firstStop), Part::isMerged)
+        new ViewDiff(router, reader, lookups, base, viewAt.apply(firstStop), Part::isMerged)
             .withRemains()
             .lookingUpOnly(record -> !sampled || Probes.includes(record, firstStop))
             .page(span, limit, deadline);
@@ -310,7 +318,7 @@ public final class Cutter {
     }
     ScanSpec.Builder spec = viewAt.apply(until).top().spec(0, false);
     spec.setSince(from).addAllStops(stops).setHistoryBytes(LongTrail.BYTES_MAX);
-    return ViewDiff.history(gateway, spec, span, deadline);
+    return ViewDiff.history(router, reader, spec, span, deadline);
   }
 
   private Page history(Span whole, int limit, Deadline deadline) {
@@ -354,7 +362,7 @@ public final class Cutter {
       return remains;
     }
     ByteString content =
-        new Uncollected(gateway)
+        new Uncollected(reader)
             .content(viewAt.apply(Runs.stopOf(stops, remains.getStamp())), remains, deadline);
     // Without it they are being pruned, since no merge can need them.
     return (content.isEmpty()

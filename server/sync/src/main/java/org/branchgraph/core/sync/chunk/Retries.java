@@ -8,14 +8,13 @@ import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.transaction.Gateway;
 
 /** Every step of sync may be repeated, so an unknown outcome is only a reason to call again. */
 public final class Retries {
   private Retries() {}
 
-  public static <T> T update(Gateway gateway, Deadline deadline, Function<Catalog.Update, T> body) {
-    return repeatable(() -> gateway.catalog().update(deadline, body));
+  public static <T> T update(Catalog catalog, Deadline deadline, Function<Catalog.Update, T> body) {
+    return repeatable(() -> catalog.update(deadline, body));
   }
 
   public static <T> T repeatable(Supplier<T> step) {

@@ -20,7 +20,9 @@ import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.Delivery;
@@ -31,7 +33,6 @@ import org.branchgraph.core.sync.lineage.KeptBases;
 import org.branchgraph.core.sync.lineage.RunVerdict;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.TimelineStamp;
-import org.branchgraph.core.transaction.Gateway;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of deliveries, within one catalog update. An update does not see its own writes. */
@@ -48,16 +49,15 @@ public final class Bookings {
   private final Set<Object> touched = new HashSet<>();
 
   /** The update may take so many new layers. */
-  public Bookings(Gateway gateway, Caller caller, Catalog.Update update, int layers) {
+  public Bookings(Lane lane, Clock clock, Caller caller, Catalog.Update update, int layers) {
     this.caller = caller;
     this.update = update;
-    now = gateway.clock().now();
+    now = clock.now();
     retained = new Retained(update.unguarded());
     histories = new HeardHistories(update);
     bases = Suppliers.memoize(() -> new KeptBases(update.unguarded()));
     freeLayers =
-        Suppliers.memoize(
-            () -> Layers.choose(update, gateway.lane().random(), 0, layers).iterator());
+        Suppliers.memoize(() -> Layers.choose(update, lane.random(), 0, layers).iterator());
   }
 
   Arrival arrival(String origin, Run run) {

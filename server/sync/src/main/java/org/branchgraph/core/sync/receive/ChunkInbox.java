@@ -19,6 +19,7 @@ import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.BranchNames;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.SentMarks;
@@ -30,10 +31,13 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.Chunk;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.Delivery;
@@ -43,9 +47,9 @@ import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.send.ShardMarker;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 
 /** Takes chunks in: into their run's layer if it has one, and else into a spool. */
 public final class ChunkInbox {
@@ -66,14 +70,28 @@ public final class ChunkInbox {
   /** A chunk that is stored, and not yet in the catalog. */
   record Stored(Arrival arrival, ChunkReceipt receipt) {}
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final ViewReader reader;
+  private final HeapBudget heap;
   private final Caller caller;
   private final Lookups lookups;
 
-  public ChunkInbox(Gateway gateway, Caller caller) {
+  public ChunkInbox(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      ViewReader reader,
+      HeapBudget heap,
+      Caller caller) {
     this.caller = caller;
-    this.gateway = gateway;
-    lookups = new Lookups(gateway);
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.reader = reader;
+    this.heap = heap;
+    lookups = new Lookups(reader);
   }
 
   public ApplyResult apply(String origin, ApplyRequest request, Deadline deadline) {
@@ -91,21 +109,21 @@ public final class ChunkInbox {
         bookings ->
             runs.forEach(
                 run -> bookings.admit(bookings.arrival(origin, run), whole.contains(run))));
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     long largest =
         parcels.stream().mapToLong(each -> ChunkFormat.cargoBytes(each.chunk())).max().orElse(0);
     int width = Math.clamp(CARGO_BYTES_AT_ONCE / (largest + 1), 1, CHUNKS_AT_ONCE);
     receive(
         Parallel.map(
-            gateway.lane(),
+            router.lane(),
             parcels,
             width,
-            each -> store(Arrival.of(catalog, origin, each.chunk().getRun()), each, deadline)),
+            each -> store(Arrival.of(catalogView, origin, each.chunk().getRun()), each, deadline)),
         deadline);
     // A rival may take the layer before the chunk is booked, and the caller still has the file.
     whole.stream()
         .filter(run -> !run.getDirect())
-        .map(run -> Arrival.of(gateway.catalog().view(), origin, run))
+        .map(run -> Arrival.of(catalog.view(), origin, run))
         .filter(arrival -> !arrival.missing().isEmpty())
         .forEach(ChunkInbox::requireUnneeded);
     ApplyResult.Builder result = ApplyResult.newBuilder();
@@ -119,11 +137,11 @@ public final class ChunkInbox {
   /** Books some steps, in an update that may take so many new layers. */
   void book(int layers, Deadline deadline, Consumer<Bookings> steps) {
     Retries.update(
-        gateway,
+        catalog,
         deadline,
         update -> {
           Revoked.guardAgainst(update, caller.token());
-          steps.accept(new Bookings(gateway, caller, update, layers));
+          steps.accept(new Bookings(router.lane(), clock, caller, update, layers));
           return Done.DONE;
         });
   }
@@ -145,9 +163,8 @@ public final class ChunkInbox {
     List<Stored> written =
         stored.stream().filter(each -> each.receipt().getEpoch() != Arrival.SPOOLED).toList();
     // Above the marks on record, even those of a node whose clock is ahead.
-    long stamp =
-        Math.max(gateway.clock().now(), new SentMarks(gateway.catalog().view()).last() + 1);
-    if (!new ShardMarker(gateway, stamp, deadline)
+    long stamp = Math.max(clock.now(), new SentMarks(catalog.view()).last() + 1);
+    if (!new ShardMarker(catalog, clock, router, stamp, deadline)
         .mark(catalog -> written.stream().flatMap(each -> shardsOf(catalog, each)))) {
       throw UNAVAILABLE.because("a shard has gone back in time; try again");
     }
@@ -164,20 +181,21 @@ public final class ChunkInbox {
 
   /** By chance, or all the calls that overlap would do it. If it fails, a later one does. */
   private void considerJoining(Arrival seen) {
-    Arrival arrival = seen.in(gateway.catalog().view());
+    Arrival arrival = seen.in(catalog.view());
     // A spool's receipts say where its chunks lie, and are matched with those written.
     if (arrival.delivery().getSpool() == 0
         && arrival.written().size() > RECEIPTS_PER_JOIN
-        && gateway.lane().random().nextInt(RECEIPTS_PER_JOIN) == 0) {
-      Promise<Done> unused = gateway.lane().start(() -> joinReceipts(arrival));
+        && router.lane().random().nextInt(RECEIPTS_PER_JOIN) == 0) {
+      Promise<Done> unused = router.lane().start(() -> joinReceipts(arrival));
     }
   }
 
   private void joinReceipts(Arrival arrival) {
-    Deadline deadline = gateway.lane().deadline(JOIN_MILLIS);
+    Deadline deadline = router.lane().deadline(JOIN_MILLIS);
     List<List<ChunkReceipt>> stretches = Stretches.of(arrival.written());
     if (!stretches.isEmpty()) {
-      new RunWriter(gateway, new Lookups(gateway), arrival.catalog(), arrival.delivery())
+      new RunWriter(
+              catalog, router, reader, new Lookups(reader), arrival.catalog(), arrival.delivery())
           .finishWithin(stretches, deadline);
       book(0, deadline, bookings -> stretches.forEach(each -> bookings.join(arrival, each)));
     }
@@ -235,14 +253,14 @@ public final class ChunkInbox {
       requireUnneeded(arrival);
       return Optional.empty();
     }
-    try (Account account = gateway.heap().open()) {
+    try (Account account = heap.open()) {
       Chunk chunk = parcel.chunk();
       account.take(ChunkFormat.weight(ChunkFormat.cargoBytes(chunk), chunk.getRecords()), deadline);
       PackedCargo cargo =
-          gateway.lane().offload(() -> ChunkFormat.unpack(chunk, parcel.label())).await();
+          router.lane().offload(() -> ChunkFormat.unpack(chunk, parcel.label())).await();
       ChunkReceipt receipt =
           writable
-              ? new RunWriter(gateway, lookups, arrival.catalog(), delivery)
+              ? new RunWriter(catalog, router, reader, lookups, arrival.catalog(), delivery)
                   .write(span, cargo, deadline)
               : spool(delivery, parcel, deadline);
       return Optional.of(new Stored(arrival, receipt));
@@ -255,8 +273,7 @@ public final class ChunkInbox {
         Records.content(Runs.fingerprint(span.toMessage()), parcel.bytes()).toBuilder()
             .setStamp(SPOOL_STAMP)
             .build();
-    long settled =
-        new LayerWriter(gateway.router(), delivery.getSpool(), 0).put(List.of(record), deadline);
+    long settled = new LayerWriter(router, delivery.getSpool(), 0).put(List.of(record), deadline);
     return ChunkReceipt.newBuilder()
         .setSpan(span.toMessage())
         .setRecords(parcel.chunk().getRecords())

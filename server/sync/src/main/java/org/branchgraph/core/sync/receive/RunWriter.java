@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.Run;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.OwnHashes;
@@ -41,6 +42,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.ScanSpec;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.Delivery;
 import org.branchgraph.core.sync.chunk.ChunkBounds;
@@ -49,9 +51,9 @@ import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.chunk.VersionTrail;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.sync.lineage.Runs;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,9 @@ import org.jspecify.annotations.Nullable;
  * read back and checked against the source's hash; only then is the owner's hash stored.
  */
 final class RunWriter {
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Router router;
+  private final ViewReader reader;
   private final Delivery delivery;
   private final Run run;
   private final Branch branch;
@@ -76,17 +80,25 @@ final class RunWriter {
   private final LayerWriter writer;
 
   /** The delivery must be the one that may write its layer, in this version of the catalog. */
-  RunWriter(Gateway gateway, Lookups lookups, CatalogView catalog, Delivery delivery) {
-    this.gateway = gateway;
+  RunWriter(
+      Catalog catalog,
+      Router router,
+      ViewReader reader,
+      Lookups lookups,
+      CatalogView catalogView,
+      Delivery delivery) {
+    this.catalog = catalog;
+    this.router = router;
+    this.reader = reader;
     this.delivery = delivery;
     run = delivery.getRun();
-    branch = Snapshots.branch(catalog, delivery.getLayer());
+    branch = Snapshots.branch(catalogView, delivery.getLayer());
     published = branch.getPublishedCount() == 0 ? 0 : Snapshots.lastPublished(branch);
-    inherited = Snapshots.inherited(catalog, branch);
-    base = published == 0 ? inherited : Snapshots.view(catalog, branch, published);
+    inherited = Snapshots.inherited(catalogView, branch);
+    base = published == 0 ? inherited : Snapshots.view(catalogView, branch, published);
     hashedBelow = branch.getOwnHashes() ? ViewDiff.NOTHING : inherited;
     this.lookups = lookups;
-    writer = new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch());
+    writer = new LayerWriter(router, branch.getId(), delivery.getEpoch());
   }
 
   View base() {
@@ -131,14 +143,14 @@ final class RunWriter {
 
     Map<ByteString, Sum> below = new HashMap<>();
     if (!inherited.layers().isEmpty()) {
-      List<ByteString> keys = gateway.lane().offload(() -> terms.inheritedKeys(stored)).await();
+      List<ByteString> keys = router.lane().offload(() -> terms.inheritedKeys(stored)).await();
       Iterator<@Nullable ByteString> values = lookups.values(inherited, keys, deadline);
       for (ByteString key : keys) {
         ByteString value = values.next();
         below.put(key, Keys.part(key) == Part.OWNER_HASH ? Sum.parse(value) : Sum.of(key, value));
       }
     }
-    return gateway
+    return router
         .lane()
         .offload(() -> new OwnerHashes(terms, stored, key -> below.getOrDefault(key, Sum.ZERO)))
         .await();
@@ -187,7 +199,7 @@ final class RunWriter {
 
   private void storeHashes(Set<String> cut, long settled, Deadline deadline) {
     List<VersionTrail.HashStep> steps = new ArrayList<>();
-    Parallel.map(gateway.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
+    Parallel.map(router.lane(), List.copyOf(cut), 16, id -> hashSteps(id, settled, deadline))
         .forEach(steps::addAll);
     steps.sort(Comparator.comparing(step -> step.last().key(), Spans.ORDER));
     writer.put(hashes(steps), deadline);
@@ -213,12 +225,12 @@ final class RunWriter {
               .anyMatch(LongTrail::isCutShort);
       span = more ? span : Spans.after(span, page);
     }
-    new LayerWriter(gateway.router(), branch.getId(), delivery.getEpoch() + 1).fence(deadline);
+    new LayerWriter(router, branch.getId(), delivery.getEpoch() + 1).fence(deadline);
   }
 
   /** The records may just have been erased by a run that has displaced this one. */
   private Failure mismatch(Deadline deadline) {
-    Arrival now = Arrival.of(gateway.catalog().refresh(deadline), delivery.getOrigin(), run);
+    Arrival now = Arrival.of(catalog.refresh(deadline), delivery.getOrigin(), run);
     if (!now.isWritable() || now.delivery().getEpoch() != delivery.getEpoch()) {
       return UNAVAILABLE.because("another run has just taken over the mirror; try again");
     }
@@ -389,7 +401,7 @@ final class RunWriter {
   }
 
   private Page readPage(ScanSpec spec, Span span, Deadline deadline) {
-    return gateway.reader().layers().scan(spec, span, deadline);
+    return reader.layers().scan(spec, span, deadline);
   }
 
   private boolean isFounding() {

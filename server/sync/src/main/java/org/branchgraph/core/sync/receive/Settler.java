@@ -19,16 +19,20 @@ import org.branchgraph.api.SettleResult;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.core.sync.chunk.Cutter;
 import org.branchgraph.core.sync.chunk.PackedCargo;
@@ -36,7 +40,8 @@ import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.RunVerdict;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.send.ShardMarker;
-import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /**
  * Moves an origin's deliveries on, one round a call: places those that were waiting, erases what
@@ -52,24 +57,43 @@ public final class Settler {
 
   private record Spooled(Arrival arrival, ChunkReceipt receipt) {}
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
   private final Caller caller;
   private final ChunkInbox inbox;
-  private final CatalogView catalog;
+  private final CatalogView catalogView;
   private final String origin;
   private final List<Arrival> arrivals;
   private final Deadline deadline;
 
-  public Settler(Gateway gateway, Caller caller, String origin, Deadline deadline) {
+  public Settler(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Caller caller,
+      String origin,
+      Deadline deadline) {
     this.caller = caller;
-    this.gateway = gateway;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
     this.origin = origin;
     this.deadline = deadline;
-    inbox = new ChunkInbox(gateway, caller);
-    catalog = gateway.catalog().refresh(deadline);
+    inbox = new ChunkInbox(catalog, clock, router, reader, heap, caller);
+    catalogView = catalog.refresh(deadline);
     // Those for a mirror that has been protected wait, and do not hold up the others.
     arrivals =
-        Arrival.under(catalog, origin + "/").stream()
+        Arrival.under(catalogView, origin + "/").stream()
             .filter(each -> each.mirror().map(caller::isAdmittedBy).orElse(true))
             .toList();
   }
@@ -87,7 +111,7 @@ public final class Settler {
     }
     for (Run run : request.getRunsList()) {
       Runs.check(run);
-      Arrival arrival = Arrival.of(catalog, origin, run);
+      Arrival arrival = Arrival.of(catalogView, origin, run);
       if (!arrival.isOutdated()) {
         arrival.mirror().ifPresent(caller::requireAdmittedBy);
       }
@@ -103,7 +127,7 @@ public final class Settler {
       return false;
     }
     Parallel.map(
-        gateway.lane(),
+        router.lane(),
         complete,
         RUNS_AT_ONCE,
         each -> {
@@ -112,11 +136,11 @@ public final class Settler {
         });
     List<Branch> branches =
         complete.stream()
-            .map(each -> Snapshots.branch(catalog, each.delivery().getLayer()))
+            .map(each -> Snapshots.branch(catalogView, each.delivery().getLayer()))
             .toList();
-    long settledAt = new Snapshots(gateway).settle(branches, deadline);
+    long settledAt = new Snapshots(catalog, views).settle(branches, deadline);
     Set<Integer> layers = new TreeSet<>(branches.stream().map(Branch::getId).toList());
-    if (!new ShardMarker(gateway, settledAt, deadline).mark(layers)) {
+    if (!new ShardMarker(catalog, clock, router, settledAt, deadline).mark(layers)) {
       return true;
     }
     return book(complete, (bookings, each) -> bookings.publish(each, settledAt));
@@ -170,9 +194,9 @@ public final class Settler {
           .forEach(receipt -> due.add(new Spooled(arrival, receipt)));
     }
     // Callers that settle at the same time then mostly take different chunks.
-    Collections.shuffle(due, gateway.lane().random());
+    Collections.shuffle(due, router.lane().random());
     List<Spooled> round = due.stream().limit(CHUNKS_PER_ROUND).toList();
-    inbox.receive(Parallel.map(gateway.lane(), round, CHUNKS_AT_ONCE, this::unspool), deadline);
+    inbox.receive(Parallel.map(router.lane(), round, CHUNKS_AT_ONCE, this::unspool), deadline);
     return !due.isEmpty();
   }
 
@@ -190,13 +214,13 @@ public final class Settler {
 
   private boolean catchUp() {
     List<Copies.Held> owing =
-        Copies.under(catalog, origin).stream()
+        Copies.under(catalogView, origin).stream()
             .filter(each -> !each.copy().getOwedTo().isEmpty())
             .filter(each -> mayWrite(each.copy().getOwedTo()))
             .limit(CHUNKS_PER_ROUND)
             .toList();
     Parallel.map(
-        gateway.lane(),
+        router.lane(),
         // Two that owe the same mirror would take it from each other in turn.
         List.copyOf(
             owing.stream()
@@ -213,15 +237,15 @@ public final class Settler {
   }
 
   private boolean mayWrite(String name) {
-    Branch holder = catalog.branchNamed(name);
+    Branch holder = catalogView.branchNamed(name);
     return holder == null || caller.isAdmittedBy(holder);
   }
 
   /** Syncs a mirror from a hidden copy of a later state, as if that were the source. */
   private void catchUp(Copies.Held owing) {
     String name = owing.copy().getOwedTo();
-    Branch holder = catalog.branchNamed(name);
-    Copies.Held mirror = holder == null ? null : Copies.at(catalog, holder.getId());
+    Branch holder = catalogView.branchNamed(name);
+    Copies.Held mirror = holder == null ? null : Copies.at(catalogView, holder.getId());
     SourceBranch source = owing.copy().getSource();
     if (mirror == null || !mirror.follows(source) || mirror.last() >= owing.last()) {
       book(List.of(owing), Bookings::review);
@@ -240,10 +264,10 @@ public final class Settler {
     if (owing.branch().hasDescent()) {
       run.setDescent(owing.branch().getDescent());
     }
-    Arrival arrival = Arrival.of(catalog, origin, Runs.handOn(owing.branch(), run).build());
+    Arrival arrival = Arrival.of(catalogView, origin, Runs.handOn(owing.branch(), run).build());
     if (!arrival.isPlaced()) {
       book(List.of(arrival), (bookings, seen) -> bookings.takeOver(seen, mirror.layer()));
-      arrival = arrival.in(gateway.catalog().view());
+      arrival = arrival.in(catalog.view());
     }
     if (arrival.isWritable()) {
       copy(owing, arrival);
@@ -257,16 +281,16 @@ public final class Settler {
     joins.forEach(Runs::check);
     List<Joins.Step> steps =
         joins.stream()
-            .flatMap(join -> Joins.next(catalog, origin, join).stream())
+            .flatMap(join -> Joins.next(catalogView, origin, join).stream())
             .limit(CHUNKS_PER_ROUND)
             .toList();
     book(steps, (bookings, step) -> bookings.admit(bookings.arrival(origin, step.run()), true));
     Parallel.forEach(
-        gateway.lane(),
+        router.lane(),
         steps,
         CHUNKS_AT_ONCE,
         step -> {
-          Arrival arrival = Arrival.of(gateway.catalog().view(), origin, step.run());
+          Arrival arrival = Arrival.of(catalog.view(), origin, step.run());
           if (arrival.isWritable()) {
             copy(step.part(), arrival);
           }
@@ -279,17 +303,19 @@ public final class Settler {
     RunWriter writer = writer(arrival);
     Cutter cutter =
         new Cutter(
-            gateway,
-            new Lookups(gateway),
+            catalog,
+            router,
+            reader,
+            new Lookups(reader),
             writer.base(),
             Runs.since(arrival.run()),
             arrival.run().getStopsList(),
-            stop -> Snapshots.view(catalog, from.branch(), stop));
+            stop -> Snapshots.view(catalogView, from.branch(), stop));
     List<Span> missing = new ArrayList<>(arrival.missing());
     List<Optional<ChunkInbox.Stored>> stored = new ArrayList<>();
     while (!missing.isEmpty() && stored.size() < CHUNKS_PER_CATCH_UP) {
       Span span = missing.removeLast();
-      try (Account account = gateway.heap().open()) {
+      try (Account account = heap.open()) {
         Cutter.Cut cut = cutter.cut(span, CHUNK_RECORDS, deadline.chargedTo(account));
         ChunkReceipt receipt = writer.write(cut.span(), PackedCargo.of(cut.cargo()), deadline);
         stored.add(Optional.of(new ChunkInbox.Stored(arrival, receipt)));
@@ -306,7 +332,8 @@ public final class Settler {
   }
 
   private RunWriter writer(Arrival arrival) {
-    return new RunWriter(gateway, new Lookups(gateway), arrival.catalog(), arrival.delivery());
+    return new RunWriter(
+        catalog, router, reader, new Lookups(reader), arrival.catalog(), arrival.delivery());
   }
 
   /** Returns whether there was anything to book. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.branchgraph.api.RunSize;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
@@ -15,17 +16,17 @@ import org.branchgraph.core.cluster.ShardIds;
 import org.branchgraph.core.cluster.hosting.Mover;
 import org.branchgraph.core.cluster.placement.Copysets;
 import org.branchgraph.core.net.Exchange;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.sync.chunk.Retries;
-import org.branchgraph.core.transaction.Gateway;
 
 /**
  * Spreads the layers that large runs are about to fill. Left to itself, a shard splits only once it
  * has grown large, and its parts reach other nodes only as copies of all their data.
  */
-public record Spreader(Gateway gateway, String origin, Deadline deadline) {
+public record Spreader(Rpc rpc, Catalog catalog, String origin, Deadline deadline) {
   private static final double RECORDS_PER_SHARD_MIN = 100_000;
 
   /** Of the size at which a shard splits. */
@@ -44,28 +45,28 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
 
   /** Returns when they are spread, or that takes too long. It may be repeated. */
   public void spread(List<RunSize> runs) {
-    CatalogView catalog = gateway.catalog().refresh(deadline);
-    if (!NodeRoster.rules(catalog).getBalance()) {
+    CatalogView catalogView = catalog.refresh(deadline);
+    if (!NodeRoster.rules(catalogView).getBalance()) {
       return;
     }
     // Many runs are spread already, by starting on different shards.
     int shardsMax =
         Math.min(
-            SHARDS_PER_NODE * NodeRoster.present(catalog).size(),
-            Stamps.ISSUERS / 2 - catalog.shards().size());
-    double total = runs.stream().mapToDouble(run -> shardsWorth(catalog, run)).sum();
+            SHARDS_PER_NODE * NodeRoster.present(catalogView).size(),
+            Stamps.ISSUERS / 2 - catalogView.shards().size());
+    double total = runs.stream().mapToDouble(run -> shardsWorth(catalogView, run)).sum();
     List<ShardLayout> layouts = new ArrayList<>();
     Set<Integer> layers = new HashSet<>();
     List<List<String>> copysets = null;
     for (RunSize run : runs) {
-      int shards = (int) Math.round(shardsWorth(catalog, run) * Math.min(1, shardsMax / total));
-      Arrival arrival = Arrival.of(catalog, origin, run.getRun());
+      int shards = (int) Math.round(shardsWorth(catalogView, run) * Math.min(1, shardsMax / total));
+      Arrival arrival = Arrival.of(catalogView, origin, run.getRun());
       int layer = arrival.delivery().getLayer();
       if (shards > 1 && isNearlyEmpty(arrival, run) && layers.add(layer)) {
-        copysets = copysets == null ? workingCopysets(catalog) : copysets;
+        copysets = copysets == null ? workingCopysets(catalogView) : copysets;
         layouts.add(
             ShardLayout.of(
-                catalog, layer, shards, shards < SHARDS_TO_MOVE_MIN ? List.of() : copysets));
+                catalogView, layer, shards, shards < SHARDS_TO_MOVE_MIN ? List.of() : copysets));
       }
     }
     bringAbout(layouts);
@@ -93,7 +94,7 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
             .filter(set -> set.size() >= NodeRoster.rules(catalog).getReplicas())
             .toList();
     return Parallel.map(
-            gateway.lane(),
+            rpc.lane(),
             all,
             all.size(),
             set -> set.stream().allMatch(this::isWorking) ? set : List.<String>of())
@@ -105,8 +106,7 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
   private boolean isWorking(String node) {
     Empty empty = Empty.getDefaultInstance();
     Deadline soon = deadline.within(ASK_MILLIS);
-    return gateway.rpc().call(node, Exchange.CONTROL_SLOT, Mover.WILL_LEAD, empty, soon).settle()
-        == null;
+    return rpc.call(node, Exchange.CONTROL_SLOT, Mover.WILL_LEAD, empty, soon).settle() == null;
   }
 
   private void bringAbout(List<ShardLayout> layouts) {
@@ -114,12 +114,12 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
     Deadline stall = end;
     List<Shard> seen = List.of();
     while (!stall.passed()) {
-      CatalogView catalog = gateway.catalog().view();
-      if (layouts.stream().allMatch(each -> each.isReached(catalog))) {
+      CatalogView catalogView = catalog.view();
+      if (layouts.stream().allMatch(each -> each.isReached(catalogView))) {
         return;
-      } else if (layouts.stream().anyMatch(each -> each.hasStep(catalog))) {
+      } else if (layouts.stream().anyMatch(each -> each.hasStep(catalogView))) {
         Retries.update(
-            gateway,
+            catalog,
             deadline,
             update -> {
               ShardIds ids = new ShardIds(update.unguarded());
@@ -129,12 +129,12 @@ public record Spreader(Gateway gateway, String origin, Deadline deadline) {
             });
       }
       List<Shard> shards =
-          layouts.stream().flatMap(each -> catalog.shardsOf(each.layer()).stream()).toList();
+          layouts.stream().flatMap(each -> catalogView.shardsOf(each.layer()).stream()).toList();
       if (!shards.equals(seen)) {
         seen = shards;
         stall = end.within(STALL_MILLIS);
       }
-      gateway.lane().sleep(POLL_MILLIS);
+      rpc.lane().sleep(POLL_MILLIS);
     }
   }
 }

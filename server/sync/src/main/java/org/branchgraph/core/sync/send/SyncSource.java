@@ -47,8 +47,10 @@ import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.BackupContents;
 import org.branchgraph.core.sync.backup.BackupLog;
 import org.branchgraph.core.sync.backup.BackupPlanner;
@@ -66,8 +68,9 @@ import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.Telling;
-import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.view.View;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** The source's end of sync. It keeps only pins, and a record of what it has sent. */
 public final class SyncSource {
@@ -90,18 +93,34 @@ public final class SyncSource {
 
   private record Packed(CutChunk chunk, int cargoBytes) {}
 
-  private final Gateway gateway;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
   private final Snapshots snapshots;
 
-  public SyncSource(Gateway gateway) {
-    this.gateway = gateway;
-    snapshots = new Snapshots(gateway);
+  public SyncSource(
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    snapshots = new Snapshots(catalog, views);
   }
 
   public SyncPlan plan(Caller caller, PlanRequest request, Deadline deadline) {
     List<Branch> branches = snapshots.match(request.getBranchesList(), false, deadline);
     if (request.getSince() != 0) {
-      gateway.views().requirePast(request.getSince());
+      views.requirePast(request.getSince());
     }
     if (request.getTakeOver()) {
       noteRollbacks(caller, request.getHoldings(), deadline);
@@ -111,7 +130,8 @@ public final class SyncSource {
       List<NamedSnapshot> goals = snapshots.withAncestors(snapshots.latest(branches, deadline));
       awaitClock(goals);
       awaitParting(deadline);
-      var marker = new ShardMarker(gateway, ownStamp(gateway.catalog().view(), goals), deadline);
+      var marker =
+          new ShardMarker(catalog, clock, router, ownStamp(catalog.view(), goals), deadline);
       Set<Integer> asked = ownLayers(goals.stream().flatMap(SyncSource::layersOf));
       if (marker.mark(asked)) {
         SyncPlan plan = plan(caller, request, goals, deadline);
@@ -136,26 +156,25 @@ public final class SyncSource {
   }
 
   private Set<Integer> ownLayers(Stream<Integer> layers) {
-    CatalogView catalog = gateway.catalog().view();
+    CatalogView catalogView = catalog.view();
     return layers
-        .filter(layer -> catalog.branch(layer) instanceof Branch branch && !branch.getMirror())
+        .filter(layer -> catalogView.branch(layer) instanceof Branch branch && !branch.getMirror())
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private SyncPlan plan(
       Caller caller, PlanRequest request, List<NamedSnapshot> goals, Deadline deadline) {
     // A fork made during the barrier should be among the stops.
-    CatalogView catalog = gateway.catalog().refresh(deadline);
+    CatalogView catalogView = catalog.refresh(deadline);
     MirroredMerges mirrored = new MirroredMerges();
     // A base may lie in another mirror, which has bases of its own.
     for (boolean more = request.getBackup(); more; ) {
-      List<BasePin> bases = mirrored.bases(catalog, new Retained(catalog));
-      List<Branch> mirrors =
-          new ManifestWriter(catalog, goals, bases, gateway.clock().now()).mirrors();
-      more = mirrored.read(gateway, catalog, mirrors, deadline);
+      List<BasePin> bases = mirrored.bases(catalogView, new Retained(catalogView));
+      List<Branch> mirrors = new ManifestWriter(catalogView, goals, bases, clock.now()).mirrors();
+      more = mirrored.read(reader, catalogView, mirrors, deadline);
     }
     return Retries.update(
-        gateway, deadline, update -> plan(update, caller, request, goals, mirrored));
+        catalog, deadline, update -> plan(update, caller, request, goals, mirrored));
   }
 
   /**
@@ -163,8 +182,8 @@ public final class SyncSource {
    * name, on whatever shard, must not be sent at a lower stamp than this one.
    */
   private void awaitClock(List<NamedSnapshot> goals) {
-    long stamp = ownStamp(gateway.catalog().view(), goals);
-    gateway.lane().sleep(Math.max(0, stamp - gateway.clock().now()) / Stamps.MILLISECOND);
+    long stamp = ownStamp(catalog.view(), goals);
+    router.lane().sleep(Math.max(0, stamp - clock.now()) / Stamps.MILLISECOND);
   }
 
   /**
@@ -173,14 +192,13 @@ public final class SyncSource {
    * refused.
    */
   private void awaitParting(Deadline deadline) {
-    Clock clock = gateway.clock();
     Deadline patience = deadline.halfWithin(YOUNG_ERA / Stamps.MILLISECOND);
     while (!patience.passed()
         && clock.now() < clock.era() + YOUNG_ERA
-        && !(Resumptions.last(gateway.catalog().view()) instanceof Resumption last
+        && !(Resumptions.last(catalog.view()) instanceof Resumption last
             && last.getEra() == clock.era()
             && last.getAwaitedCount() == 0)) {
-      gateway.lane().sleep(POLL_MILLIS);
+      router.lane().sleep(POLL_MILLIS);
     }
   }
 
@@ -215,7 +233,7 @@ public final class SyncSource {
     long stamp = ownStamp(catalog, goals);
     Timelines timelines = new Timelines(catalog);
     if (stamp != 0) {
-      timelines.enter(gateway.clock().era(), gateway.clock().now(), gateway.lane().random());
+      timelines.enter(clock.era(), clock.now(), router.lane().random());
       timelines.noteSent(stamp);
       timelines.store(update);
     }
@@ -234,7 +252,7 @@ public final class SyncSource {
       }
     }
     SyncPins pins = new SyncPins(update, caller, request.getHoldings());
-    plan.setBegunAt(gateway.clock().now());
+    plan.setBegunAt(clock.now());
     for (SyncPlan.Wave wave : plan.getWavesList()) {
       wave.getRunsList().forEach(run -> pins.pin(run.getRun(), plan.getBegunAt()));
     }
@@ -256,8 +274,7 @@ public final class SyncSource {
     CatalogView catalog = update.unguarded();
     List<NamedSnapshot> goals = plan.getGoalsList();
     ManifestWriter listed =
-        new ManifestWriter(
-            catalog, goals, mirrored.bases(catalog, retained), gateway.clock().now());
+        new ManifestWriter(catalog, goals, mirrored.bases(catalog, retained), clock.now());
     LostCopies.survivors(catalog, retained, LostCopies.all(catalog)).forEach(listed::addRescueBase);
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
     BackupPlanner planner =
@@ -271,15 +288,14 @@ public final class SyncSource {
 
   /** Before the clock leaps, since the timeline that begins then would hide the sign. */
   private void noteRollbacks(Caller caller, Holdings holdings, Deadline deadline) {
-    Clock clock = gateway.clock();
     clock.requireAgreed();
-    gateway.catalog().refresh(deadline);
+    catalog.refresh(deadline);
     Retries.update(
-        gateway,
+        catalog,
         deadline,
         update -> {
           Timelines timelines = new Timelines(update.unguarded());
-          timelines.enter(clock.era(), clock.now(), gateway.lane().random());
+          timelines.enter(clock.era(), clock.now(), router.lane().random());
           var found = new Rollbacks(update.unguarded(), timelines).shownBy(holdings);
           if (found.isEmpty()) {
             return found;
@@ -288,7 +304,7 @@ public final class SyncSource {
                 "a mirror shows that this cluster was rolled back, which concerns all its partners;"
                     + " have an admin take it over");
           }
-          found.forEach((id, each) -> timelines.noteRollback(id, each, gateway.lane().random()));
+          found.forEach((id, each) -> timelines.noteRollback(id, each, router.lane().random()));
           timelines.store(update);
           return found;
         });
@@ -298,21 +314,21 @@ public final class SyncSource {
    * A mirror never goes back, nor do those made from it, and the lost history may have run ahead.
    */
   private void overtakeLostStamps(Caller caller, Holdings holdings, Deadline deadline) {
-    CatalogView catalog = gateway.catalog().view();
-    List<Long> clusters = new ArrayList<>(Predecessors.of(catalog));
-    clusters.add(Runs.cluster(catalog));
+    CatalogView catalogView = catalog.view();
+    List<Long> clusters = new ArrayList<>(Predecessors.of(catalogView));
+    clusters.add(Runs.cluster(catalogView));
     long last =
         holdings.getBranchesList().stream()
             .filter(held -> clusters.contains(held.getBranch().getCluster()))
             .flatMap(held -> held.getPublishedList().stream())
             .reduce(0L, Math::max);
-    if (caller.role() != Caller.Role.ADMIN && ForeignStamps.needsLeap(gateway, last)) {
+    if (caller.role() != Caller.Role.ADMIN && ForeignStamps.needsLeap(clock, last)) {
       throw DENIED.because(
           ("a mirror is %s ahead of this cluster's clock, which would have to leap there for good;"
                   + " wait, or have an admin take it over")
-              .formatted(ForeignStamps.lead(gateway, last)));
+              .formatted(ForeignStamps.lead(clock, last)));
     }
-    ForeignStamps.overtake(gateway, last, deadline);
+    ForeignStamps.overtake(catalog, clock, last, deadline);
   }
 
   public Released release(Caller caller, Holdings holdings, Deadline deadline) {
@@ -320,7 +336,7 @@ public final class SyncSource {
         deadline,
         update ->
             new SyncPins(update, caller, holdings)
-                .releaseSuperseded(Runs.cluster(update), gateway.clock().now()));
+                .releaseSuperseded(Runs.cluster(update), clock.now()));
   }
 
   public Released forget(String partner, ClientChange change) {
@@ -336,8 +352,8 @@ public final class SyncSource {
   }
 
   private Released release(Deadline deadline, Function<Catalog.Update, Integer> pins) {
-    gateway.catalog().refresh(deadline);
-    return Released.newBuilder().setPins(Retries.update(gateway, deadline, pins)).build();
+    catalog.refresh(deadline);
+    return Released.newBuilder().setPins(Retries.update(catalog, deadline, pins)).build();
   }
 
   public CutChunkList cut(CutRequest request, Deadline deadline) {
@@ -362,7 +378,7 @@ public final class SyncSource {
   private CutChunkList cut(
       CatalogView catalog, List<CutRequest.Piece> pieces, int records, Deadline deadline) {
     CutChunkList.Builder reply = CutChunkList.newBuilder();
-    Lookups lookups = new Lookups(gateway);
+    Lookups lookups = new Lookups(reader);
     long bytes = 0;
     long cargoBytes = 0;
     for (int done = 0; done < pieces.size(); done = reply.getChunksCount()) {
@@ -371,12 +387,9 @@ public final class SyncSource {
       List<CutRequest.Piece> wave = pieces.subList(done, Math.min(pieces.size(), done + width));
       List<Packed> fitted =
           Parallel.mapWhatFits(
-              gateway.heap(),
-              wave,
-              deadline,
-              (piece, paid) -> cut(catalog, lookups, piece, records, paid));
+              heap, wave, deadline, (piece, paid) -> cut(catalog, lookups, piece, records, paid));
       if (fitted.isEmpty() && done == 0) {
-        try (Account account = gateway.heap().open()) {
+        try (Account account = heap.open()) {
           Deadline paid = deadline.chargedTo(account);
           return reply
               .addChunks(cut(catalog, lookups, wave.getFirst(), records, paid).chunk())
@@ -399,31 +412,33 @@ public final class SyncSource {
   }
 
   private Packed cut(
-      CatalogView catalog,
+      CatalogView catalogView,
       Lookups lookups,
       CutRequest.Piece piece,
       int records,
       Deadline deadline) {
     Run run = piece.getRun();
-    Branch branch = branch(catalog, run.getBranch());
+    Branch branch = branch(catalogView, run.getBranch());
     View base =
         run.hasBase()
-            ? Snapshots.view(catalog, branch(catalog, run.getBase()), run.getBaseStamp())
+            ? Snapshots.view(catalogView, branch(catalogView, run.getBase()), run.getBaseStamp())
             : ViewDiff.NOTHING;
     Span span = ChunkBounds.span(piece.getRange());
     Cutter.Cut cut =
         new Cutter(
-                gateway,
+                catalog,
+                router,
+                reader,
                 lookups,
                 base,
                 Runs.since(run),
                 run.getStopsList(),
-                stop -> Snapshots.view(catalog, branch, stop))
+                stop -> Snapshots.view(catalogView, branch, stop))
             .cut(span, records, deadline);
     CutChunk.Builder chunk =
         CutChunk.newBuilder()
             .setChunk(
-                gateway
+                router
                     .lane()
                     .offload(() -> ChunkFormat.write(run, cut.span(), cut.cargo()))
                     .await())
