@@ -11,10 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.Pass;
-import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -61,7 +59,23 @@ public final class Bench {
 
   /** Writes the workload's basin to a branch. */
   public static void load(Workload.Graph graph, long seed, Database database, Branch branch) {
-    new Loader(new Basin(graph, seed), database, branch, new Team(database, "", 0, 1)).load();
+    load(graph, seed, database, branch, new Team(database, "", 0, 1));
+  }
+
+  private static void load(
+      Workload.Graph graph, long seed, Database database, Branch branch, Team team) {
+    Runnable load =
+        () -> {
+          team.meet("retention");
+          try (var loader = new Loader(graph, seed, database, branch, team)) {
+            loader.load();
+          }
+        };
+    if (team.isFirst()) {
+      LongRetention.during(database, branch, load);
+    } else {
+      load.run();
+    }
   }
 
   private Result run() {
@@ -102,7 +116,7 @@ public final class Bench {
     long start = System.nanoTime();
     if (!present) {
       progress.accept(String.format(Locale.ROOT, "Loading %,d entities", basin.size()));
-      new Loader(basin, database, main, team).load();
+      load(workload.graph(), workload.seed(), database, main, team);
       progress.accept(String.format(Locale.ROOT, "Loaded in %.1f s", Tasks.secondsSince(start)));
     }
     result.put("load_seconds", Tasks.secondsSince(start));
@@ -191,11 +205,7 @@ public final class Bench {
   private void checkCacheShare(NodeMetrics metrics, Branch main, List<Branch> forks) {
     Double share = workload.cacheShare();
     if (share != null && team.isFirst()) {
-      ClusterStatus status =
-          Patience.get(
-              () ->
-                  database.call(
-                      ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()));
+      ClusterStatus status = Patience.status(database);
       CacheShare.checkCaches(
           workload.graph(),
           share,

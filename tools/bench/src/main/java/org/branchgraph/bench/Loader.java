@@ -1,150 +1,227 @@
 package org.branchgraph.bench;
 
-import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.StatusQuery;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.NodeStatus;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.LoadOrder;
 import org.branchgraph.client.Transaction;
 
 /**
- * Writes a basin to a branch. Every live entity is linked to its parent in the commit that creates
- * it, so the collector never finds one unattached, however short the retention.
+ * Writes a basin to a branch as an import would: all entities and then all links, grouped by their
+ * {@link LoadOrder}, so that a commit touches few shards. Until its links have come nothing reaches
+ * an entity, so the caller must keep the collector off with a {@link LongRetention}.
  */
-final class Loader {
+final class Loader implements AutoCloseable {
   private static final int WIDTH = 32;
   private static final int COMMIT_BYTES = 1 << 20;
   private static final int COMMIT_EDITS = 2_000;
-  private static final int SHARDS_PER_BULK = 24;
-  private static final int BULK_MAX = 8;
-  private static final int TRIBUTARIES_PER_TASK = 16;
-  private static final int ENTITIES_PER_TASK = 128 * Basin.GARBAGE_GROUP;
+  private static final int PROP_BYTES = 16;
+  private static final int SHARDS_PER_BULK = 256;
+  private static final int BULK_MAX = 4;
+  private static final int NODES_PER_COMMIT = 4;
 
+  /** More hubs than this spread their links over the shards well enough. */
+  private static final int FEW_HUBS = 16;
+
+  /** Commits to a few hubs that the whole team has under way. More would only queue there. */
+  private static final int HUB_WIDTH = 16;
+
+  /** Bounds the memory, at 8 bytes for each. Each round goes through the whole basin once more. */
+  private static final long ROUND_ITEMS = 32_000_000;
+
+  /** Stands where a cross link has its key. */
+  private static final int TREE = -1;
+
+  /** Lists the things to write for one entity, each as a number and with its place in the order. */
+  private interface Items {
+    void list(int entity, Sink sink);
+  }
+
+  private interface Sink {
+    void add(int order, long item);
+  }
+
+  private final Workload.Graph graph;
   private final Basin basin;
-  private final Branch branch;
   private final Team team;
 
-  /** A commit costs something on each shard that it touches, so more shards get larger commits. */
-  private final int bulk;
+  /** One client would send all commits to one node, whose lane would have to plan them all. */
+  private final List<Database> clients;
+
+  private final List<Branch> branches;
+
+  /** A commit of links touches shards by the root of its size, so more shards get larger ones. */
+  private final int linksPerCommit;
 
   private final int width;
 
-  Loader(Basin basin, Database database, Branch branch, Team team) {
-    this.basin = basin;
-    this.branch = branch;
+  Loader(Workload.Graph graph, long seed, Database database, Branch branch, Team team) {
+    this.graph = graph;
+    this.basin = new Basin(graph, seed);
     this.team = team;
-    int shards = countShards(database, branch);
-    bulk = Math.clamp(shards / SHARDS_PER_BULK, 1, BULK_MAX);
-    width = Math.clamp(shards / 2 / team.size(), WIDTH / bulk, WIDTH);
+    ClusterStatus status = Patience.status(database);
+    int bulk = Math.clamp(countShards(status, branch) / SHARDS_PER_BULK, 1, BULK_MAX);
+    int nodes = Math.ceilDiv(status.getNodesCount(), NODES_PER_COMMIT * team.size());
+    linksPerCommit = bulk * COMMIT_EDITS;
+    width = Math.clamp(nodes, WIDTH / bulk, WIDTH);
+    Config anyNode = withAllNodes(database.config(), status).withStreams(1);
+    clients =
+        Stream.generate(() -> Database.connect(anyNode)).limit(Math.min(nodes, width)).toList();
+    branches = clients.stream().map(client -> client.branch(branch.info())).toList();
   }
 
-  private static int countShards(Database database, Branch branch) {
+  private static long countShards(ClusterStatus status, Branch branch) {
     long from = (long) branch.info().getId() << Integer.SIZE;
     long to = from + (1L << Integer.SIZE);
-    var all = StatusQuery.getDefaultInstance();
-    return (int)
-        Patience.get(() -> database.call(ClusterGrpc.getGetStatusMethod(), all))
-            .getShardsList()
-            .stream()
-            .filter(shard -> shard.getFrom() < to && shard.getTo() > from)
-            .count();
+    return status.getShardsList().stream()
+        .filter(shard -> shard.getFrom() < to && shard.getTo() > from)
+        .count();
+  }
+
+  private static Config withAllNodes(Config config, ClusterStatus status) {
+    return config.pinned()
+        ? config
+        : config.withNodes(status.getNodesList().stream().map(NodeStatus::getAddress).toList());
   }
 
   void load() {
-    if (team.isFirst()) {
-      inCommits(0, basin.stemLength(), 1, this::addLive);
+    int entityBytes = graph.contentBytes() + PROP_BYTES * graph.propsPerEntity();
+    int perCommit = Math.clamp(COMMIT_BYTES / entityBytes, 1, COMMIT_EDITS);
+    write(basin.size(), perCommit, width, Loader::listEntity, this::create);
+    team.meet("entities");
+    long links = (long) (basin.size() * graph.linksPerEntity());
+    long toHubs = graph.hubs() > FEW_HUBS ? 0 : (long) (links * graph.hubLinkShare());
+    Tasks.together(
+        List.of(
+            () -> write(links - toHubs, linksPerCommit, width, this::listLinks, this::link),
+            () ->
+                write(
+                    toHubs,
+                    COMMIT_EDITS,
+                    Math.ceilDiv(HUB_WIDTH, team.size()),
+                    this::listHubLinks,
+                    this::link)));
+    team.meet("links");
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(Database::close);
+  }
+
+  /** Cuts the order into ranges of up to one commit's items, and deals them out to the team. */
+  private void write(
+      long count, int perCommit, int atOnce, Items items, ObjLongConsumer<Transaction> edit) {
+    // A power of two, since only such ranges of a Z-order curve are rectangles.
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(count / perCommit);
+    long shares = team.size() * Math.ceilDiv(count, team.size() * ROUND_ITEMS);
+    for (long share = team.part(); share < shares; share += team.size()) {
+      List<LongList> commits = new ArrayList<>();
+      for (LongList range : gather(items, bits, share, shares)) {
+        int size = Math.ceilDiv(range.size(), range.size() / perCommit + 1);
+        for (int from = 0; from < range.size(); from += size) {
+          commits.add(range.subList(from, Math.min(range.size(), from + size)));
+        }
+      }
+      // Neighbours have their shards in common, and would queue there.
+      Collections.shuffle(commits);
+      Tasks.forEach(
+          commits.size(),
+          atOnce,
+          i ->
+              Patience.commit(
+                  branches.get(i % branches.size()),
+                  tx -> commits.get(i).forEach((long item) -> edit.accept(tx, item))));
     }
-    team.meet("stem");
-    int perTask = TRIBUTARIES_PER_TASK * basin.tributarySize();
-    share(basin.stemLength(), basin.live(), perTask, 1, this::addLive);
-    team.meet("tributaries");
-    share(0, basin.live(), ENTITIES_PER_TASK, 1, this::addCrossLinks);
-    share(basin.live(), basin.size(), ENTITIES_PER_TASK, Basin.GARBAGE_GROUP, this::addGarbage);
-    team.meet("loaded");
   }
 
-  /** Adds the edits for one entity to a commit. */
-  private interface Step {
-    void add(int entity, Commit commit);
-  }
-
-  /** Does this process's share of the tasks that a range of entities is cut into. */
-  private void share(int from, int to, int perSmallTask, int group, Step step) {
-    int perTask = perSmallTask * bulk;
-    int tasks = Math.ceilDiv(to - from, perTask);
-    Tasks.forEach(
-        tasks,
-        width,
-        task -> {
-          if (team.owns(task)) {
-            int first = from + task * perTask;
-            inCommits(first, Math.min(to, first + perTask), group, step);
+  /** The items of every range whose number leaves {@code share} when divided by {@code shares}. */
+  private List<LongList> gather(Items items, int bits, long share, long shares) {
+    List<LongList> ranges =
+        Stream.<LongList>generate(LongArrayList::new)
+            .limit(Math.ceilDiv(1L << bits, shares))
+            .toList();
+    Sink sink =
+        (order, item) -> {
+          long number = Integer.toUnsignedLong(order) >>> (Integer.SIZE - bits);
+          if (number % shares == share) {
+            LongList range = ranges.get((int) (number / shares));
+            synchronized (range) {
+              range.add(item);
+            }
           }
-        });
+        };
+    IntStream.range(0, basin.size()).parallel().forEach(entity -> items.list(entity, sink));
+    return ranges;
   }
 
-  /** Commits in order, and never between the entities of one group. */
-  private void inCommits(int from, int to, int group, Step step) {
-    for (int entity = from; entity < to; ) {
-      var commit = new Commit();
-      do {
-        step.add(entity++, commit);
-      } while (entity < to && !(commit.isFull(bulk) && (entity - from) % group == 0));
-      Patience.commit(branch, commit::applyTo);
+  private static void listEntity(int entity, Sink sink) {
+    sink.add(LoadOrder.ofEntity(Basin.id(entity)), entity);
+  }
+
+  private void create(Transaction tx, long item) {
+    int entity = (int) item;
+    tx.create(Basin.id(entity), Basin.ENTITY_TYPE, basin.props(entity), basin.content(entity));
+  }
+
+  private void listLinks(int entity, Sink sink) {
+    String id = Basin.id(entity);
+    if (entity < basin.live() || basin.nextInGarbage(entity) >= 0) {
+      sink.add(LoadOrder.ofLink(treeSource(entity), treeTarget(entity)), linkItem(entity, TREE));
     }
-  }
-
-  private void addLive(int entity, Commit commit) {
-    create(entity, commit);
-    commit.link(basin.parent(entity), Basin.TREE_LINK, entity, 0);
-  }
-
-  private void addGarbage(int entity, Commit commit) {
-    create(entity, commit);
-    addCrossLinks(entity, commit);
-    int next = basin.nextInGarbage(entity);
-    if (next >= 0) {
-      commit.link(entity, Basin.TREE_LINK, next, 0);
-    }
-  }
-
-  private void addCrossLinks(int entity, Commit commit) {
     int[] targets = basin.crossLinks(entity);
     for (int key = 0; key < targets.length; key++) {
-      commit.link(entity, Basin.CROSS_LINK, targets[key], key);
+      if (!isOneOfFewHubs(targets[key])) {
+        sink.add(LoadOrder.ofLink(id, Basin.id(targets[key])), linkItem(entity, key));
+      }
     }
   }
 
-  private void create(int entity, Commit commit) {
-    ByteString content = basin.content(entity);
-    Map<String, Object> props = basin.props(entity);
-    commit.bytes += content.size() + 16L * props.size();
-    commit.creates.add(tx -> tx.create(Basin.id(entity), Basin.ENTITY_TYPE, props, content));
+  private void listHubLinks(int entity, Sink sink) {
+    int[] targets = basin.crossLinks(entity);
+    for (int key = 0; key < targets.length; key++) {
+      if (isOneOfFewHubs(targets[key])) {
+        sink.add(LoadOrder.ofEntity(Basin.id(entity)), linkItem(entity, key));
+      }
+    }
   }
 
-  /** Edits that can be sent again. Links come last, so that they may name any entity in it. */
-  private static final class Commit {
-    private final List<Consumer<Transaction>> creates = new ArrayList<>();
-    private final List<Consumer<Transaction>> links = new ArrayList<>();
-    private long bytes;
+  private boolean isOneOfFewHubs(int entity) {
+    return entity < graph.hubs() && graph.hubs() <= FEW_HUBS;
+  }
 
-    void link(int source, String type, int target, int key) {
-      links.add(
-          tx -> tx.link(Basin.id(source), type, Basin.id(target), Integer.toString(key), Map.of()));
-    }
+  private static long linkItem(int entity, int key) {
+    return (long) key << Integer.SIZE | entity;
+  }
 
-    boolean isFull(int bulk) {
-      return bytes >= (long) bulk * COMMIT_BYTES
-          || creates.size() + links.size() >= bulk * COMMIT_EDITS;
+  private void link(Transaction tx, long item) {
+    int entity = (int) item;
+    int key = (int) (item >> Integer.SIZE);
+    if (key == TREE) {
+      tx.link(treeSource(entity), Basin.TREE_LINK, treeTarget(entity), "0", Map.of());
+    } else {
+      String target = Basin.id(basin.crossLinks(entity)[key]);
+      tx.link(Basin.id(entity), Basin.CROSS_LINK, target, Integer.toString(key), Map.of());
     }
+  }
 
-    void applyTo(Transaction tx) {
-      creates.forEach(edit -> edit.accept(tx));
-      links.forEach(edit -> edit.accept(tx));
-    }
+  /** A live entity's tree link comes from its parent, and that of garbage leads to its group. */
+  private String treeSource(int entity) {
+    return Basin.id(entity < basin.live() ? basin.parent(entity) : entity);
+  }
+
+  private String treeTarget(int entity) {
+    return Basin.id(entity < basin.live() ? entity : basin.nextInGarbage(entity));
   }
 }

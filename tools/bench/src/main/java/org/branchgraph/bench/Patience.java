@@ -5,6 +5,9 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.BranchgraphException;
 import org.branchgraph.client.ConflictException;
@@ -35,6 +38,11 @@ public final class Patience {
       }
       Tasks.sleep(PAUSE);
     }
+  }
+
+  static ClusterStatus status(Database database) {
+    return get(
+        () -> database.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance()));
   }
 
   /** Reads what every acknowledged commit has left. */

@@ -1,7 +1,6 @@
 package org.branchgraph.files;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -12,10 +11,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Edit;
-import org.branchgraph.api.IdHash;
 import org.branchgraph.api.Request;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
+import org.branchgraph.client.LoadOrder;
 
 /**
  * One thing that the files or the branch say of an entity or a link, on its way through a {@link
@@ -151,16 +150,12 @@ record Fact(
         + link.type();
   }
 
-  /** Ids that are near each other by this lie in one shard, and side by side on its disks. */
   static int place(String id) {
-    byte[] utf8 = id.getBytes(UTF_8);
-    return (int) IdHash.wide(utf8, 0, utf8.length);
+    return LoadOrder.ofEntity(id);
   }
 
-  /** Interleaves the ends' places, so that links that are near each other join few shards. */
   static int place(Link link) {
-    return Integer.expand(place(link.source()) >>> Short.SIZE, 0xAAAAAAAA)
-        | Integer.expand(place(link.target()) >>> Short.SIZE, 0x55555555);
+    return LoadOrder.ofLink(link.source(), link.target());
   }
 
   Entity entity() {
