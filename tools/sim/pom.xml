@@ -32,6 +32,10 @@
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-torture</artifactId>
       <scope>test</scope>
     </dependency>

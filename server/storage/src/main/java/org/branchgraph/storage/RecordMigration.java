@@ -1,15 +1,15 @@
 package org.branchgraph.storage;
 
-import java.io.IOError;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.storage.Tier.Piece;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 
 /**
  * Moves the records of formats 1 and 2 out of RocksDB, a table at a time. Each step adds its table
@@ -63,14 +63,7 @@ record RecordMigration(
   }
 
   private static SortedSource oldRecords(RocksDB db, ColumnFamilyHandle family) {
-    SortedSource source = new RocksSource(db, family, Interval.ALL.to(), false);
-    try {
-      source.seek(START);
-      return source;
-    } catch (IOError e) {
-      source.close();
-      throw e;
-    }
+    return new CursorSource(RocksCursor.open(db, family, Interval.ALL.startingAt(START), false));
   }
 
   /** Returns whether there was anything to move. */
@@ -82,10 +75,8 @@ record RecordMigration(
     if (piece == null) {
       return false;
     }
-    try (WriteBatch batch = new WriteBatch()) {
-      batch.deleteRange(family, START, piece.keys().to());
-      records.replace(TIER, TIER, piece.keys(), piece, batch);
-    }
+    KeyRange moved = new KeyRange(Column.GRAPH, START, piece.keys().to());
+    records.replace(TIER, TIER, piece.keys(), piece, changes -> changes.clear(moved));
     records.flush();
     db.deleteFilesInRanges(family, List.of(START, piece.keys().to()), false);
     return true;

@@ -6,12 +6,8 @@ import java.io.IOError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongSupplier;
-import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.Column;
@@ -27,11 +23,10 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
-import org.rocksdb.WriteBatch;
 
 /**
- * The {@link Store} of a real node. Writes gather in a {@link WriteBuffer}. From there the graph's
- * records go to the tables of {@link TieredRecords}, and the other columns to RocksDB.
+ * The {@link Store} of a real node: a {@link TieredStore} on a folder and on RocksDB, with their
+ * upkeep.
  */
 public final class RocksStore implements Store, AutoCloseable {
   private static final int COPY_BATCH_BYTES = 1 << 20;
@@ -39,11 +34,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private final Tuning tuning;
   private final RocksDB db;
-  private final Map<Column, ColumnFamilyHandle> families = new EnumMap<>(Column.class);
-  private final WriteBuffer buffer;
+  private final RocksDatabase database;
+  private final TieredStore tree;
   private final WriteRate writeRate = new WriteRate(System::nanoTime);
   private final TieredRecords records;
-  private final TierMerger merger;
   private final DiskActivity disk;
   private final HugePages offHeap;
   private final ByteCache cache;
@@ -55,13 +49,10 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Whether some records may be in RocksDB still, or in tables that could not be opened. */
   private final boolean partlyOpen;
 
-  /** The write buffer's thread uses it again, since new memory costs it more than the copying. */
-  private WriteBatch handedOver;
-
   private RocksStore(
       Tuning tuning,
       RocksDB db,
-      List<ColumnFamilyHandle> handles,
+      RocksDatabase database,
       TieredRecords records,
       LongSupplier freeBytes,
       DiskActivity disk,
@@ -72,18 +63,22 @@ public final class RocksStore implements Store, AutoCloseable {
     cache = new ByteCache(offHeap, tuning.rowBytes());
     this.tuning = tuning;
     this.db = db;
-    for (int i = 0; i < handles.size(); i++) {
-      families.put(Tuning.COLUMNS.get(i), handles.get(i));
-    }
+    this.database = database;
     this.records = records;
     this.freeBytes = freeBytes;
     dir = new File(db.getName());
     compactor = new Compactor(db, this::room, tuning.compactionReads(), this::compactionsGiveWay);
     guard = new CompactionGuard(db, () -> room(dir.getUsableSpace()), compactor::adjustPace);
-    handedOver = new WriteBatch(tuning.logBytes());
-    buffer = new WriteBuffer(tuning.logBytes(), this::takeOver);
-    merger =
-        new TierMerger(records, tuning.tableBytes(), freeBytes, this::upkeepGivesWay, buffer::fail);
+    tree =
+        new TieredStore(
+            database,
+            records,
+            partlyOpen,
+            tuning.logBytes(),
+            tuning.tableBytes(),
+            freeBytes,
+            this::upkeepGivesWay);
+    tree.startThreads();
   }
 
   /**
@@ -150,7 +145,9 @@ public final class RocksStore implements Store, AutoCloseable {
       // from the start, RocksDB would check only a few of its tables when it opens.
       db.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(filesMax).build());
       ColumnFamilyHandle graph = handles.get(Tuning.COLUMNS.indexOf(Column.GRAPH));
-      TieredRecords records = new TieredRecords(db, handles, graph);
+      RocksDatabase database = new RocksDatabase(db, handles, tuning.logBytes());
+      undo.add(database::close);
+      TieredRecords records = new TieredRecords(database, new LocalTableFolder(dir));
       undo.add(records::close);
       boolean partlyOpen = false;
       try {
@@ -162,7 +159,7 @@ public final class RocksStore implements Store, AutoCloseable {
           throw e;
         }
       }
-      RocksStore store = new RocksStore(tuning, db, handles, records, freeBytes, disk, partlyOpen);
+      RocksStore store = new RocksStore(tuning, db, database, records, freeBytes, disk, partlyOpen);
       undo.clear();
       return store;
     } catch (IOException | RocksDBException e) {
@@ -196,47 +193,17 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(Column column, byte[] key) {
-    KeyRange only = new KeyRange(column, key, Interval.after(key));
-    if (column != Column.GRAPH) {
-      return buffer.get(only, () -> getStored(column, key));
-    }
-    try (Cursor cursor = scan(only)) {
-      return cursor.valid() ? cursor.value() : null;
-    }
-  }
-
-  private byte @Nullable [] getStored(Column column, byte[] key) {
-    try {
-      return db.get(family(column), key);
-    } catch (RocksDBException e) {
-      throw new IOError(e);
-    }
+    return tree.get(column, key);
   }
 
   @Override
   public Cursor scan(KeyRange range) {
-    return scan(range, true);
+    return tree.scan(range, true);
   }
 
   @Override
   public Cursor scanOnce(KeyRange range) {
-    return scan(range, false);
-  }
-
-  private Cursor scan(KeyRange range, boolean fillsCache) {
-    return buffer.scan(
-        range,
-        reading -> {
-          if (range.column() == Column.GRAPH) {
-            records.requireTables(Interval.of(range));
-            records.read(range, true, reading);
-          }
-          if (range.column() != Column.GRAPH || partlyOpen) {
-            reading.sources.add(
-                new RocksSource(db, family(range.column()), range.to(), fillsCache));
-            reading.sources.getLast().seek(range.from());
-          }
-        });
+    return tree.scan(range, false);
   }
 
   @Override
@@ -246,10 +213,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public Cursor scanWithoutWaiting(KeyRange range) {
-    Invariants.check(
-        range.column() == Column.GRAPH && Prefixes.isSingle(range), "a lane scans one position");
-    boolean mayWait = !disk.isRecent();
-    return buffer.scan(range, reading -> records.read(range, mayWait, reading));
+    return tree.scanPosition(range, !disk.isRecent());
   }
 
   @Override
@@ -259,25 +223,25 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void write(Batch batch) {
-    buffer.write(batch);
+    tree.write(batch);
     writeRate.note(batch.changes().size());
   }
 
   @Override
   public void writeInBackground(Batch batch) {
-    buffer.awaitAmpleRoom();
-    buffer.write(batch);
+    tree.writeInBackground(batch);
   }
 
   @Override
   public boolean isBehind() {
-    return buffer.isBehind();
+    return tree.isBehind();
   }
 
   /** A pace holds for RocksDB's own compactions too, which must not fall behind. */
   private boolean compactionsGiveWay() {
     return upkeepGivesWay()
-        && families.values().stream()
+        && Tuning.COLUMNS.stream()
+            .map(this::family)
             .map(family -> db.getColumnFamilyMetaData(family).levels().getFirst())
             .allMatch(level -> level.files().size() < Tuning.LEVEL_ZERO_FILES_TO_SLOW / 2);
   }
@@ -288,55 +252,12 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** How long writers have waited, in all, for a full write buffer to reach the disk. */
   public double stalledSeconds() {
-    return buffer.stalledNanos() / 1e9;
-  }
-
-  private void takeOver(Memtable memtable) {
-    merger.admitTier();
-    WriteBatch batch = handedOver;
-    try {
-      addChanges(memtable, Column.META, batch);
-      addChanges(memtable, Column.CONTENT, batch);
-      SourceCursor graph = new SourceCursor();
-      memtable.read(Interval.ALL.in(Column.GRAPH), graph);
-      records.add(
-          graph.clears.stream().map(MergedSource.Clear::keys).toList(), graph.merge(), batch);
-      merger.wake();
-      if (batch.getDataSize() > tuning.logBytes()) {
-        handedOver = new WriteBatch(tuning.logBytes());
-        batch.close();
-      } else {
-        batch.clear();
-      }
-    } catch (IOException | RocksDBException e) {
-      throw new IOError(e);
-    }
-  }
-
-  private void addChanges(Memtable memtable, Column column, WriteBatch batch)
-      throws RocksDBException {
-    SourceCursor reading = new SourceCursor();
-    memtable.read(Interval.ALL.in(column), reading);
-    for (MergedSource.Clear clear : reading.clears) {
-      batch.deleteRange(family(column), clear.keys().from(), clear.keys().to());
-    }
-    for (SortedSource change = reading.merge(); change.key != null; change.next()) {
-      if (change.isDeletion()) {
-        batch.delete(family(column), change.key);
-      } else {
-        batch.put(family(column), change.key, change.value());
-      }
-    }
+    return tree.stalledNanos() / 1e9;
   }
 
   @Override
   public void flush() {
-    buffer.drain();
-    try {
-      records.flush();
-    } catch (IOException | RocksDBException e) {
-      throw new IOError(e);
-    }
+    tree.flush();
   }
 
   @Override
@@ -350,7 +271,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public long approximateBytes(KeyRange range) {
-    return buffer.approximateBytes(range)
+    return tree.bufferedBytes(range)
         + (range.column() == Column.GRAPH
             ? records.approximateBytes(Interval.of(range))
                 + (partlyOpen ? approximateBytesInRocksDb(range) : 0)
@@ -381,14 +302,14 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public boolean reclaim(KeyRange range) {
-    buffer.drain();
+    if (range.column() == Column.GRAPH) {
+      return tree.reclaimRecords(range);
+    }
+    tree.drain();
     try {
-      if (range.column() == Column.GRAPH) {
-        return merger.reclaim(Interval.of(range));
-      }
       return compactor.compact(family(range.column()), range)
           && (range.column() != Column.CONTENT || compactor.repack(family(Column.CONTENT)));
-    } catch (IOException | RocksDBException e) {
+    } catch (RocksDBException e) {
       throw new IOError(e);
     }
   }
@@ -446,10 +367,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Makes a new folder with the store as it is now, of hard links, which take no room yet. */
   public void linkTo(Path folder) {
-    buffer.drain();
+    tree.drain();
     try {
-      records.linkTo(folder);
-    } catch (IOException | RocksDBException e) {
+      records.linkTo(folder, () -> database.linkTo(folder));
+    } catch (IOException e) {
       throw new IOError(e);
     }
   }
@@ -461,11 +382,14 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** How much compaction has yet to rewrite; if this keeps growing, the disk is too slow. */
   public long compactionDebtBytes() {
-    return sum("estimate-pending-compaction-bytes") + merger.debtBytes();
+    return sum("estimate-pending-compaction-bytes") + tree.compactionDebtBytes();
   }
 
   private long sum(String property) {
-    return families.values().stream().mapToLong(family -> property(family, property)).sum();
+    return Tuning.COLUMNS.stream()
+        .map(this::family)
+        .mapToLong(family -> property(family, property))
+        .sum();
   }
 
   private long property(ColumnFamilyHandle family, String name) {
@@ -477,17 +401,15 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   private ColumnFamilyHandle family(Column column) {
-    return Objects.requireNonNull(families.get(column));
+    return database.family(column);
   }
 
   /** Drops what was not flushed, as a crash does. Nothing may be using the store. */
   @Override
   public void close() {
     guard.close();
-    buffer.close();
-    handedOver.close();
-    merger.close();
-    records.close();
+    tree.close();
+    database.close();
     offHeap.close();
     db.close();
     tuning.close();

@@ -5,13 +5,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOError;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,8 +56,7 @@ final class SortedTable extends Shared {
   final Path path;
   final long bytes;
   final int blocks;
-  private final FileChannel file;
-  private final Arena mapped = Arena.ofShared();
+  private final TableFolder.Input file;
 
   /** Blocks are not read from it, since a page fault would hold up the JVM's next safepoint. */
   private final MemorySegment mapping;
@@ -72,17 +69,17 @@ final class SortedTable extends Shared {
   private volatile long lookedAtNanos = System.nanoTime() - LOOK_PERIOD_NANOS;
   private volatile boolean areLinesLoaded;
 
-  SortedTable(long number, Path path) throws IOException {
+  SortedTable(long number, TableFolder folder, Path path) throws IOException {
     this.number = number;
     this.path = path;
     try {
-      file = FileChannel.open(path);
+      file = folder.open(path);
     } catch (NoSuchFileException e) {
       throw new DamagedTableException(path, "no file");
     }
     try {
-      bytes = file.size();
-      mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, bytes, mapped);
+      mapping = file.mapping();
+      bytes = mapping.byteSize();
       long footer = bytes - FOOTER_BYTES;
       if (footer < 0 || mapping.get(WORD, line(footer, FOOTER_BYTES, true)) != MAGIC) {
         throw new DamagedTableException(path, "no footer");
@@ -270,7 +267,6 @@ final class SortedTable extends Shared {
 
   @Override
   void free() {
-    mapped.close();
     try {
       file.close();
     } catch (IOException e) {

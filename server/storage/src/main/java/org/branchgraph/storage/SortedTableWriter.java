@@ -1,7 +1,5 @@
 package org.branchgraph.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.branchgraph.storage.SortedTable.FILTER_LINE_BYTES;
 import static org.branchgraph.storage.SortedTable.FOOTER_BYTES;
 import static org.branchgraph.storage.SortedTable.INDEX_LINE_BYTES;
@@ -14,8 +12,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.Arrays;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.LengthPrefix;
@@ -39,7 +35,7 @@ final class SortedTableWriter implements Closeable {
 
   private static final int ENTRY_OVERHEAD_MAX = 15 + SortedTable.CRC_BYTES;
 
-  private final @Nullable FileChannel file;
+  private final TableFolder.@Nullable Output file;
   private final BlockCompressor packer = new BlockCompressor();
   private final LongList positions = new LongArrayList();
 
@@ -55,17 +51,13 @@ final class SortedTableWriter implements Closeable {
   private byte[] lastKey = {};
   private long lastPrefix;
 
-  SortedTableWriter(Path path) throws IOException {
-    this(FileChannel.open(path, CREATE_NEW, WRITE));
-  }
-
-  private SortedTableWriter(@Nullable FileChannel file) {
+  SortedTableWriter(TableFolder.@Nullable Output file) {
     this.file = file;
   }
 
   /** One that only counts its bytes. */
   static SortedTableWriter toNowhere() {
-    return new SortedTableWriter((FileChannel) null);
+    return new SortedTableWriter(null);
   }
 
   long bytes() {
@@ -156,7 +148,7 @@ final class SortedTableWriter implements Closeable {
     writeLines(spaced(index), INDEX_LINE_BYTES);
     writeLines(spaced(LongList.of(SortedTable.MAGIC, index.size() / 3, lines)), FOOTER_BYTES);
     if (file != null) {
-      file.force(true);
+      file.sync();
     }
   }
 
@@ -185,11 +177,11 @@ final class SortedTableWriter implements Closeable {
     if (file == null) {
       return;
     }
-    for (int done = 0; done < length; ) {
-      done += file.write(ByteBuffer.wrap(bytes, done, Math.min(WRITE_BYTES, length - done)));
+    for (int done = 0; done < length; done += WRITE_BYTES) {
+      file.append(ByteBuffer.wrap(bytes, done, Math.min(WRITE_BYTES, length - done)));
     }
     if (written - synced >= SYNC_BYTES) {
-      file.force(false);
+      file.sync();
       synced = written;
     }
   }

@@ -13,8 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.branchgraph.storage.Tier.Piece;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the tiers few and their tables mostly alive. A merge goes through the keys one table at a
@@ -45,16 +44,12 @@ final class TierMerger implements AutoCloseable {
   private final long tableBytes;
   private final LongSupplier freeBytes;
   private final Semaphore due = new Semaphore(0);
-  private final Thread thread;
+  private @Nullable Thread thread;
   private volatile boolean closed;
   private volatile boolean isMerging;
 
   TierMerger(
-      TieredRecords records,
-      long tableBytes,
-      LongSupplier freeBytes,
-      BooleanSupplier givesWay,
-      Consumer<Throwable> failed) {
+      TieredRecords records, long tableBytes, LongSupplier freeBytes, BooleanSupplier givesWay) {
     throttle =
         new Throttle(
             () -> dueAmong(records.tiers()).size() <= DUE_TIERS_TO_HURRY && givesWay.getAsBoolean(),
@@ -63,6 +58,9 @@ final class TierMerger implements AutoCloseable {
     this.records = records;
     this.tableBytes = tableBytes;
     this.freeBytes = freeBytes;
+  }
+
+  void startThread(Consumer<Throwable> failed) {
     thread = Thread.ofPlatform().name("store-merger").daemon().start(() -> work(failed));
   }
 
@@ -82,21 +80,25 @@ final class TierMerger implements AutoCloseable {
     try {
       for (due.acquireUninterruptibly(); !closed; due.acquireUninterruptibly()) {
         due.drainPermits();
-        synchronized (this) {
-          var _ = mergeDue(0) && rewriteDeadTables();
-        }
-        // Less can wait for the next flush, which spares RocksDB some tiny files.
-        if (!closed && records.obsoleteBytes() >= tableBytes / 4) {
-          records.flush();
-        }
+        compactDue();
       }
-    } catch (IOException | RocksDBException | RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       failed.accept(e);
     }
   }
 
+  void compactDue() throws IOException {
+    synchronized (this) {
+      var _ = mergeDue(0) && rewriteDeadTables();
+    }
+    // Less can wait for the next flush, which spares RocksDB some tiny files.
+    if (!closed && records.obsoleteBytes() >= tableBytes / 4) {
+      records.flush();
+    }
+  }
+
   /** Leaves nothing on the disk of what was deleted among the keys. */
-  synchronized boolean reclaim(Interval keys) throws IOException, RocksDBException {
+  synchronized boolean reclaim(Interval keys) throws IOException {
     // Tables that are wholly dead need no room to go.
     records.flush();
     List<Tier> tiers = records.tiers();
@@ -114,7 +116,7 @@ final class TierMerger implements AutoCloseable {
   }
 
   /** Among the tiers from this number on. */
-  private boolean mergeDue(long oldest) throws IOException, RocksDBException {
+  private boolean mergeDue(long oldest) throws IOException {
     while (true) {
       List<Tier> tiers =
           dueAmong(records.tiers().stream().filter(tier -> tier.number() >= oldest).toList());
@@ -138,7 +140,7 @@ final class TierMerger implements AutoCloseable {
     return tiers.subList(0, count);
   }
 
-  private boolean rewriteDeadTables() throws IOException, RocksDBException {
+  private boolean rewriteDeadTables() throws IOException {
     for (Tier tier : records.tiers()) {
       Map<SortedTable, List<Piece>> byTable = new LinkedHashMap<>();
       tier.pieces().forEach(p -> byTable.computeIfAbsent(p.table(), _ -> new ArrayList<>()).add(p));
@@ -155,7 +157,7 @@ final class TierMerger implements AutoCloseable {
   }
 
   /** No other tier may be merged meanwhile, as that could take this one along. */
-  private boolean rewrite(long tier, Interval keys) throws IOException, RocksDBException {
+  private boolean rewrite(long tier, Interval keys) throws IOException {
     for (Interval left = keys; !left.isEmpty(); left = step(tier, tier, left)) {
       if (!mayStep(left)) {
         return false;
@@ -165,8 +167,7 @@ final class TierMerger implements AutoCloseable {
   }
 
   /** Into the oldest of the tiers. */
-  private boolean merge(long newest, long oldest, Interval keys)
-      throws IOException, RocksDBException {
+  private boolean merge(long newest, long oldest, Interval keys) throws IOException {
     for (Interval left = keys; !left.isEmpty(); left = step(newest, oldest, left)) {
       // The tiers that arrive during a long merge must not pile up.
       if (!mergeDue(newest + 1) || !mayStep(left)) {
@@ -176,7 +177,7 @@ final class TierMerger implements AutoCloseable {
     return true;
   }
 
-  private boolean mayStep(Interval left) throws IOException, RocksDBException {
+  private boolean mayStep(Interval left) throws IOException {
     long room = FREE_BYTES_PER_WRITTEN * Math.min(tableBytes, records.approximateBytes(left));
     long obsolete = records.obsoleteBytes();
     if (obsolete >= 2 * tableBytes || (obsolete > 0 && freeBytes.getAsLong() < room)) {
@@ -186,11 +187,10 @@ final class TierMerger implements AutoCloseable {
   }
 
   /** Returns the keys that are left. */
-  private Interval step(long newest, long oldest, Interval keys)
-      throws IOException, RocksDBException {
+  private Interval step(long newest, long oldest, Interval keys) throws IOException {
     TierLayout layout = records.holdForMerge();
     isMerging = true;
-    try (WriteBatch batch = new WriteBatch()) {
+    try {
       List<SortedSource> sources = new ArrayList<>();
       List<Tier> older = new ArrayList<>();
       for (Tier tier : layout.tiers) {
@@ -203,7 +203,7 @@ final class TierMerger implements AutoCloseable {
       SortedSource merged = new MergedSource(sources, List.of());
       Piece piece = records.write(merged, older, tableBytes, throttle::restIfDue);
       byte[] reached = merged.key == null ? keys.to() : merged.key;
-      records.replace(newest, oldest, keys.endingAt(reached), piece, batch);
+      records.replace(newest, oldest, keys.endingAt(reached), piece, _ -> {});
       return keys.startingAt(reached);
     } finally {
       isMerging = false;
@@ -215,6 +215,8 @@ final class TierMerger implements AutoCloseable {
   public void close() {
     closed = true;
     wake();
-    Uninterruptibles.joinUninterruptibly(thread);
+    if (thread != null) {
+      Uninterruptibles.joinUninterruptibly(thread);
+    }
   }
 }

@@ -3,29 +3,23 @@ package org.branchgraph.storage;
 import com.google.common.base.Throwables;
 import java.io.IOError;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.storage.Tier.Piece;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * The graph's records that have left the write buffer, in {@link Tier}s. Their {@link TierLayout}
@@ -42,14 +36,8 @@ final class TieredRecords implements AutoCloseable {
 
   private static final int RECORDS_PER_PAUSE = 256;
 
-  private final RocksDB db;
-  private final List<ColumnFamilyHandle> families;
-  private final ColumnFamilyHandle family;
-  private final Path dir;
-  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-
-  /** Flushes take turns, or each could keep the others waiting for its buffers. */
-  private final Object flushing = new Object();
+  private final Database database;
+  private final TableFolder folder;
 
   /** For both tables and tiers. */
   private final AtomicLong lastNumber = new AtomicLong();
@@ -65,16 +53,10 @@ final class TieredRecords implements AutoCloseable {
 
   private volatile TierLayout layout;
 
-  /**
-   * @param family the one of the families that holds the layout
-   */
-  TieredRecords(RocksDB db, List<ColumnFamilyHandle> families, ColumnFamilyHandle family)
-      throws IOException, RocksDBException {
-    this.db = db;
-    this.families = families;
-    this.family = family;
-    dir = Path.of(db.getName());
-    byte[] stored = db.get(family, LAYOUT_KEY);
+  TieredRecords(Database database, TableFolder folder) throws IOException {
+    this.database = database;
+    this.folder = folder;
+    byte[] stored = database.get(Column.GRAPH, LAYOUT_KEY);
     layout = stored == null ? new TierLayout(List.of()) : TierLayout.decode(stored, this::open);
     Set<Path> named = new HashSet<>();
     for (SortedTable table : layout.tables) {
@@ -83,18 +65,16 @@ final class TieredRecords implements AutoCloseable {
       lastNumber.accumulateAndGet(table.number, Math::max);
     }
     layout.tiers.forEach(tier -> lastNumber.accumulateAndGet(tier.number(), Math::max));
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(dir, TieredRecords::isTable)) {
-      for (Path file : files) {
-        if (lost.isEmpty() && !named.contains(file)) {
-          Files.delete(file);
-        }
+    for (Path file : folder.list()) {
+      if (isTable(file) && lost.isEmpty() && !named.contains(file)) {
+        folder.delete(file);
       }
     }
   }
 
   private @Nullable SortedTable open(long number, Interval keys) throws IOException {
     try {
-      return new SortedTable(number, pathOf(number));
+      return new SortedTable(number, folder, pathOf(number));
     } catch (DamagedTableException | IOError damage) {
       lost.put(keys, Throwables.getRootCause(damage));
       return null;
@@ -112,7 +92,7 @@ final class TieredRecords implements AutoCloseable {
   }
 
   private Path pathOf(long number) {
-    return dir.resolve(FILE_PREFIX + number + ".sst");
+    return folder.pathOf(FILE_PREFIX + number + ".sst");
   }
 
   static boolean isTable(Path file) {
@@ -196,7 +176,7 @@ final class TieredRecords implements AutoCloseable {
     }
     long number = lastNumber.incrementAndGet();
     Path path = pathOf(number);
-    try (SortedTableWriter writer = new SortedTableWriter(path)) {
+    try (SortedTableWriter writer = new SortedTableWriter(folder.create(path))) {
       int count = 0;
       for (byte[] key = first; key != null && writer.bytes() < bytesMax; ) {
         if (++count % RECORDS_PER_PAUSE == 0) {
@@ -207,19 +187,13 @@ final class TieredRecords implements AutoCloseable {
         key = nextToKeep(source, older);
       }
       writer.finish();
-      syncFolder(dir);
-      SortedTable table = new SortedTable(number, path);
+      folder.sync();
+      SortedTable table = new SortedTable(number, folder, path);
       fileBytes.addAndGet(table.bytes);
       return new Piece(table, new Interval(first, Interval.after(writer.lastKey())), table.bytes);
     } catch (IOException | RuntimeException | Error e) {
-      Files.deleteIfExists(path);
+      folder.delete(path);
       throw e;
-    }
-  }
-
-  static void syncFolder(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
     }
   }
 
@@ -243,8 +217,8 @@ final class TieredRecords implements AutoCloseable {
   }
 
   /** Erases the intervals, lays the changes over what is left, and writes the batch with that. */
-  void add(List<Interval> cleared, SortedSource changes, WriteBatch batch)
-      throws IOException, RocksDBException {
+  void add(List<Interval> cleared, SortedSource changes, Consumer<Database.Changes> batch)
+      throws IOException {
     TierLayout seen = hold();
     Piece piece;
     try {
@@ -262,7 +236,7 @@ final class TieredRecords implements AutoCloseable {
         tiers.addFirst(new Tier(piece.table().number, List.of(piece)));
       }
       if (piece == null && cleared.isEmpty()) {
-        db.write(unlogged, batch);
+        database.write(batch);
       } else {
         install(tiers, piece, batch);
       }
@@ -277,8 +251,12 @@ final class TieredRecords implements AutoCloseable {
 
   /** Puts the piece in place of these keys of the tiers from one number down to another. */
   synchronized void replace(
-      long newest, long oldest, Interval keys, @Nullable Piece piece, WriteBatch batch)
-      throws IOException, RocksDBException {
+      long newest,
+      long oldest,
+      Interval keys,
+      @Nullable Piece piece,
+      Consumer<Database.Changes> batch)
+      throws IOException {
     List<Tier> tiers = new ArrayList<>();
     Tier target = new Tier(oldest, List.of());
     for (Tier tier : layout.tiers) {
@@ -298,14 +276,14 @@ final class TieredRecords implements AutoCloseable {
     install(tiers, piece, batch);
   }
 
-  private void install(List<Tier> tiers, @Nullable Piece added, WriteBatch batch)
-      throws IOException, RocksDBException {
+  private void install(List<Tier> tiers, @Nullable Piece added, Consumer<Database.Changes> batch)
+      throws IOException {
     TierLayout former = layout;
     TierLayout next = new TierLayout(tiers);
-    batch.put(family, LAYOUT_KEY, next.encode());
-    db.write(unlogged, batch);
+    byte[] encoded = next.encode();
+    database.write(batch.andThen(changes -> changes.put(Column.GRAPH, LAYOUT_KEY, encoded)));
     layout = next;
-    Set<SortedTable> gone = new HashSet<>(former.tables);
+    Set<SortedTable> gone = new LinkedHashSet<>(former.tables);
     if (added != null) {
       gone.add(added.table());
       added.table().release();
@@ -321,55 +299,30 @@ final class TieredRecords implements AutoCloseable {
   }
 
   /** Makes all that RocksDB has been given durable, and deletes the tables that it leaves out. */
-  void flush() throws IOException, RocksDBException {
+  void flush() throws IOException {
     List<SortedTable> gone;
     synchronized (this) {
       gone = List.copyOf(obsolete);
       obsolete.clear();
     }
-    flushFamilies();
-    Manifest.noteFlush(db);
+    database.flush();
     for (SortedTable table : gone) {
-      Files.deleteIfExists(table.path);
+      folder.delete(table.path);
       fileBytes.addAndGet(-table.bytes);
     }
   }
 
-  /** RocksDB's wait for an atomic flush can end with an earlier one that was under way. */
-  private void flushFamilies() throws RocksDBException {
-    try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-      synchronized (flushing) {
-        do {
-          db.flush(options, families);
-        } while (hasFullBuffers());
-      }
-    }
-  }
-
-  private boolean hasFullBuffers() throws RocksDBException {
-    for (ColumnFamilyHandle each : families) {
-      if (db.getLongProperty(each, "rocksdb.num-immutable-mem-table") > 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Makes a folder of hard links to RocksDB's files, and to the tables that they name. */
-  synchronized void linkTo(Path folder) throws IOException, RocksDBException {
-    flushFamilies();
-    try (Checkpoint checkpoint = Checkpoint.create(db)) {
-      checkpoint.createCheckpoint(folder.toString());
-    }
+  /** Has the database link its files into a new folder, and adds the tables that they name. */
+  synchronized void linkTo(Path target, Runnable linkDatabase) throws IOException {
+    linkDatabase.run();
     for (SortedTable table : layout.tables) {
-      Files.createLink(folder.resolve(table.path.getFileName()), table.path);
+      Files.createLink(target.resolve(table.path.getFileName()), table.path);
     }
-    syncFolder(folder);
+    new LocalTableFolder(target).sync();
   }
 
   @Override
   public void close() {
     layout.release();
-    unlogged.close();
   }
 }

@@ -30,7 +30,7 @@ final class WriteBuffer implements AutoCloseable {
   private final Condition work = lock.newCondition();
   private final Condition drained = lock.newCondition();
   private final LongAdder stalledNanos = new LongAdder();
-  private final Thread drainer;
+  private @Nullable Thread drainer;
 
   /** The open one, and then the one that is being drained, if any. */
   private volatile List<Memtable> memtables;
@@ -53,6 +53,10 @@ final class WriteBuffer implements AutoCloseable {
     logChanges = logBytes / BYTES_PER_CHANGE;
     spare = new ChangeLog(logBytes, logChanges);
     memtables = List.of(new Memtable(new ChangeLog(logBytes, logChanges), opened++, this::recycle));
+  }
+
+  /** Before the first write. Without the thread, whoever would wait for it takes its step. */
+  void startThread() {
     drainer = Thread.ofPlatform().name("store-writer").daemon().start(this::workUntilClosed);
   }
 
@@ -100,7 +104,7 @@ final class WriteBuffer implements AutoCloseable {
       while (failure == null
           && memtables.size() > 1
           && !memtables.getFirst().hasRoom(logChanges / 2, logBytes / 2)) {
-        drained.awaitUninterruptibly();
+        awaitDrain();
       }
     } finally {
       lock.unlock();
@@ -128,7 +132,7 @@ final class WriteBuffer implements AutoCloseable {
   /** The next memtable has room for a batch of this size, however large. */
   private void sealOrWait(int changes, int bytes) {
     if (memtables.size() > 1) {
-      drained.awaitUninterruptibly();
+      awaitDrain();
       checkHealth();
       return;
     }
@@ -176,15 +180,31 @@ final class WriteBuffer implements AutoCloseable {
   private void workUntilClosed() {
     try {
       for (List<Memtable> due = awaitWork(); !due.isEmpty(); due = awaitWork()) {
-        due.getLast().sort();
-        if (due.size() > 1) {
-          storage.accept(due.getLast());
-          retire(due.getLast());
-          replaceSpare();
-        }
+        work(due);
       }
     } catch (RuntimeException | Error e) {
       fail(e);
+    }
+  }
+
+  void step() {
+    work(memtables);
+  }
+
+  private void work(List<Memtable> due) {
+    due.getLast().sort();
+    if (due.size() > 1) {
+      storage.accept(due.getLast());
+      retire(due.getLast());
+      replaceSpare();
+    }
+  }
+
+  private void awaitDrain() {
+    if (drainer == null) {
+      step();
+    } else {
+      drained.awaitUninterruptibly();
     }
   }
 
@@ -301,7 +321,9 @@ final class WriteBuffer implements AutoCloseable {
     } finally {
       lock.unlock();
     }
-    Uninterruptibles.joinUninterruptibly(drainer);
+    if (drainer != null) {
+      Uninterruptibles.joinUninterruptibly(drainer);
+    }
     fail(new IllegalStateException("the store is closed"));
     memtables.forEach(Memtable::release);
     if (spare != null) {

@@ -20,6 +20,7 @@ class BackPressureTest {
     CountDownLatch diskAnswers = new CountDownLatch(1);
     try (WriteBuffer buffer =
         new WriteBuffer(1 << 20, _ -> Uninterruptibles.awaitUninterruptibly(diskAnswers))) {
+      buffer.startThread();
       int written = 0;
       while (!buffer.isBehind() && written < 2000) {
         Batch batch = new Batch();

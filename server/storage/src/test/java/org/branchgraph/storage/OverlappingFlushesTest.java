@@ -32,16 +32,16 @@ class OverlappingFlushesTest {
         FlushOptions inBackground = new FlushOptions().setWaitForFlush(false)) {
       ColumnFamilyHandle graph = families.get(Tuning.COLUMNS.indexOf(Column.GRAPH));
       ColumnFamilyHandle meta = families.get(Tuning.COLUMNS.indexOf(Column.META));
-      try (TieredRecords records = new TieredRecords(db, families, graph)) {
+      try (RocksDatabase database = new RocksDatabase(db, families, 0)) {
         for (int round = 0; round < 20; round++) {
           // Merges write only the layout, so its family goes through more buffers than the others.
           db.put(graph, unlogged, KEY, KEY);
-          records.flush();
+          database.flush();
           db.put(meta, unlogged, KEY, value);
           db.flush(inBackground, families);
           db.put(graph, unlogged, KEY, value);
 
-          records.flush();
+          database.flush();
 
           assertThat(db.getLongProperty(graph, "rocksdb.num-entries-imm-mem-tables")).isZero();
         }

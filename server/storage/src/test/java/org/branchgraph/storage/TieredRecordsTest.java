@@ -292,7 +292,9 @@ class TieredRecordsTest {
         }
       }
       db.flush(flush, families);
-      try (TieredRecords records = new TieredRecords(db, families, families.get(1))) {
+      try (RocksDatabase database = new RocksDatabase(db, families, 0);
+          TieredRecords records =
+              new TieredRecords(database, new LocalTableFolder(Path.of(db.getName())))) {
         for (int i = 0; i < steps; i++) {
           assertThat(new RecordMigration(db, families.get(1), records, TABLE_BYTES).step())
               .isTrue();

@@ -212,6 +212,9 @@ public final class Host {
 
   private static SimStore newStore(World world) {
     SimStore store = new SimStore(world.random(), world.stepMeter());
+    if (world.hasRealStores()) {
+      store.runOn(new RealStore(world));
+    }
     if (world.hasSmallCaches()) {
       store.setCacheBytes(SMALL_CACHE_BYTES);
     }

@@ -137,13 +137,21 @@ public final class SimFolder implements Folder, Seal {
 
   /** Lets the work get some way, and then stops it in the middle. */
   void interrupt(Runnable work) {
-    changesUntilCrash = world.random().nextInt(world.chance(0.5) ? 3 : 20);
+    interruptAt(world.random().nextInt(world.chance(0.5) ? 3 : 20), work);
+  }
+
+  /** Stops the work before that change, counted from 0. Returns whether it came so far. */
+  boolean interruptAt(int change, Runnable work) {
+    changesUntilCrash = change;
     try {
       work.run();
+      return false;
     } catch (PowerLost expected) {
       // The process is dead, so only what has reached the disk matters.
+      return true;
+    } finally {
+      changesUntilCrash = Long.MAX_VALUE;
     }
-    changesUntilCrash = Long.MAX_VALUE;
   }
 
   void losePower() {
@@ -177,7 +185,7 @@ public final class SimFolder implements Folder, Seal {
     return versions.getLast();
   }
 
-  private void beforeChange() {
+  void beforeChange() {
     if (--changesUntilCrash < 0) {
       throw new PowerLost();
     }

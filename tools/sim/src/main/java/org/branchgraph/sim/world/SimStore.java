@@ -5,10 +5,13 @@ import com.google.common.collect.Multiset;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.zip.Deflater;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.CacheMiss;
@@ -19,7 +22,12 @@ import org.branchgraph.core.store.Room;
 import org.branchgraph.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
-/** A store in memory. A crash takes it back to the last flush, or to some batch since. */
+/**
+ * A store in memory. A crash takes it back to the last flush, or to some batch since.
+ *
+ * <p>With a {@link RealStore} under it, it is the model against which each read of that is checked,
+ * and all that a crash has left.
+ */
 public final class SimStore implements Store {
   private static final int PACKED_VALUE_BYTES_MIN = 1024;
 
@@ -42,16 +50,30 @@ public final class SimStore implements Store {
   private long cacheBytes = 4 << 20;
   private double missChance;
   private Room room = Room.ENDLESS;
+  private @Nullable RealStore real;
+  private long batches;
+
+  /** The states to which a crash may take the real store, by the number of their last batch. */
+  private final Map<Long, @Nullable Treap[]> recoverable = new HashMap<>();
 
   SimStore(RandomGenerator random, StepMeter meter) {
     this.random = random;
     this.meter = meter;
   }
 
+  /** Before the first write. */
+  void runOn(RealStore store) {
+    real = store;
+    markFlushed();
+  }
+
   @Override
   public byte @Nullable [] get(Column column, byte[] key) {
     meter.countRead();
     byte[] value = Treap.get(current[column.ordinal()], key);
+    Invariants.check(
+        real == null || Arrays.equals(real.get(column, key), value),
+        "the real store has the model's value");
     return value == null ? null : value.clone();
   }
 
@@ -65,8 +87,12 @@ public final class SimStore implements Store {
     if (range.column() == Column.GRAPH && range.from().length >= Keys.LAYER_BYTES) {
       scans.add(Keys.layer(range.from()));
     }
-    return new TreapCursor(
-        current[range.column().ordinal()], range, () -> steps++, meter::countRead);
+    return scan(range, () -> steps++, meter::countRead);
+  }
+
+  private Cursor scan(KeyRange range, Runnable onStep, Runnable onMove) {
+    Cursor model = new TreapCursor(current[range.column().ordinal()], range, onStep, onMove);
+    return real == null ? model : new ComparedCursor(real.scan(range), model);
   }
 
   /** How many cursors have been opened in the layer. */
@@ -127,6 +153,10 @@ public final class SimStore implements Store {
     if (random.nextInt(++statesSinceFlush) == 0) {
       sampled = next;
     }
+    if (real != null) {
+      recoverable.put(++batches, next);
+      real.write(batches, batch);
+    }
   }
 
   private static void clear(@Nullable Treap[] trees, KeyRange range) {
@@ -136,6 +166,15 @@ public final class SimStore implements Store {
 
   @Override
   public void flush() {
+    if (real != null) {
+      real.flush();
+    }
+    markFlushed();
+  }
+
+  private void markFlushed() {
+    recoverable.clear();
+    recoverable.put(batches, current);
     flushed = current;
     sampled = current;
     statesSinceFlush = 1;
@@ -151,9 +190,26 @@ public final class SimStore implements Store {
   public Runnable backUp() {
     @Nullable Treap[] copy = flushed;
     return () -> {
+      if (real != null) {
+        write(replacingAllBy(copy));
+      }
       current = copy;
       flush();
     };
+  }
+
+  private static Batch replacingAllBy(@Nullable Treap[] state) {
+    Batch batch = new Batch();
+    for (Column column : Column.values()) {
+      KeyRange all = RealStore.all(column);
+      batch.clear(all);
+      try (Cursor rows = new TreapCursor(state[column.ordinal()], all, () -> {}, () -> {})) {
+        for (; rows.valid(); rows.next()) {
+          batch.put(column, rows.key(), rows.value());
+        }
+      }
+    }
+    return batch;
   }
 
   @Override
@@ -197,6 +253,9 @@ public final class SimStore implements Store {
   public boolean reclaim(KeyRange range) {
     // What is deleted takes no space here.
     reclaimed.add(range);
+    if (real != null) {
+      real.reclaim(range);
+    }
     return true;
   }
 
@@ -207,7 +266,25 @@ public final class SimStore implements Store {
 
   void crash() {
     cache = null;
-    current = random.nextBoolean() ? flushed : sampled;
-    flush();
+    if (real == null) {
+      current = random.nextBoolean() ? flushed : sampled;
+    } else {
+      batches = real.crash();
+      Invariants.check(recoverable.containsKey(batches), "a crash keeps all that was flushed");
+      current = recoverable.getOrDefault(batches, current);
+      compareAll();
+    }
+    markFlushed();
+  }
+
+  private void compareAll() {
+    for (Column column : Column.values()) {
+      try (Cursor rows = scan(RealStore.all(column), () -> {}, () -> {})) {
+        for (; rows.valid(); rows.next()) {
+          rows.key();
+          rows.value();
+        }
+      }
+    }
   }
 }

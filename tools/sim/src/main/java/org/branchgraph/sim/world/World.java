@@ -1,5 +1,7 @@
 package org.branchgraph.sim.world;
 
+import java.io.IOError;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
@@ -43,6 +45,8 @@ public final class World {
   private final StepMeter stepMeter = new StepMeter();
   private String running = "";
   private boolean cachesMayBePoor = true;
+  private boolean storesAreReal = Boolean.getBoolean("sim.realStore");
+  private final List<Runnable> atEnd = new ArrayList<>();
 
   private World(long seed) {
     this.seed = seed;
@@ -61,8 +65,10 @@ public final class World {
     World world = new World(seed);
     try {
       world.play(script);
-    } catch (RuntimeException | AssertionError e) {
+    } catch (RuntimeException | AssertionError | IOError e) {
       throw new AssertionError("seed %s, %s: %s".formatted(seed, world, e), e);
+    } finally {
+      world.atEnd.forEach(Runnable::run);
     }
     return world.trace;
   }
@@ -75,6 +81,24 @@ public final class World {
   /** For a test of what caches save. It holds for the hosts that are made afterwards. */
   public void giveCachesRoom() {
     cachesMayBePoor = false;
+  }
+
+  /**
+   * The hosts that are made afterwards run the real store, checked against its model. That is off
+   * by default for its cost: see journal/design/store-in-the-simulation.md. After a change to the
+   * store, turn it on for all tests with {@code -Dsim.realStore=true}.
+   */
+  public void useRealStores() {
+    storesAreReal = true;
+  }
+
+  boolean hasRealStores() {
+    return storesAreReal;
+  }
+
+  /** For what holds memory outside the heap. */
+  void atEnd(Runnable release) {
+    atEnd.add(release);
   }
 
   /** In some seeds, caches evict all the time. */

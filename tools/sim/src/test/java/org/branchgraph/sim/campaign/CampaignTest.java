@@ -24,6 +24,17 @@ class CampaignTest {
   }
 
   @Test
+  void promisesHoldOnTheRealStore() {
+    Seeds.run(
+        12,
+        world -> {
+          world.useRealStores();
+          new Campaign(world, Shapes.any(world).withRetention(8000))
+              .play(Set.of(Fault.CRASH, Fault.POWER_CUT, Fault.SPLIT, Fault.MOVE), 1500);
+        });
+  }
+
+  @Test
   void promisesHoldForShortTransactionsAtTheirLeaders() {
     Seeds.run(30, world -> underFaults(world, 4));
   }

@@ -1,6 +1,9 @@
 package org.branchgraph.storage;
 
 import java.io.IOError;
+import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.store.Cursor;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -8,43 +11,60 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
-/** Part of a column family, as it was when this was made. It is nowhere until its first seek. */
-final class RocksSource extends SortedSource {
+/** Part of a column family, as it was when this was opened. */
+final class RocksCursor implements Cursor {
   private final Slice bound;
   private final ReadOptions options;
   private final RocksIterator iterator;
+  private byte @Nullable [] key;
 
-  RocksSource(RocksDB db, ColumnFamilyHandle family, byte[] end, boolean fillsCache) {
+  private RocksCursor(RocksDB db, ColumnFamilyHandle family, byte[] end, boolean fillsCache) {
     // The bound keeps RocksDB from wading through deleted keys beyond the range.
     bound = new Slice(end);
     options = new ReadOptions().setFillCache(fillsCache).setIterateUpperBound(bound);
     iterator = db.newIterator(family, options);
   }
 
-  @Override
-  boolean isDeletion() {
-    return false;
+  static Cursor open(RocksDB db, ColumnFamilyHandle family, Interval keys, boolean fillsCache) {
+    Cursor cursor = new RocksCursor(db, family, keys.to(), fillsCache);
+    try {
+      cursor.seek(keys.from());
+      return cursor;
+    } catch (RuntimeException | Error e) {
+      cursor.close();
+      throw e;
+    }
   }
 
   @Override
-  byte[] value() {
+  public boolean valid() {
+    return key != null;
+  }
+
+  @Override
+  public byte[] key() {
+    return Invariants.present(key, "a cursor within its range");
+  }
+
+  @Override
+  public byte[] value() {
     return iterator.value();
   }
 
   @Override
-  void next() {
+  public void next() {
     iterator.next();
     arrive();
   }
 
   @Override
-  void seek(byte[] target) {
+  public void seek(byte[] target) {
     iterator.seek(target);
     arrive();
   }
 
   private void arrive() {
-    arriveAt(iterator.isValid() ? iterator.key() : null);
+    key = iterator.isValid() ? iterator.key() : null;
     if (key == null) {
       try {
         // A read error also ends the iteration, and must not pass for the end of the data.

@@ -1,0 +1,102 @@
+package org.branchgraph.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The {@link TableFolder} of a real node. */
+record LocalTableFolder(Path dir) implements TableFolder {
+  @Override
+  public Path pathOf(String name) {
+    return dir.resolve(name);
+  }
+
+  @Override
+  public List<Path> list() throws IOException {
+    try (Stream<Path> files = Files.list(dir)) {
+      return files.toList();
+    }
+  }
+
+  @Override
+  public TableFolder.Output create(Path file) throws IOException {
+    return new NewFile(FileChannel.open(file, CREATE_NEW, WRITE));
+  }
+
+  @Override
+  public TableFolder.Input open(Path file) throws IOException {
+    return new MappedFile(file);
+  }
+
+  @Override
+  public void delete(Path file) throws IOException {
+    Files.deleteIfExists(file);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    try (FileChannel channel = FileChannel.open(dir)) {
+      channel.force(true);
+    }
+  }
+
+  private record NewFile(FileChannel channel) implements TableFolder.Output {
+    @Override
+    public void append(ByteBuffer bytes) throws IOException {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(true);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+
+  private static final class MappedFile implements TableFolder.Input {
+    private final Arena arena = Arena.ofShared();
+    private final FileChannel channel;
+    private final MemorySegment mapping;
+
+    MappedFile(Path file) throws IOException {
+      channel = FileChannel.open(file);
+      try {
+        mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      } catch (IOException e) {
+        close();
+        throw e;
+      }
+    }
+
+    @Override
+    public MemorySegment mapping() {
+      return mapping;
+    }
+
+    @Override
+    public int read(ByteBuffer into, long offset) throws IOException {
+      return channel.read(into, offset);
+    }
+
+    @Override
+    public void close() throws IOException {
+      arena.close();
+      channel.close();
+    }
+  }
+}
