@@ -6,24 +6,33 @@ import org.branchgraph.core.branch.BranchApi;
 import org.branchgraph.core.branch.ChangeApi;
 import org.branchgraph.core.branch.Janitor;
 import org.branchgraph.core.branch.SettingsApi;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.cluster.ClusterApi;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.Upgrades;
 import org.branchgraph.core.collector.CollectorApi;
+import org.branchgraph.core.commits.BranchLog;
 import org.branchgraph.core.commits.CommitsApi;
 import org.branchgraph.core.compare.ChangeService;
 import org.branchgraph.core.compare.CompareApi;
 import org.branchgraph.core.merge.MergeApi;
+import org.branchgraph.core.merge.MergeFactory;
 import org.branchgraph.core.merge.MergeJanitor;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Gate;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.ActivityService;
 import org.branchgraph.core.shard.CommitService;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.SyncApi;
 import org.branchgraph.core.sync.SyncJanitor;
 import org.branchgraph.core.transaction.Gateway;
 import org.branchgraph.core.usage.ActivityApi;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** What one lane offers: its public calls, its calls from other nodes, and its background jobs. */
 record Services(Host host, Membership membership, Gateway gateway, Replicas replicas, Api api) {
@@ -38,67 +47,45 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   private static final int CHANGE_LISTS_SHARE = 8;
 
   void registerOnEveryLane() {
-    new BranchApi(
-            gateway.catalog(), gateway.clock(), gateway.router(), gateway.views(), gateway.reader())
-        .register(api);
-    new SettingsApi(gateway.catalog(), gateway.clock(), gateway.router()).register(api);
-    new Upgrades(gateway.catalog(), gateway.router()).register(api);
-    new TokenApi(gateway.rpc(), gateway.catalog(), gateway.clock(), host.secrets(), host.store())
-        .register(api);
-    new ChangeApi(gateway.catalog(), gateway.clock(), gateway.router(), host.secrets())
-        .register(api);
-    new ClusterApi(gateway.lane(), gateway.catalog(), gateway.clock(), membership).register(api);
+    Rpc rpc = gateway.rpc();
+    Catalog catalog = gateway.catalog();
+    Clock clock = gateway.clock();
+    Router router = gateway.router();
+    Views views = gateway.views();
+    ViewReader reader = gateway.reader();
+    HeapBudget heap = gateway.heap();
+
+    new BranchApi(catalog, clock, router, views, reader).register(api);
+    new SettingsApi(catalog, clock, router).register(api);
+    new Upgrades(catalog, router).register(api);
+    new TokenApi(rpc, catalog, clock, host.secrets(), host.store()).register(api);
+    new ChangeApi(catalog, clock, router, host.secrets()).register(api);
+    new ClusterApi(gateway.lane(), catalog, clock, membership).register(api);
     int clientLanes = Math.max(1, host.lanes().size() - 1);
-    new ActivityApi(gateway.rpc(), clientLanes, gateway.catalog(), gateway.sessions().tabs())
-        .register(api);
-    CollectorApi.register(api, gateway.rpc(), gateway.catalog(), gateway.router());
-    new ActivityService(replicas, gateway.clock()).serve(gateway.rpc());
+    new ActivityApi(rpc, clientLanes, catalog, gateway.sessions().tabs()).register(api);
+    CollectorApi.register(api, rpc, catalog, router);
+    new ActivityService(replicas, clock).serve(rpc);
     long lanesHeap = host.heap().heapBytes() / host.lanes().size();
     replicas.typeLists().allow(lanesHeap / TYPE_LISTS_SHARE);
-    ChangeService.serve(
-        gateway.rpc(), host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
-    CommitService.serve(gateway.rpc(), host.store(), replicas);
-    new CommitsApi(
-            gateway.catalog(),
-            gateway.clock(),
-            gateway.router(),
-            gateway.views(),
-            gateway.reader(),
-            gateway.heap())
+    ChangeService.serve(rpc, host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
+    CommitService.serve(rpc, host.store(), replicas);
+    new CommitsApi(views, new BranchLog.Factory(catalog, clock, router, views, reader, heap))
         .register(api);
     Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
     CompareApi.register(
-        api,
-        gateway.rpc(),
-        gateway.catalog(),
-        gateway.router(),
-        gateway.views(),
-        gateway.reader(),
-        gateway.heap(),
-        gateway.transactions(),
-        longJobs);
+        api, rpc, catalog, router, views, reader, heap, gateway.transactions(), longJobs);
     SyncApi.register(
         api,
-        gateway.rpc(),
-        gateway.catalog(),
-        gateway.clock(),
-        gateway.router(),
-        gateway.views(),
-        gateway.reader(),
-        gateway.heap(),
+        rpc,
+        catalog,
+        clock,
+        router,
+        views,
+        reader,
+        heap,
         longJobs,
         membership.vitals()::noteSyncSent);
-    MergeApi.register(
-        api,
-        gateway.rpc(),
-        gateway.catalog(),
-        gateway.clock(),
-        gateway.router(),
-        gateway.views(),
-        gateway.reader(),
-        gateway.heap(),
-        gateway.transactions(),
-        gateway.sessions().tabs());
+    new MergeApi(rpc, catalog, clock, views, merges(), gateway.sessions().tabs()).register(api);
   }
 
   void registerOnControlLane() {
@@ -106,14 +93,19 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new Janitor(gateway.catalog(), gateway.clock(), gateway.router()).register(duties);
     new Upgrades(gateway.catalog(), gateway.router()).register(duties);
     SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
-    MergeJanitor.register(
+    new MergeJanitor(gateway.catalog(), gateway.clock(), gateway.router(), merges())
+        .register(duties);
+  }
+
+  private MergeFactory merges() {
+    return new MergeFactory(
+        gateway.rpc(),
         gateway.catalog(),
         gateway.clock(),
         gateway.router(),
         gateway.views(),
         gateway.reader(),
         gateway.heap(),
-        gateway.transactions(),
-        duties);
+        gateway.transactions());
   }
 }

@@ -2,6 +2,7 @@ package org.branchgraph.core.collector;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.collector.fence.Gatekeeper;
 import org.branchgraph.core.collector.mark.Allowance;
 import org.branchgraph.core.collector.mark.MarkWorker;
@@ -10,11 +11,19 @@ import org.branchgraph.core.collector.prune.Pruner;
 import org.branchgraph.core.collector.prune.Reclaimer;
 import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.CommitRate;
+import org.branchgraph.core.collector.sweep.BranchAccess;
 import org.branchgraph.core.collector.sweep.SweepService;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.store.Store;
 import org.branchgraph.core.transaction.Gateway;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
 
 /** Sets up a node's part in collection. */
 public final class Collector {
@@ -51,31 +60,30 @@ public final class Collector {
       new Reclaimer(gateway.lane(), replicas, store, commits).start();
     }
     new Gatekeeper(control.rpc(), gates, commits).start();
-    new MarkWorker(
-            control.rpc(),
-            control.catalog(),
-            control.router(),
-            control.heap(),
-            tracing,
-            () -> Budget.of(control.catalog().view()).markBytes())
+    installOnControlLane(control, tracing);
+  }
+
+  private static void installOnControlLane(Gateway control, BackgroundThrottle tracing) {
+    Rpc rpc = control.rpc();
+    Catalog catalog = control.catalog();
+    Clock clock = control.clock();
+    Router router = control.router();
+    Views views = control.views();
+    ViewReader reader = control.reader();
+    HeapBudget heap = control.heap();
+    Transactions transactions = control.transactions();
+
+    new MarkWorker(rpc, catalog, router, heap, tracing, () -> Budget.of(catalog.view()).markBytes())
         .start();
     new SweepService(
-            control.rpc(),
-            control.catalog(),
-            control.views(),
-            control.reader(),
-            control.heap(),
-            control.transactions())
+            rpc,
+            views,
+            branch -> new BranchAccess(rpc, catalog, views, reader, heap, transactions, branch))
         .start();
-    new Coordinator(
-            control.rpc(),
-            control.catalog(),
-            control.clock(),
-            control.router(),
-            control.views(),
-            control.reader(),
-            control.heap(),
-            control.transactions())
-        .start();
+    PassRun.Factory runs =
+        (fences, dryRun) ->
+            new PassRun(
+                rpc, catalog, clock, router, views, reader, heap, transactions, fences, dryRun);
+    new Coordinator(rpc, catalog, clock, router, runs).start();
   }
 }

@@ -21,14 +21,10 @@ import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Transactions;
-import org.branchgraph.core.view.ViewReader;
-import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +52,7 @@ final class Coordinator {
   private final Catalog catalog;
   private final Clock clock;
   private final Router router;
-  private final Views views;
-  private final ViewReader reader;
-  private final HeapBudget heap;
-  private final Transactions transactions;
+  private final PassRun.Factory runs;
   private final Lane lane;
   private final Fences fences;
   private final Horizons horizons;
@@ -75,23 +68,12 @@ final class Coordinator {
   private long buriedAtHorizon;
   private long buriedAtPurges;
 
-  Coordinator(
-      Rpc rpc,
-      Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap,
-      Transactions transactions) {
+  Coordinator(Rpc rpc, Catalog catalog, Clock clock, Router router, PassRun.Factory runs) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.clock = clock;
     this.router = router;
-    this.views = views;
-    this.reader = reader;
-    this.heap = heap;
-    this.transactions = transactions;
+    this.runs = runs;
     lane = rpc.lane();
     fences = new Fences(rpc, catalog, clock);
     horizons = new Horizons(rpc.lane(), catalog, clock, fences);
@@ -175,8 +157,7 @@ final class Coordinator {
         return waiting;
       }
     }
-    PassRun pass =
-        new PassRun(rpc, catalog, clock, router, views, reader, heap, transactions, fences, dryRun);
+    PassRun pass = runs.create(fences, dryRun);
     passes.add(pass);
     if (passes.size() == 1) {
       lane.start(this::runPasses);

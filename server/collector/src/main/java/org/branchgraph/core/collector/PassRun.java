@@ -29,6 +29,7 @@ import org.branchgraph.core.collector.mark.WorkerState;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
 import org.branchgraph.core.collector.sweep.Advice;
+import org.branchgraph.core.collector.sweep.BranchAccess;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.collector.sweep.Youth;
 import org.branchgraph.core.net.Rpc;
@@ -72,6 +73,10 @@ final class PassRun {
   private static final long WAIT_MIN = 600 * Stamps.SECOND;
 
   final Promise<Done> ended = new Promise<>();
+
+  interface Factory {
+    PassRun create(Fences fences, boolean dryRun);
+  }
 
   private final Rpc rpc;
   private final Catalog catalog;
@@ -304,14 +309,8 @@ final class PassRun {
     LongUnaryOperator fence =
         stamp -> times.get(Step.FENCE, () -> fence(branch, stamp, advice.seedCount()));
     new Sweep(
-            rpc,
-            catalog,
+            new BranchAccess(rpc, catalog, views, reader, heap, transactions, branch),
             clock,
-            views,
-            reader,
-            heap,
-            transactions,
-            branch,
             old,
             advice,
             fence,

@@ -38,24 +38,24 @@ public final class BranchApi {
   private final Clock clock;
   private final Router router;
   private final Views views;
-  private final ViewReader reader;
+  private final Forks forks;
 
   public BranchApi(Catalog catalog, Clock clock, Router router, Views views, ViewReader reader) {
     this.catalog = catalog;
     this.clock = clock;
     this.router = router;
     this.views = views;
-    this.reader = reader;
+    forks = new Forks(catalog, clock, router, views, reader);
   }
 
   public void register(Api api) {
-    Caller.Role readerRole = Caller.Role.READER;
+    Caller.Role reader = Caller.Role.READER;
     Caller.Role writer = Caller.Role.WRITER;
     Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
-    Tags tags = new Tags(catalog, clock, router, views, reader);
-    api.serve(BranchesGrpc.getGetBranchMethod(), readerRole, this::get);
-    api.serve(BranchesGrpc.getListBranchesMethod(), readerRole, this::list);
-    api.serve(BranchesGrpc.getListUsageMethod(), readerRole, this::usage);
+    Tags tags = new Tags(catalog, clock, router, views, forks);
+    api.serve(BranchesGrpc.getGetBranchMethod(), reader, this::get);
+    api.serve(BranchesGrpc.getListBranchesMethod(), reader, this::list);
+    api.serve(BranchesGrpc.getListUsageMethod(), reader, this::usage);
     api.serve(BranchesGrpc.getForkMethod(), writer, this::fork);
     api.serve(BranchesGrpc.getDeleteBranchMethod(), writer, describing(lifecycle::delete));
     api.serve(
@@ -70,11 +70,11 @@ public final class BranchApi {
     api.serve(BranchesGrpc.getDeleteTagMethod(), writer, tags::delete);
     api.serve(
         BranchesGrpc.getListTagsMethod(),
-        readerRole,
+        reader,
         (caller, request, deadline) -> tags.list(request.getName(), deadline));
     api.serve(
         BranchesGrpc.getFindStampMethod(),
-        readerRole,
+        reader,
         (caller, request, deadline) -> tags.find(request, deadline));
   }
 
@@ -117,8 +117,7 @@ public final class BranchApi {
   }
 
   private BranchList fork(Caller caller, ForkRequest request, Deadline deadline) {
-    return describe(
-        new Forks(catalog, clock, router, views, reader).fork(caller, request, deadline));
+    return describe(forks.fork(caller, request, deadline));
   }
 
   private BranchList describe(Receipt receipt) {

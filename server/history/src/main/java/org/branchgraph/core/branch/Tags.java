@@ -36,14 +36,13 @@ import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Names for stamps. A tag is a pin, so its snapshot outlives retention. */
-record Tags(Catalog catalog, Clock clock, Router router, Views views, ViewReader reader) {
+record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks forks) {
   private static final Logger LOG = LoggerFactory.getLogger(Tags.class);
   private static final Pattern STAMP = Pattern.compile("[0-9]+");
 
@@ -62,10 +61,7 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, ViewReader
     Branch branch = views.branch(request.getBranch(), change.deadline());
     caller.requireWriterOf(branch);
     Branch holder = Rebases.holderOf(catalog.view(), branch, request.getStamp());
-    long stamp =
-        new Forks(catalog, clock, router, views, reader)
-            .closedAt(holder, request.getStamp(), change.deadline())
-            .stamp();
+    long stamp = forks.closedAt(holder, request.getStamp(), change.deadline()).stamp();
     Pin pin = Pins.tag(holder.getId(), stamp, caller.user());
     return update -> {
       change.requireUnchanged(update, branch);

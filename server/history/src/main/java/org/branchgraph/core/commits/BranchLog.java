@@ -62,7 +62,7 @@ public final class BranchLog {
   private final Branch branch;
   private final Deadline deadline;
 
-  BranchLog(
+  private BranchLog(
       Catalog catalog,
       Clock clock,
       Router router,
@@ -81,39 +81,35 @@ public final class BranchLog {
     this.deadline = deadline;
   }
 
-  /** The commit with this stamp that the branch has made or inherits, without its changes. */
-  public static CommitInfo commit(
+  /** Opens logs on one lane. */
+  public record Factory(
       Catalog catalog,
       Clock clock,
       Router router,
       Views views,
       ViewReader reader,
-      HeapBudget heap,
-      Branch branch,
-      long stamp,
-      Deadline deadline) {
-    return ofMaker(catalog, clock, router, views, reader, heap, branch, stamp, deadline)
-        .commit(stamp, false);
-  }
-
-  static BranchLog ofMaker(
-      Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap,
-      Branch heir,
-      long stamp,
-      Deadline deadline) {
-    Branch holder = Rebases.holderOf(catalog.view(), heir, stamp);
-    views.at(holder, stamp, deadline);
-    CatalogView catalogView = catalog.view();
-    Branch maker = Snapshots.branch(catalogView, holder.getId());
-    while (maker.getParent() != 0 && stamp <= maker.getForkedAt()) {
-      maker = Snapshots.branch(catalogView, maker.getParent());
+      HeapBudget heap) {
+    BranchLog of(Branch branch, Deadline deadline) {
+      return new BranchLog(catalog, clock, router, views, reader, heap, branch, deadline);
     }
-    return new BranchLog(catalog, clock, router, views, reader, heap, maker, deadline);
+
+    /** The commit with this stamp that the branch has made or inherits, without its changes. */
+    public CommitInfo commit(Branch branch, long stamp, Deadline deadline) {
+
+      return ofMaker(branch, stamp, deadline).commit(stamp, false);
+    }
+
+    BranchLog ofMaker(Branch heir, long stamp, Deadline deadline) {
+
+      Branch holder = Rebases.holderOf(catalog.view(), heir, stamp);
+      views.at(holder, stamp, deadline);
+      CatalogView catalogView = catalog.view();
+      Branch maker = Snapshots.branch(catalogView, holder.getId());
+      while (maker.getParent() != 0 && stamp <= maker.getForkedAt()) {
+        maker = Snapshots.branch(catalogView, maker.getParent());
+      }
+      return of(maker, deadline);
+    }
   }
 
   CommitInfo commit(long stamp, boolean withChanges) {

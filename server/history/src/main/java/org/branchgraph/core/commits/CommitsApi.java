@@ -10,14 +10,9 @@ import org.branchgraph.api.LogRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
 /** Serves the Commits calls on one lane. */
@@ -25,29 +20,15 @@ public final class CommitsApi {
   private static final int PAGES_AT_ONCE = 16;
   private static final int PAGES_WAITING = 4096;
 
-  private final Catalog catalog;
-  private final Clock clock;
-  private final Router router;
   private final Views views;
-  private final ViewReader reader;
-  private final HeapBudget heap;
+  private final BranchLog.Factory logs;
 
   /** Bounds the memory of the pages, and the workers that read journals for them. */
   private final Gate pages = new Gate(PAGES_AT_ONCE, PAGES_WAITING);
 
-  public CommitsApi(
-      Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap) {
-    this.catalog = catalog;
-    this.clock = clock;
-    this.router = router;
+  public CommitsApi(Views views, BranchLog.Factory logs) {
     this.views = views;
-    this.reader = reader;
-    this.heap = heap;
+    this.logs = logs;
   }
 
   public void register(Api api) {
@@ -61,16 +42,7 @@ public final class CommitsApi {
     } else if (!request.getId().isEmpty()) {
       Limits.checkId(request.getId());
     }
-    BranchLog log =
-        new BranchLog(
-            catalog,
-            clock,
-            router,
-            views,
-            reader,
-            heap,
-            views.branch(request.getBranch(), deadline),
-            deadline);
+    BranchLog log = logs.of(views.branch(request.getBranch(), deadline), deadline);
     return request.getFollow()
         ? log.follow(request, pages)
         : pages.pass(deadline, () -> log.list(request));
@@ -78,9 +50,7 @@ public final class CommitsApi {
 
   private CommitInfo get(Caller caller, GetCommitRequest request, Deadline deadline) {
     Branch branch = views.branch(request.getBranch(), deadline);
-    BranchLog log =
-        BranchLog.ofMaker(
-            catalog, clock, router, views, reader, heap, branch, request.getStamp(), deadline);
+    BranchLog log = logs.ofMaker(branch, request.getStamp(), deadline);
     return pages.pass(deadline, () -> log.commit(request.getStamp(), true));
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.api.Caller;
@@ -19,7 +20,6 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Rewrite;
@@ -28,7 +28,6 @@ import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.receive.LayerWriter;
 import org.branchgraph.core.transaction.StagedCommit;
 import org.branchgraph.core.transaction.Transactions;
-import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +44,8 @@ final class Landing {
   private final Clock clock;
   private final Router router;
   private final Views views;
-  private final ViewReader reader;
-  private final HeapBudget heap;
   private final Transactions transactions;
+  private final Supplier<OutcomeSpool> spools;
   private final int target;
   private final int pieceRecords;
   private float shareCopied;
@@ -58,9 +56,8 @@ final class Landing {
       Clock clock,
       Router router,
       Views views,
-      ViewReader reader,
-      HeapBudget heap,
       Transactions transactions,
+      Supplier<OutcomeSpool> spools,
       JobLease driver,
       int pieceRecords) {
     this.driver = driver;
@@ -69,10 +66,14 @@ final class Landing {
     this.clock = clock;
     this.router = router;
     this.views = views;
-    this.reader = reader;
-    this.heap = heap;
     this.transactions = transactions;
+    this.spools = spools;
     target = driver.job().getTarget();
+  }
+
+  /** The one that the job has now. */
+  OutcomeSpool openSpool() {
+    return spools.get();
   }
 
   static @Nullable Ending endingOf(CatalogView catalog, long requestId) {
@@ -205,9 +206,7 @@ final class Landing {
       LayerWriter pieces = new LayerWriter(router, shell);
       long stage = driver.job().getStage();
       if (stage == 0 || !pieces.adopt(stage, driver.step())) {
-        copy(
-            new OutcomeSpool(router, reader, heap, driver, pieceRecords),
-            records -> pieces.put(records, driver.step()));
+        copy(openSpool(), records -> pieces.put(records, driver.step()));
       }
     }
     // Before the release, or weak reads could stay behind later commits.

@@ -31,7 +31,6 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transactions;
@@ -61,8 +60,8 @@ final class LargeMerge {
   private final Router router;
   private final Views views;
   private final ViewReader reader;
-  private final HeapBudget heap;
   private final Transactions transactions;
+  private final Merge.Factory merges;
   private final MergeRequest request;
   private final SourcePin source;
   private final Landing landing;
@@ -79,8 +78,9 @@ final class LargeMerge {
       Router router,
       Views views,
       ViewReader reader,
-      HeapBudget heap,
       Transactions transactions,
+      Merge.Factory merges,
+      Landing landing,
       JobLease driver,
       Caller caller,
       MergeRequest request,
@@ -95,19 +95,9 @@ final class LargeMerge {
     this.router = router;
     this.views = views;
     this.reader = reader;
-    this.heap = heap;
     this.transactions = transactions;
-    landing =
-        new Landing(
-            catalog,
-            clock,
-            router,
-            views,
-            reader,
-            heap,
-            transactions,
-            driver,
-            SmallMerge.recordsMax(request));
+    this.merges = merges;
+    this.landing = landing;
   }
 
   void run() {
@@ -182,13 +172,7 @@ final class LargeMerge {
         });
     View target = targetAt(checked);
     Merge merge =
-        new Merge(
-            catalog,
-            clock,
-            router,
-            views,
-            reader,
-            heap,
+        merges.create(
             request,
             source,
             MergeSide.of(reader, target, driver::step),
@@ -196,8 +180,7 @@ final class LargeMerge {
             side -> side,
             driver::step);
     driver.report(MergeProgress.Phase.COMPARING, merge::shareDone);
-    OutcomeSpool spool =
-        new OutcomeSpool(router, reader, heap, driver, SmallMerge.recordsMax(request));
+    OutcomeSpool spool = landing.openSpool();
     spooledBytes = spool::flushedBytes;
     MergeResult result =
         readingTarget(() -> merge.decide(() -> target, FIBERS, whileWanted(merge, spool)));

@@ -66,6 +66,16 @@ final class Merge {
   /** A small change can bring a large entity with it, so pages start small. */
   private static final int FIRST_PAGE_RECORDS = 64;
 
+  interface Factory {
+    Merge create(
+        MergeRequest request,
+        SourcePin source,
+        MergeSide target,
+        Supplier<View> targetRead,
+        UnaryOperator<MergeSide> checked,
+        Supplier<Deadline> deadline);
+  }
+
   private final Catalog catalog;
   private final Clock clock;
   private final Router router;

@@ -27,13 +27,9 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.usage.Tabs;
 import org.branchgraph.core.usage.Task;
-import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,11 +49,8 @@ public final class MergeApi {
   private final Rpc rpc;
   private final Catalog catalog;
   private final Clock clock;
-  private final Router router;
   private final Views views;
-  private final ViewReader reader;
-  private final HeapBudget heap;
-  private final Transactions transactions;
+  private final MergeFactory factory;
   private final Tabs tabs;
 
   /** These bound the memory that a lane's merges take. */
@@ -65,43 +58,18 @@ public final class MergeApi {
 
   private final Gate largeMerges = Gate.oneAtATime();
 
-  private MergeApi(
-      Rpc rpc,
-      Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap,
-      Transactions transactions,
-      Tabs tabs) {
+  public MergeApi(
+      Rpc rpc, Catalog catalog, Clock clock, Views views, MergeFactory factory, Tabs tabs) {
     this.tabs = tabs;
     this.rpc = rpc;
     this.catalog = catalog;
     this.clock = clock;
-    this.router = router;
     this.views = views;
-    this.reader = reader;
-    this.heap = heap;
-    this.transactions = transactions;
+    this.factory = factory;
   }
 
-  public static void register(
-      Api api,
-      Rpc rpc,
-      Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap,
-      Transactions transactions,
-      Tabs tabs) {
-    api.serve(
-        MergesGrpc.getMergeMethod(),
-        Caller.Role.WRITER,
-        new MergeApi(rpc, catalog, clock, router, views, reader, heap, transactions, tabs)
-            ::mergeAndLog);
+  public void register(Api api) {
+    api.serve(MergesGrpc.getMergeMethod(), Caller.Role.WRITER, this::mergeAndLog);
   }
 
   private MergeResult mergeAndLog(Caller caller, MergeRequest request, Deadline deadline) {
@@ -238,13 +206,11 @@ public final class MergeApi {
   /** Empty if the merge is large and has been begun, or if it has to wait for another. */
   private Optional<MergeResult> begin(
       Caller caller, MergeRequest asked, Branch source, Branch target, Deadline deadline) {
-    Replay replay = Replay.of(catalog, clock, router, views, reader, heap, asked, source, deadline);
+    Replay replay = factory.replay(asked, source, deadline);
     String message = replay == null ? "Merge " + source.getName() : replay.message();
     MergeRequest request =
         asked.getMessage().isEmpty() ? asked.toBuilder().setMessage(message).build() : asked;
-    SourcePin from =
-        new SourcePin(
-            catalog, clock, router, views, reader, transactions, source, target, replay, deadline);
+    SourcePin from = factory.pin(source, target, replay, deadline);
     // The caller may have had its answer from another node, and changed the source since.
     if (deadline.abandoned().getAsBoolean()) {
       throw UNAVAILABLE.because("the caller left before the merge began");
@@ -256,18 +222,7 @@ public final class MergeApi {
     Optional<MergeResult> result =
         request.hasResetTo()
             ? Optional.empty()
-            : new SmallMerge(
-                    catalog,
-                    clock,
-                    router,
-                    views,
-                    reader,
-                    heap,
-                    transactions,
-                    request,
-                    from,
-                    deadline)
-                .into(target.getId(), caller);
+            : factory.small(request, from, deadline).into(target.getId(), caller);
     if (result.isEmpty()) {
       JobLease.claim(
               rpc.lane(),
@@ -278,23 +233,7 @@ public final class MergeApi {
           .ifPresentOrElse(
               driver ->
                   show(
-                      driver,
-                      caller,
-                      "merge",
-                      start(
-                          new LargeMerge(
-                              rpc,
-                              catalog,
-                              clock,
-                              router,
-                              views,
-                              reader,
-                              heap,
-                              transactions,
-                              driver,
-                              caller,
-                              request,
-                              from))),
+                      driver, caller, "merge", start(factory.large(driver, caller, request, from))),
               () -> from.release(0, deadline));
     }
     return result.filter(
@@ -305,8 +244,7 @@ public final class MergeApi {
   private Optional<MergeResult> beginRebase(
       Caller caller, MergeRequest request, Branch old, Deadline deadline) {
     ToIntFunction<Catalog.Update> draft =
-        Rebase.prepare(
-            catalog, clock, router, views, reader, caller, old, request.getRebaseAt(), deadline);
+        Rebase.prepare(catalog, factory.forks(), caller, old, request.getRebaseAt(), deadline);
     JobLease.claim(
             rpc.lane(),
             catalog,
@@ -318,18 +256,8 @@ public final class MergeApi {
         .ifPresent(
             driver -> {
               Rebase rebase =
-                  new Rebase(
-                      catalog,
-                      clock,
-                      router,
-                      views,
-                      reader,
-                      heap,
-                      transactions,
-                      driver,
-                      caller,
-                      request,
-                      (merge, step) -> advance(caller, merge, step));
+                  factory.rebase(
+                      driver, caller, request, (merge, step) -> advance(caller, merge, step));
               show(driver, caller, "rebase", rpc.lane().start(rebase::run));
             });
     return Optional.empty();

@@ -30,13 +30,10 @@ import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.transaction.Transactions;
-import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
 /**
@@ -65,9 +62,7 @@ final class Rebase {
       Clock clock,
       Router router,
       Views views,
-      ViewReader reader,
-      HeapBudget heap,
-      Transactions transactions,
+      Landing landing,
       JobLease driver,
       Caller caller,
       MergeRequest request,
@@ -80,20 +75,12 @@ final class Rebase {
     this.clock = clock;
     this.router = router;
     this.views = views;
-    landing = new Landing(catalog, clock, router, views, reader, heap, transactions, driver, 0);
+    this.landing = landing;
   }
 
   /** Returns what adds the draft to the catalog, and gives its id. */
   static ToIntFunction<Catalog.Update> prepare(
-      Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
-      Caller caller,
-      Branch old,
-      long at,
-      Deadline deadline) {
+      Catalog catalog, Forks forks, Caller caller, Branch old, long at, Deadline deadline) {
     if (old.getParent() == 0) {
       throw INVALID_ARGUMENT.because(
           "'" + old.getName() + "' is no fork, so it has no parent to be rebased onto");
@@ -103,8 +90,7 @@ final class Rebase {
               .formatted(old.getName(), at));
     }
     Lifecycle.requireMayDelete(caller, old);
-    return new Forks(catalog, clock, router, views, reader)
-        .prepareDraft(caller, parent(catalog.refresh(deadline), old), at, deadline);
+    return forks.prepareDraft(caller, parent(catalog.refresh(deadline), old), at, deadline);
   }
 
   /** If that has been rebased itself, the branch that has taken its place. */

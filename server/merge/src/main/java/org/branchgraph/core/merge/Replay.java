@@ -9,15 +9,9 @@ import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.commits.BranchLog;
 import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.view.ViewReader;
-import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,21 +30,13 @@ import org.jspecify.annotations.Nullable;
 record Replay(Snapshot source, @Nullable Snapshot base, String message) {
   /** Null for an ordinary merge. */
   static @Nullable Replay of(
-      Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap,
+      Snapshots snapshots,
+      BranchLog.Factory logs,
       MergeRequest request,
       Branch branch,
       Deadline deadline) {
     LongFunction<Snapshot> at =
-        stamp ->
-            new Snapshots(catalog, views)
-                .at(List.of(branch), stamp, deadline)
-                .getFirst()
-                .getSnapshot();
+        stamp -> snapshots.at(List.of(branch), stamp, deadline).getFirst().getSnapshot();
     if (request.hasResetTo()) {
       return new Replay(at.apply(request.getResetTo()), null, "Reset to " + request.getResetTo());
     } else if (!request.hasRevert() && !request.hasPick()) {
@@ -61,9 +47,7 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
     String name = before + ".." + range.getLast();
     String message = "";
     if (range.hasFirst()) {
-      CommitInfo first =
-          BranchLog.commit(
-              catalog, clock, router, views, reader, heap, branch, range.getFirst(), deadline);
+      CommitInfo first = logs.commit(branch, range.getFirst(), deadline);
       before = first.getStampBefore();
       boolean alone = range.getFirst() == range.getLast();
       name = (alone ? "" : before + "..") + range.getLast();

@@ -16,16 +16,13 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
-import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.View;
-import org.branchgraph.core.view.ViewReader;
-import org.branchgraph.core.view.Views;
 
 /**
  * A merge in one strong transaction, which is given up as soon as it turns out too large, or too
@@ -39,13 +36,11 @@ final class SmallMerge implements Outcome {
   /** Only a large merge can outlast a call, or stop the commits that keep overtaking it. */
   private static final long PATIENCE_MILLIS = 5000;
 
+  private final Lane lane;
   private final Catalog catalog;
-  private final Clock clock;
-  private final Router router;
-  private final Views views;
-  private final ViewReader reader;
   private final HeapBudget heap;
   private final Transactions transactions;
+  private final Merge.Factory merges;
   private final MergeRequest request;
   private final SourcePin source;
   private final Deadline deadline;
@@ -56,23 +51,19 @@ final class SmallMerge implements Outcome {
   private long bytes;
 
   SmallMerge(
+      Lane lane,
       Catalog catalog,
-      Clock clock,
-      Router router,
-      Views views,
-      ViewReader reader,
       HeapBudget heap,
       Transactions transactions,
+      Merge.Factory merges,
       MergeRequest request,
       SourcePin source,
       Deadline deadline) {
+    this.lane = lane;
     this.catalog = catalog;
-    this.clock = clock;
-    this.router = router;
-    this.views = views;
-    this.reader = reader;
     this.heap = heap;
     this.transactions = transactions;
+    this.merges = merges;
     this.request = request;
     this.source = source;
     this.deadline = deadline;
@@ -94,7 +85,7 @@ final class SmallMerge implements Outcome {
         return Optional.empty();
       } else if (failure.kind() != Failure.Kind.OUTCOME_UNKNOWN) {
         // Else merges in the opposite direction would wait until the janitor had looked.
-        router.lane().start(() -> source.release(0, router.lane().deadline(RELEASE_MILLIS)));
+        lane.start(() -> source.release(0, lane.deadline(RELEASE_MILLIS)));
       }
       throw failure;
     }
@@ -108,19 +99,8 @@ final class SmallMerge implements Outcome {
     bytes = 0;
     Supplier<View> read = () -> Snapshots.view(catalog.view(), tx.branch(), tx.snapshot());
     Merge merge =
-        new Merge(
-            catalog,
-            clock,
-            router,
-            views,
-            reader,
-            heap,
-            request,
-            source,
-            MergeSide.of(tx),
-            read,
-            side -> side.after(tx),
-            this::nextRead);
+        merges.create(
+            request, source, MergeSide.of(tx), read, side -> side.after(tx), this::nextRead);
     // The snapshot moves on as it reads, so its stamp must not cap the base: the target's own
     // commits above that stamp would pass for changes of the source.
     MergeResult result =
@@ -176,7 +156,7 @@ final class SmallMerge implements Outcome {
     if (isTooLarge()) {
       throw INVALID_ARGUMENT.because("the merge is too large for a transaction");
     }
-    memory.claim(bytes, router.lane());
+    memory.claim(bytes, lane);
   }
 
   private boolean isTooLarge() {

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Cuts, joins and filters pages, and lays pages of the same span over one another. */
 public final class Pages {
@@ -159,27 +158,6 @@ public final class Pages {
     int from = records.at;
     int count = records.seek(span.to, 0, span.to.length);
     return of(records.array, from, records.at, count, resume);
-  }
-
-  /**
-   * A copy of the span's records among these, which may be cut off anywhere. Null unless a whole
-   * record lies beyond the span.
-   */
-  public static @Nullable Page copyIfPassed(byte[] records, int from, int to, Span span) {
-    int start = from;
-    int count = 0;
-    // A cursor reads a record's lengths as it arrives, so it must not come to one that is cut off.
-    PageCursor record = new PageCursor(records, from, to - PageCursor.HEADER_BYTES);
-    for (; record.valid() && record.recordEnd <= to; record.next()) {
-      if (record.compareTo(span.to) >= 0) {
-        return detached(of(records, start, record.at, count, ByteString.EMPTY));
-      } else if (count == 0 && record.compareTo(span.from) < 0) {
-        start = record.recordEnd;
-      } else {
-        count++;
-      }
-    }
-    return null;
   }
 
   /** With an array of its own. */

@@ -60,10 +60,6 @@ public final class Relays {
         : callVia(via, node, slot, method, request, deadline);
   }
 
-  public boolean isRelayed(String node) {
-    return ways.containsKey(node);
-  }
-
   /** To be told when a node has not answered, although another has heard from it. Does not wait. */
   public void consider(String node, String via) {
     if (!node.equals(rpc.self())

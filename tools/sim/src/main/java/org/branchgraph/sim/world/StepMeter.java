@@ -13,16 +13,10 @@ public final class StepMeter {
   /** Several milliseconds of a real lane. */
   private static final long READS_MAX = Long.getLong("sim.stepReads", 32_768);
 
-  private long writesMax = Long.MAX_VALUE;
   private boolean metering;
   private long countedBefore;
   private long reads;
   private long writes;
-
-  /** Writes have no limit until this is called, because a commit is applied in one step. */
-  public void limitWrites(long records) {
-    writesMax = records;
-  }
 
   void run(Runnable task, boolean metered) {
     metering = metered;
@@ -55,7 +49,7 @@ public final class StepMeter {
       return;
     }
     long read = Math.max(reads, Fiber.recordsCounted() - countedBefore - writes);
-    if (read > READS_MAX || writes > writesMax) {
+    if (read > READS_MAX) {
       metering = false;
       throw new AssertionError(
           "one step of a lane has read %s records and written %s".formatted(read, writes));

@@ -22,6 +22,7 @@ import org.branchgraph.core.collector.fence.Fences;
 import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.sweep.Advice;
+import org.branchgraph.core.collector.sweep.BranchAccess;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.runtime.Done;
@@ -169,14 +170,15 @@ final class Scene {
           long old = gateway.clock().now() - gateway.catalog().view().retention();
           Fences fences = new Fences(gateway.rpc(), gateway.catalog(), gateway.clock());
           new Sweep(
-                  gateway.rpc(),
-                  gateway.catalog(),
+                  new BranchAccess(
+                      gateway.rpc(),
+                      gateway.catalog(),
+                      gateway.views(),
+                      gateway.reader(),
+                      gateway.heap(),
+                      gateway.transactions(),
+                      gateway.views().branch(branch.id(), gateway.lane().deadline(5000))),
                   gateway.clock(),
-                  gateway.views(),
-                  gateway.reader(),
-                  gateway.heap(),
-                  gateway.transactions(),
-                  gateway.views().branch(branch.id(), gateway.lane().deadline(5000)),
                   old,
                   new Listed(unmarked),
                   stamp -> {

@@ -64,10 +64,6 @@ public final class Census {
       return row.getMembersList().stream().filter(member -> !isCaughtUp(member)).toList();
     }
 
-    public boolean hasReported(Member member) {
-      return reports.containsKey(member);
-    }
-
     public boolean isErased(Member member) {
       return reports.getOrDefault(member, ReplicaReport.getDefaultInstance()).getErased();
     }

@@ -27,7 +27,7 @@ import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
 /** How a sweep reads and writes its branch. */
-record BranchAccess(
+public record BranchAccess(
     Rpc rpc,
     Catalog catalog,
     Views views,

@@ -38,10 +38,6 @@ final class Candidate {
     return state == State.DOOMED;
   }
 
-  boolean isAbsent() {
-    return state == State.ABSENT;
-  }
-
   long oldUpTo(long retained) {
     return condemnedAt == 0 ? retained : Math.min(retained, condemnedAt);
   }

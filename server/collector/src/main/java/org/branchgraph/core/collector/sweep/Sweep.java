@@ -27,15 +27,10 @@ import org.branchgraph.core.collector.mark.Fingerprints;
 import org.branchgraph.core.collector.mark.MarkPlan;
 import org.branchgraph.core.collector.scan.StepTimes;
 import org.branchgraph.core.collector.scan.StepTimes.Step;
-import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.transaction.Transactions;
-import org.branchgraph.core.view.ViewReader;
-import org.branchgraph.core.view.Views;
 
 /** One pass's sweep of one branch, in rounds of bounded size. */
 public final class Sweep {
@@ -137,20 +132,16 @@ public final class Sweep {
    * @param removals is told the ids of the entities as they go
    */
   public Sweep(
-      Rpc rpc,
-      Catalog catalog,
+      BranchAccess access,
       Clock clock,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap,
-      Transactions transactions,
-      Branch branch,
       long old,
       Advice advice,
       LongUnaryOperator fence,
       Consumer<List<String>> removals,
       Terms terms) {
-    this.branch = new BranchAccess(rpc, catalog, views, reader, heap, transactions, branch);
+    Catalog catalog = access.catalog();
+    Branch branch = access.branch();
+    this.branch = access;
     this.old =
         Math.min(old, Ages.now(catalog, clock).ago(Retention.of(catalog.view(), branch.getId())));
     this.advice = advice;
@@ -158,7 +149,7 @@ public final class Sweep {
     this.removals = removals;
     this.terms = terms;
     pass = terms.pass;
-    memory = heap.open();
+    memory = access.heap().open();
     flags = new Flags(this.branch);
     surveyRecords = Math.clamp(terms.recordsMax() / 2, RECORDS_PER_SEED, SURVEY_RECORDS_MAX);
     seedsPerSurvey = (int) (surveyRecords / RECORDS_PER_SEED);

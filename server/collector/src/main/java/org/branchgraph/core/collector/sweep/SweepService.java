@@ -1,15 +1,13 @@
 package org.branchgraph.core.collector.sweep;
 
 import com.google.protobuf.Empty;
+import java.util.function.Function;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
-import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.collector.mark.MarkWorkers;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Gate;
-import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.transaction.Transactions;
-import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
 /**
@@ -29,26 +27,14 @@ public final class SweepService {
       new Method<>("sweep.lift", FlagRequest.parser(), Empty.parser());
 
   private final Rpc rpc;
-  private final Catalog catalog;
   private final Views views;
-  private final ViewReader reader;
-  private final HeapBudget heap;
-  private final Transactions transactions;
+  private final Function<Branch, BranchAccess> access;
   private final Gate largeSurveys = ComponentSearch.newGate();
 
-  public SweepService(
-      Rpc rpc,
-      Catalog catalog,
-      Views views,
-      ViewReader reader,
-      HeapBudget heap,
-      Transactions transactions) {
+  public SweepService(Rpc rpc, Views views, Function<Branch, BranchAccess> access) {
     this.rpc = rpc;
-    this.catalog = catalog;
     this.views = views;
-    this.reader = reader;
-    this.heap = heap;
-    this.transactions = transactions;
+    this.access = access;
   }
 
   public void start() {
@@ -68,13 +54,6 @@ public final class SweepService {
 
   private BranchAccess open(SweptBranch branch) {
     BranchRef ref = new BranchRef(branch.getId(), branch.getGeneration());
-    return new BranchAccess(
-        rpc,
-        catalog,
-        views,
-        reader,
-        heap,
-        transactions,
-        views.branch(ref, rpc.lane().deadline(CALL_MILLIS)));
+    return access.apply(views.branch(ref, rpc.lane().deadline(CALL_MILLIS)));
   }
 }

@@ -1,0 +1,130 @@
+package org.branchgraph.core.merge;
+
+import java.util.function.BiFunction;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.core.api.Caller;
+import org.branchgraph.core.branch.Forks;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.commits.BranchLog;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.ViewReader;
+import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the steps of a merge from one lane's parts. */
+public final class MergeFactory {
+  private final Rpc rpc;
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Router router;
+  private final Views views;
+  private final ViewReader reader;
+  private final HeapBudget heap;
+  private final Transactions transactions;
+
+  public MergeFactory(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      Router router,
+      Views views,
+      ViewReader reader,
+      HeapBudget heap,
+      Transactions transactions) {
+    this.rpc = rpc;
+    this.catalog = catalog;
+    this.clock = clock;
+    this.router = router;
+    this.views = views;
+    this.reader = reader;
+    this.heap = heap;
+    this.transactions = transactions;
+  }
+
+  /** Null for an ordinary merge. */
+  @Nullable Replay replay(MergeRequest request, Branch source, Deadline deadline) {
+    BranchLog.Factory logs = new BranchLog.Factory(catalog, clock, router, views, reader, heap);
+    return Replay.of(new Snapshots(catalog, views), logs, request, source, deadline);
+  }
+
+  SourcePin pin(Branch source, Branch target, @Nullable Replay replay, Deadline deadline) {
+    return new SourcePin(
+        catalog, clock, router, views, reader, transactions, source, target, replay, deadline);
+  }
+
+  void settleAbandonedPins(Deadline deadline) {
+    SourcePin.settleAbandoned(catalog, clock, router, views, reader, transactions, deadline);
+  }
+
+  SmallMerge small(MergeRequest request, SourcePin source, Deadline deadline) {
+    return new SmallMerge(
+        rpc.lane(), catalog, heap, transactions, merges(), request, source, deadline);
+  }
+
+  LargeMerge large(JobLease driver, Caller caller, MergeRequest request, SourcePin source) {
+    return new LargeMerge(
+        rpc,
+        catalog,
+        clock,
+        router,
+        views,
+        reader,
+        transactions,
+        merges(),
+        landing(driver, SmallMerge.recordsMax(request)),
+        driver,
+        caller,
+        request,
+        source);
+  }
+
+  private Merge.Factory merges() {
+    return (request, source, target, targetRead, checked, deadline) ->
+        new Merge(
+            catalog,
+            clock,
+            router,
+            views,
+            reader,
+            heap,
+            request,
+            source,
+            target,
+            targetRead,
+            checked,
+            deadline);
+  }
+
+  Landing landing(JobLease driver, int pieceRecords) {
+    return new Landing(
+        catalog,
+        clock,
+        router,
+        views,
+        transactions,
+        () -> new OutcomeSpool(router, reader, heap, driver, pieceRecords),
+        driver,
+        pieceRecords);
+  }
+
+  Forks forks() {
+    return new Forks(catalog, clock, router, views, reader);
+  }
+
+  Rebase rebase(
+      JobLease driver,
+      Caller caller,
+      MergeRequest request,
+      BiFunction<MergeRequest, Deadline, MergeResult> merges) {
+    return new Rebase(
+        catalog, clock, router, views, landing(driver, 0), driver, caller, request, merges);
+  }
+}
