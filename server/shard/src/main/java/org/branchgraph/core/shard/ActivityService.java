@@ -31,12 +31,12 @@ public record ActivityService(Replicas replicas, Clock clock) {
   private LayerUsages usage(Replica replica, LayerUsages request) {
     replica.applyDecisions();
     Shard shard = replica.shard();
-    Store store = replica.store;
+    Store store = replica.store();
     List<LayerUsage.Builder> usages =
         request.getLayersList().stream()
-            .map(asked -> replica.state.activity.of(asked.getLayer(), clock.now()))
+            .map(asked -> replica.state().activity.of(asked.getLayer(), clock.now()))
             .toList();
-    return replica.lane.offload(() -> withSizes(usages, shard, store)).await();
+    return replica.lane().offload(() -> withSizes(usages, shard, store)).await();
   }
 
   private static LayerUsages withSizes(List<LayerUsage.Builder> usages, Shard shard, Store store) {
@@ -51,10 +51,10 @@ public record ActivityService(Replicas replicas, Clock clock) {
   }
 
   private static Authorships authors(Replica replica, Authorships request) {
-    Journal journal = new Journal(replica.store, new MetaKeys(replica.id()));
+    Journal journal = new Journal(replica.store(), new MetaKeys(replica.id()));
     // Below the horizon of reads, pruning may have folded others' commits into this one.
     long kept = Math.max(replica.horizon().getJournal(), replica.horizon().getReads());
-    return replica.lane.offload(() -> authors(journal, kept, request)).await();
+    return replica.lane().offload(() -> authors(journal, kept, request)).await();
   }
 
   private static Authorships authors(Journal journal, long kept, Authorships request) {

@@ -44,7 +44,7 @@ public final class CommitService {
         .setStatus(status)
         .setForgottenUntil(
             Math.max(
-                replica.horizon().getJournal() - 1, replica.state.progress().getIndexedSince()))
+                replica.horizon().getJournal() - 1, replica.state().progress().getIndexedSince()))
         .build();
   }
 }

@@ -36,6 +36,7 @@ import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.read.ReplicaReads;
+import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.read.TypeIndex;
 import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.read.Watches;
@@ -59,17 +60,16 @@ public final class Replica implements StateMachine {
   private static final long START_POLL_MILLIS = 10;
   private static final long SHORT_SEARCH_MAX = 30 * Stamps.SECOND;
 
-  public final Lane lane;
-  public final Store store;
-  public final Locks locks = new Locks();
-  public final ShardState state;
-  public final ReplicaRows rows;
-  public final AnswerCache answers;
-  public final Headroom headroom;
-  public final LongConsumer tokenCheck;
-  public final TypeIndex types;
-  public final Watches watches = new Watches(this);
-
+  private final Lane lane;
+  private final Store store;
+  private final Locks locks = new Locks();
+  private final ShardState state;
+  private final ReplicaRows rows;
+  private final AnswerCache answers;
+  private final Headroom headroom;
+  private final LongConsumer tokenCheck;
+  private final TypeIndex types;
+  private final Watches watches;
   private final int id;
   private final Clock clock;
   private final Replicas.Listener listener;
@@ -80,7 +80,8 @@ public final class Replica implements StateMachine {
   private final Batcher<Journal.Search, ListMultimap<Journal.Search, Decision>> shortSearches;
 
   private final Batcher<Journal.Search, ListMultimap<Journal.Search, Decision>> longSearches;
-  private final ReplicaReads reads = new ReplicaReads(this);
+  private final ReplicaReads reads;
+  private final ReplicaRecords records;
   private final Load load = new Load();
   private @Nullable ReplicatedLog log;
   private @Nullable ShardLeader leader;
@@ -114,9 +115,8 @@ public final class Replica implements StateMachine {
     this.headroom = headroom;
     this.tokenCheck = tokenCheck;
     openedNanos = lane.nanos();
-    rows = new ReplicaRows(this, cache, past);
+    rows = new ReplicaRows(this, lane, store, cache, past);
     answers = new AnswerCache(cache);
-    types = new TypeIndex(this, typeLists);
     MetaKeys keys = new MetaKeys(id);
     Journal stored = new Journal(store, keys);
     journal = stored;
@@ -125,6 +125,10 @@ public final class Replica implements StateMachine {
     shortSearches = new Batcher<>(lane, search);
     longSearches = new Batcher<>(lane, search);
     state = new ShardState(store, keys, locks, () -> log == null ? 0 : log.closedOutsideLog());
+    records = new ReplicaRecords(store, rows, state);
+    types = new TypeIndex(this, lane, records, typeLists);
+    watches = new Watches(this, lane, records, types);
+    reads = new ReplicaReads(this, lane, records, locks, types, watches);
     state.load();
   }
 
@@ -165,6 +169,26 @@ public final class Replica implements StateMachine {
 
   public int id() {
     return id;
+  }
+
+  public Lane lane() {
+    return lane;
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public ShardState state() {
+    return state;
+  }
+
+  public Watches watches() {
+    return watches;
+  }
+
+  public AnswerCache answers() {
+    return answers;
   }
 
   /** False until a new member has its snapshot; it then holds no position. */
@@ -403,7 +427,8 @@ public final class Replica implements StateMachine {
     }
     electedFor = 0;
     locks.forgetDecisions();
-    leader = new ShardLeader(this, new Proposer(lane, clock, log(), state, term, ceiling));
+    Proposer proposer = new Proposer(lane, clock, log(), state, term, ceiling);
+    leader = new ShardLeader(this, lane, records, locks, watches, headroom, tokenCheck, proposer);
     lane.execute(elected);
   }
 

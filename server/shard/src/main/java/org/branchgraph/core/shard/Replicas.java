@@ -22,7 +22,6 @@ import org.branchgraph.core.shard.cache.RecentPast;
 import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.IdChecks;
 import org.branchgraph.core.shard.leader.PrepareRecovery;
-import org.branchgraph.core.shard.leader.ReadLeases;
 import org.branchgraph.core.shard.leader.ShardLeader;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
@@ -134,7 +133,7 @@ public final class Replicas {
     rpc.serve(ShardCalls.MOMENT, (shard, request) -> get(shard).moment(request));
     serveChange(
         ShardCalls.QUEUE,
-        (shard, request) -> new ReadLeases(get(shard), request.getLayer()).queue(request));
+        (shard, request) -> get(shard).reads().leases(request.getLayer()).queue(request));
     rpc.serve(
         ShardCalls.REFRESH,
         (shard, request) -> {

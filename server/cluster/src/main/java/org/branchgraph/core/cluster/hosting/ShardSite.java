@@ -121,7 +121,7 @@ public final class ShardSite implements Site {
     Meter meter = sample(replica);
     report
         .setServing(replica.isLeader() || !status.getLeader().isEmpty())
-        .setLagMillis(Math.max(0, clock.now() - replica.state.served(0)) / Stamps.MILLISECOND)
+        .setLagMillis(Math.max(0, clock.now() - replica.state().served(0)) / Stamps.MILLISECOND)
         .setBytes(meter.bytes)
         .setCommitsPerSecond((float) meter.commitRate)
         .setReadsPerSecond((float) meter.readRate);
@@ -130,7 +130,7 @@ public final class ShardSite implements Site {
       report.setEra(replica.era()).setEraStart(replica.eraStart());
       report.setInherited(replica.inherited()).setInheritedEra(replica.inheritedEra());
       report.setLastCommit(replica.lastCommit());
-      long undecided = clock.now() - replica.state.prepares.below(0);
+      long undecided = clock.now() - replica.state().prepares.below(0);
       report.setUndecidedMillis(Math.max(0, undecided) / Stamps.MILLISECOND);
       if (meter.commitRate + meter.readRate > rules.getSplitLoad() / 2.0) {
         long[] samples = replica.load().recentPositions();

@@ -157,8 +157,8 @@ public final class Inventories {
           .setTo(replica.shard().getTo())
           .setSafe(replica.status(0).getSafe());
       noteCatalog(found, replica.horizon().getCatalogVersion());
-      noteCatalog(found, replica.state.progress().getForgottenIn());
-      replica.state.layers().forEach(layer -> noteLayer(found, layer));
+      noteCatalog(found, replica.state().progress().getForgottenIn());
+      replica.state().layers().forEach(layer -> noteLayer(found, layer));
     }
     replication.forEachUnapplied(
         group,
@@ -181,7 +181,7 @@ public final class Inventories {
         && !replica.isLeader()
         && replica.status(0).getLeader().isEmpty()) {
       applied = replica.appliedIndex();
-      replica.lane.sleep(REPLAY_POLL_MILLIS);
+      replica.lane().sleep(REPLAY_POLL_MILLIS);
     }
   }
 

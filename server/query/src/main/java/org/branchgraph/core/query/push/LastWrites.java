@@ -33,17 +33,17 @@ final class LastWrites {
       this.replica = replica;
       this.layer = layer;
       restores = replica.restores();
-      stamp = replica.state.closed();
-      replica.watches.add(layer, this);
+      stamp = replica.state().closed();
+      replica.watches().add(layer, this);
     }
 
     @Override
     public void written(byte[] stored, byte[] value) {
-      stamp = Longs.max(stamp, Keys.stamp(stored), replica.state.closed());
+      stamp = Longs.max(stamp, Keys.stamp(stored), replica.state().closed());
     }
 
     void end() {
-      replica.watches.remove(layer, this);
+      replica.watches().remove(layer, this);
     }
   }
 

@@ -15,6 +15,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Entry;
@@ -67,6 +68,7 @@ public final class ReplicaRows {
   }
 
   private final Replica replica;
+  private final Lane lane;
   private final Store store;
   private final RowCache cache;
   private final RecentPast past;
@@ -75,11 +77,12 @@ public final class ReplicaRows {
   /** The layer that the last bulk commit was for. */
   private int loading;
 
-  public ReplicaRows(Replica replica, RowCache cache, RecentPast past) {
+  public ReplicaRows(Replica replica, Lane lane, Store store, RowCache cache, RecentPast past) {
     this.replica = replica;
+    this.lane = lane;
+    this.store = store;
     this.cache = cache;
     this.past = past;
-    store = replica.store;
   }
 
   /** The span's records above the stamp, up to the limit; null if they are not kept here. */
@@ -171,7 +174,7 @@ public final class ReplicaRows {
       }
     }
     if (!cold.isEmpty()) {
-      replica.lane.offload(() -> warm(layer, cold)).await();
+      lane.offload(() -> warm(layer, cold)).await();
     }
   }
 
@@ -244,7 +247,7 @@ public final class ReplicaRows {
   private LayerRows of(int layer) {
     LayerRows rows = kept(layer);
     if (rows == null) {
-      rows = new LayerRows(replica.lane, store, cache, layer, replica.shard(), replica.isLeader());
+      rows = new LayerRows(lane, store, cache, layer, replica.shard(), replica.isLeader());
       layers.put(layer, rows);
     }
     return rows;

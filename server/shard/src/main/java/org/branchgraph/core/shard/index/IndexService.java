@@ -84,7 +84,7 @@ public final class IndexService {
       return without(SearchReply.Outcome.NO_LIST);
     }
     return list.search(request.getSearch().getIntervalsList(), request.getRoom()).toBuilder()
-        .setSent(replica.state.progress().getSent())
+        .setSent(replica.state().progress().getSent())
         .build();
   }
 

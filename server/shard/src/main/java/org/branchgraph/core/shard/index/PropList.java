@@ -45,8 +45,8 @@ final class PropList implements Watches.Watcher {
     this.memory = memory;
     restores = replica.restores();
     shardEnd = replica.shard().getTo();
-    usedNanos = replica.lane.nanos();
-    replica.watches.add(layer, this);
+    usedNanos = replica.lane().nanos();
+    replica.watches().add(layer, this);
   }
 
   /**
@@ -63,7 +63,7 @@ final class PropList implements Watches.Watcher {
             Column.GRAPH,
             Math.max(replica.shard().getFrom(), Keys.firstPosition(layer)),
             Math.min(shardEnd, Keys.firstPosition(layer + 1)));
-    Optional<Entries> stored = replica.lane.offload(() -> scan(range, scanning)).await();
+    Optional<Entries> stored = replica.lane().offload(() -> scan(range, scanning)).await();
     scanning.close();
     if (stored.isEmpty()) {
       giveUpForRoom();
@@ -78,7 +78,7 @@ final class PropList implements Watches.Watcher {
   /** Runs on a worker. Empty if memory runs out. */
   private Optional<Entries> scan(KeyRange range, IndexMemory.Share scanning) {
     Entries found = new Entries();
-    try (Cursor cursor = replica.store.scanOnce(range)) {
+    try (Cursor cursor = replica.store().scanOnce(range)) {
       while (cursor.valid()) {
         byte[] key = cursor.key();
         if (!Keys.storedPart(key).isBody()) {
@@ -124,7 +124,7 @@ final class PropList implements Watches.Watcher {
     if (entries == null) {
       return reply.setOutcome(SearchReply.Outcome.NO_LIST).build();
     }
-    usedNanos = replica.lane.nanos();
+    usedNanos = replica.lane().nanos();
     ByteString found = entries.within(intervals, room);
     return (found == null
             ? reply.setOutcome(SearchReply.Outcome.TOO_MANY)
@@ -147,13 +147,13 @@ final class PropList implements Watches.Watcher {
 
   /** Since it was begun, last answered, or ran out of room. */
   long idleNanos() {
-    return replica.lane.nanos() - usedNanos;
+    return replica.lane().nanos() - usedNanos;
   }
 
   void giveUpForRoom() {
     if (entries != null) {
       lackedRoom = true;
-      usedNanos = replica.lane.nanos();
+      usedNanos = replica.lane().nanos();
       giveUp();
     }
   }
@@ -162,6 +162,6 @@ final class PropList implements Watches.Watcher {
     entries = null;
     memory.close();
     // The replica may be going through its watchers just now.
-    replica.lane.execute(() -> replica.watches.remove(layer, this));
+    replica.lane().execute(() -> replica.watches().remove(layer, this));
   }
 }

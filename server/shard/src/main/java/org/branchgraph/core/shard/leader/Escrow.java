@@ -15,7 +15,7 @@ import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.PropOperation;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.state.Locks;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +46,10 @@ final class Escrow {
   private final PropValues values;
 
   /** It is good until the next await. */
-  Escrow(Replica replica, CommitRequest request) {
+  Escrow(ReplicaRecords records, Locks locks, CommitRequest request) {
     this.request = request;
-    locks = replica.locks;
-    values = new PropValues(replica, request.getLayer());
+    this.locks = locks;
+    values = new PropValues(records, locks, request.getLayer());
   }
 
   /** A prepare that must be decided before this commit can be judged, if there is one. */

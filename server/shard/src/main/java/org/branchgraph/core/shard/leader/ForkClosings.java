@@ -1,9 +1,11 @@
 package org.branchgraph.core.shard.leader;
 
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ final class ForkClosings {
   private static final long STREAM_GAP_NANOS = 1_000_000_000;
 
   private final Replica replica;
+  private final Lane lane;
+  private final ShardState state;
   private final ShardLeader leader;
 
   /** When the closings so far would have ended, had each taken a period. */
@@ -27,10 +31,12 @@ final class ForkClosings {
   private long streamingUntilNanos;
   private @Nullable Promise<Done> nextTurn;
 
-  ForkClosings(Replica replica, ShardLeader leader) {
+  ForkClosings(Replica replica, Lane lane, ShardState state, ShardLeader leader) {
     this.replica = replica;
+    this.lane = lane;
+    this.state = state;
     this.leader = leader;
-    spentUntilNanos = replica.lane.nanos();
+    spentUntilNanos = lane.nanos();
     streamingUntilNanos = spentUntilNanos;
   }
 
@@ -40,11 +46,11 @@ final class ForkClosings {
       turn().await();
       leader.awaitSplit();
     }
-    long now = replica.lane.nanos();
+    long now = lane.nanos();
     boolean streaming = now - streamingUntilNanos < 0;
     streamingUntilNanos = now + STREAM_GAP_NANOS;
     if (streaming
-        && stamp <= replica.state.progress().getCeiling()
+        && stamp <= state.progress().getCeiling()
         && leader.proposer.closeOutsideLog(stamp)) {
       replica.log().confirmLead().await();
     } else {
@@ -57,7 +63,7 @@ final class ForkClosings {
     if (nextTurn != null) {
       return nextTurn;
     }
-    long now = replica.lane.nanos();
+    long now = lane.nanos();
     boolean withinBurst = spentUntilNanos - now < BURST_NANOS;
     spentUntilNanos = Math.max(spentUntilNanos, now) + PERIOD_NANOS;
     if (withinBurst) {
@@ -65,7 +71,7 @@ final class ForkClosings {
     }
     Promise<Done> turn = new Promise<>();
     nextTurn = turn;
-    replica.lane.onMultipleOf(
+    lane.onMultipleOf(
         PERIOD_MILLIS,
         () -> {
           nextTurn = null;

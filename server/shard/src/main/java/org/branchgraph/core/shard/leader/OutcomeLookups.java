@@ -6,6 +6,7 @@ import java.util.Map;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Command;
 import org.branchgraph.core.shard.CommitAttempt;
@@ -18,6 +19,7 @@ import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Writes;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.state.Prepares;
+import org.branchgraph.core.shard.state.ShardState;
 
 /**
  * A leader's answers to those who ask what became of a commit. Finding one may take longer than
@@ -32,20 +34,24 @@ final class OutcomeLookups {
   private static final int KEPT_MAX = 16_384;
 
   private final Replica replica;
+  private final Lane lane;
+  private final ShardState state;
   private final ShardLeader leader;
   private final Map<Refusal, Promise<Fate>> answers = new HashMap<>();
 
   /** Refusals that are logged but not applied yet. */
   private final Map<CommitId, Integer> refusing = new HashMap<>();
 
-  OutcomeLookups(Replica replica, ShardLeader leader) {
+  OutcomeLookups(Replica replica, Lane lane, ShardState state, ShardLeader leader) {
     this.replica = replica;
+    this.lane = lane;
+    this.state = state;
     this.leader = leader;
   }
 
   /** The last attempt of the commit that is refused, or 0. */
   int refusedUpTo(CommitId id) {
-    int applied = replica.state.refusedUpTo(id);
+    int applied = state.refusedUpTo(id);
     return refusing.isEmpty() ? applied : Math.max(applied, refusing.getOrDefault(id, 0));
   }
 
@@ -53,14 +59,14 @@ final class OutcomeLookups {
   Promise<Fate> after(Refusal refusal) {
     Promise<Fate> answer = answers.get(refusal);
     if (answer == null || (answer.isDone() && isOutdated(answer.await()))) {
-      long askedNanos = replica.lane.nanos();
-      answer = replica.lane.spawn(() -> Invariants.guard(() -> find(refusal)));
+      long askedNanos = lane.nanos();
+      answer = lane.spawn(() -> Invariants.guard(() -> find(refusal)));
       answers.put(refusal, answer);
       answer.onDone(
           done -> {
-            boolean slow = replica.lane.nanos() - askedNanos > SLOW_NANOS;
+            boolean slow = lane.nanos() - askedNanos > SLOW_NANOS;
             if (done.failure() == null && slow && answers.size() <= KEPT_MAX) {
-              replica.lane.schedule(KEPT_MILLIS, () -> answers.remove(refusal, done));
+              lane.schedule(KEPT_MILLIS, () -> answers.remove(refusal, done));
             } else {
               answers.remove(refusal);
             }
@@ -72,7 +78,7 @@ final class OutcomeLookups {
   /** Whoever asks only the keepers is waiting for just that decision. */
   private boolean isOutdated(Fate fate) {
     return fate.getPreparedList().stream()
-        .anyMatch(each -> replica.state.prepares.get(CommitAttempt.of(each.getRequest())) == null);
+        .anyMatch(each -> state.prepares.get(CommitAttempt.of(each.getRequest())) == null);
   }
 
   private Fate find(Refusal refusal) {
@@ -80,10 +86,10 @@ final class OutcomeLookups {
     CommitId id = refusal.getId();
     CommitAttempt attempt = new CommitAttempt(id, refusal.getAttempt());
     if (refusal.getEffect() == Refusal.Effect.LEAVE && leader.preparedAt(attempt) != 0) {
-      if (replica.state.prepares.get(attempt) == null) {
+      if (state.prepares.get(attempt) == null) {
         leader.proposer.nextEntry().await();
       }
-      if (replica.state.prepares.get(attempt) instanceof Prepares.Undecided applied) {
+      if (state.prepares.get(attempt) instanceof Prepares.Undecided applied) {
         return Fate.newBuilder().addPrepared(brief(applied.prepared(), refusal)).build();
       }
       leader.requireLeading();
@@ -97,7 +103,7 @@ final class OutcomeLookups {
 
     // In this order, because a decision moves a commit from the one place to the other.
     Fate.Builder fate = Fate.newBuilder().setShard(shard);
-    replica.state.prepares.of(id).forEach(each -> fate.addPrepared(brief(each, refusal)));
+    state.prepares.of(id).forEach(each -> fate.addPrepared(brief(each, refusal)));
     Decision committed =
         replica.committedUnder(id, refusal.getSince()).stream()
             .max(Comparator.comparing(each -> each.getAttempt() == refusal.getAttempt()))

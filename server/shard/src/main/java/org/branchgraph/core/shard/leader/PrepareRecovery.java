@@ -81,7 +81,7 @@ public final class PrepareRecovery {
     Map<Locks.Hold, Integer> waited = new HashMap<>();
     for (Replica replica : replicas) {
       replica
-          .state
+          .state()
           .prepares
           .all()
           .forEach(each -> waited.put(each.hold(), periodsWaited(each) + 1));
@@ -94,7 +94,7 @@ public final class PrepareRecovery {
     Map<CommitAttempt, List<Overdue>> overdue = new LinkedHashMap<>();
     for (Replica replica : replicas) {
       ShardLeader leader = replica.leader();
-      for (Prepares.Undecided each : replica.state.prepares.all()) {
+      for (Prepares.Undecided each : replica.state().prepares.all()) {
         if (leader != null
             && !leader.isInLine(each)
             && periodsWaited(each) > patience(each.prepared())) {

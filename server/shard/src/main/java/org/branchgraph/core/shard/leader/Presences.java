@@ -28,6 +28,7 @@ final class Presences implements Watches.Watcher, AutoCloseable {
   record Presence(boolean exists, long bodyBytes) {}
 
   private final Replica replica;
+  private final Watches watches;
   private final List<Check> checks;
   private final int layer;
   private final Function<Check, Presence> lookUp;
@@ -36,13 +37,15 @@ final class Presences implements Watches.Watcher, AutoCloseable {
   private List<Long> stages = List.of();
   private boolean isWhole;
 
-  Presences(Replica replica, CommitRequest request, Function<Check, Presence> lookUp) {
+  Presences(
+      Replica replica, Watches watches, CommitRequest request, Function<Check, Presence> lookUp) {
     this.replica = replica;
+    this.watches = watches;
     this.lookUp = lookUp;
     checks = request.getChecksList();
     layer = request.getLayer();
     known = new Presence[checks.size()];
-    replica.watches.add(layer, this);
+    watches.add(layer, this);
   }
 
   /** Looks up what is not known. It gives way, so there may be more of that afterwards. */
@@ -51,7 +54,7 @@ final class Presences implements Watches.Watcher, AutoCloseable {
       boolean all = !isWhole || hasMissedAStage();
       LongSet stale = written;
       written = new LongOpenHashSet();
-      stages = replica.watches.committedStages(layer);
+      stages = watches.committedStages(layer);
       for (int i = 0; i < known.length; i++) {
         long position = positionOf(i);
         if (all || stale.contains(position)) {
@@ -83,7 +86,7 @@ final class Presences implements Watches.Watcher, AutoCloseable {
 
   @Override
   public void close() {
-    replica.watches.remove(layer, this);
+    watches.remove(layer, this);
   }
 
   private boolean isUpToDate() {
@@ -91,7 +94,7 @@ final class Presences implements Watches.Watcher, AutoCloseable {
   }
 
   private boolean hasMissedAStage() {
-    return !stages.containsAll(replica.watches.committedStages(layer));
+    return !stages.containsAll(watches.committedStages(layer));
   }
 
   private long positionOf(int check) {

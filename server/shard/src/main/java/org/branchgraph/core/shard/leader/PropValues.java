@@ -16,8 +16,8 @@ import org.branchgraph.core.graph.Values;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Fiber;
 import org.branchgraph.core.shard.PropOperation;
-import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.read.LayerScan;
+import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.state.Locks;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,8 @@ final class PropValues {
   /** Beside large props one look-up can take milliseconds, so further ones share a scan. */
   private static final int LOOK_UPS_MAX = 8;
 
-  private final Replica replica;
+  private final ReplicaRecords source;
+  private final Locks locks;
   private final int layer;
 
   /** The last header that was read, since it may be large. Null if the layer has none. */
@@ -46,8 +47,9 @@ final class PropValues {
   private String askedOf = "";
   private int lookUps;
 
-  PropValues(Replica replica, int layer) {
-    this.replica = replica;
+  PropValues(ReplicaRecords source, Locks locks, int layer) {
+    this.source = source;
+    this.locks = locks;
     this.layer = layer;
   }
 
@@ -72,7 +74,7 @@ final class PropValues {
   private @Nullable Version logged(ByteString key) {
     Version newest = null;
     long stamp = 0;
-    for (Locks.Hold hold : replica.locks.at(Keys.position(layer, key)).reversed()) {
+    for (Locks.Hold hold : locks.at(Keys.position(layer, key)).reversed()) {
       if (hold.committedAt > stamp) {
         Version sum = hold.sums.get(key);
         Version written = sum == null ? hold.footprint.writeOf(key) : sum;
@@ -114,7 +116,7 @@ final class PropValues {
     Span span = Spans.entity(id, Part.PROP, Part.PROP);
     // Any number of removed props may lie among them.
     while (span != null && Fiber.recordsCounted() - counted < LayerScan.LANE_STEPS_MAX) {
-      Page page = LayerScan.present(replica, layer, span);
+      Page page = LayerScan.present(source, layer, span);
       Pages.versions(page).forEach(record -> records.put(record.getKey(), record));
       unscanned = page.getResume();
       span = Spans.after(span, page);
@@ -123,7 +125,7 @@ final class PropValues {
   }
 
   private @Nullable Version stored(ByteString key) {
-    List<Version> found = Pages.versions(LayerScan.present(replica, layer, Spans.of(key)));
+    List<Version> found = Pages.versions(LayerScan.present(source, layer, Spans.of(key)));
     return found.isEmpty() ? null : found.getFirst();
   }
 }

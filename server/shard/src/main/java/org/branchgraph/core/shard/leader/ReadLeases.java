@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Claim;
 import org.branchgraph.core.shard.Contention;
@@ -15,6 +16,7 @@ import org.branchgraph.core.shard.StrongRead;
 import org.branchgraph.core.shard.TurnRequest;
 import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.cache.RowSide;
+import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +28,20 @@ public final class ReadLeases {
   private static final int LEASED_ENTITIES_MAX = 64;
 
   private final Replica replica;
+  private final Lane lane;
+  private final ReplicaRecords records;
+  private final Locks locks;
   private final ShardLeader leader;
   private final LockManager manager;
   private final int layer;
   private final List<Span> leased = new ArrayList<>(0);
 
   /** For one read. */
-  public ReadLeases(Replica replica, int layer) {
+  public ReadLeases(Replica replica, Lane lane, ReplicaRecords records, Locks locks, int layer) {
     this.replica = replica;
+    this.lane = lane;
+    this.records = records;
+    this.locks = locks;
     this.layer = layer;
     leader = replica.requireLeader();
     manager = leader.lockManager;
@@ -72,7 +80,7 @@ public final class ReadLeases {
   public Stamped queue(TurnRequest request) {
     Span span = Span.of(request.getReads().getSpans(0));
     replica.requireHolds(span.position(layer));
-    Deadline patience = replica.lane.deadline(request.getWaitMillis());
+    Deadline patience = lane.deadline(request.getWaitMillis());
     if (!manager.awaitLease(ReadWriteSet.ofLease(layer, span), request, patience)) {
       return Stamped.getDefaultInstance();
     }
@@ -85,7 +93,7 @@ public final class ReadLeases {
     return turnedBack.hasSpan()
         && replica.holds(Keys.position(layer, turnedBack.getSpan().getFrom()))
         && leader.proposer.ceilingHolds()
-        && replica.state.progress().getCeiling() > turnedBack.getStamp();
+        && records.state().progress().getCeiling() > turnedBack.getStamp();
   }
 
   /** Takes all the leases that the read needs, or else none, and returns what is in the way. */
@@ -126,7 +134,7 @@ public final class ReadLeases {
    * Waits until the prepares that write the span have their stamps. Reading below would be in vain.
    */
   private void awaitWriters(Span span) {
-    Deadline patience = replica.lane.deadline(WAIT_MILLIS);
+    Deadline patience = lane.deadline(WAIT_MILLIS);
     Locks.Hold ahead = writer(span, Locks.Hold::guardsReads);
     while (ahead != null && leader.proposer.awaitEasing(ahead, patience)) {
       ahead = writer(span, Locks.Hold::guardsReads);
@@ -139,7 +147,7 @@ public final class ReadLeases {
   private Locks.@Nullable Hold writer(Span span, Predicate<Locks.Hold> counts) {
     long position = span.position(layer);
     ReadWriteSet read = ReadWriteSet.ofLease(layer, span);
-    return replica.locks.first(
+    return locks.first(
         position, hold -> read.readsWritesOf(hold.footprint, position) && counts.test(hold));
   }
 
@@ -151,7 +159,7 @@ public final class ReadLeases {
       return false;
     }
     ReplicaRows.Present recent =
-        replica.rows.read(layer, span, leader.proposer.now() - RECENTLY, 1);
+        records.rows().read(layer, span, leader.proposer.now() - RECENTLY, 1);
     return recent == null || recent.newest() != 0;
   }
 }

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -23,6 +24,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.AdminCommand;
@@ -31,6 +33,7 @@ import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Fate;
+import org.branchgraph.core.shard.Headroom;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Refusal;
 import org.branchgraph.core.shard.Replica;
@@ -39,6 +42,8 @@ import org.branchgraph.core.shard.Split;
 import org.branchgraph.core.shard.Staging;
 import org.branchgraph.core.shard.Stamped;
 import org.branchgraph.core.shard.Writes;
+import org.branchgraph.core.shard.read.ReplicaRecords;
+import org.branchgraph.core.shard.read.Watches;
 import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.Prepares;
@@ -64,6 +69,11 @@ public final class ShardLeader {
   public final LockManager lockManager;
 
   private final Replica replica;
+  private final Lane lane;
+  private final ReplicaRecords records;
+  private final Watches watches;
+  private final Headroom headroom;
+  private final LongConsumer tokenCheck;
   private final ShardState state;
   private final Locks locks;
 
@@ -82,15 +92,28 @@ public final class ShardLeader {
   private @Nullable Promise<Done> splitEnded;
   private boolean draining;
 
-  public ShardLeader(Replica replica, Proposer proposer) {
+  public ShardLeader(
+      Replica replica,
+      Lane lane,
+      ReplicaRecords records,
+      Locks locks,
+      Watches watches,
+      Headroom headroom,
+      LongConsumer tokenCheck,
+      Proposer proposer) {
     this.replica = replica;
+    this.lane = lane;
+    this.records = records;
+    this.locks = locks;
+    this.watches = watches;
+    this.headroom = headroom;
+    this.tokenCheck = tokenCheck;
     this.proposer = proposer;
-    state = replica.state;
-    locks = replica.locks;
-    lockManager = new LockManager(replica.lane, locks, proposer);
-    sumLine = new SumLine(replica, this);
-    fates = new OutcomeLookups(replica, this);
-    forkClosings = new ForkClosings(replica, this);
+    state = records.state();
+    lockManager = new LockManager(lane, locks, proposer);
+    sumLine = new SumLine(lane, records, locks, this);
+    fates = new OutcomeLookups(replica, lane, state, this);
+    forkClosings = new ForkClosings(replica, lane, state, this);
   }
 
   /**
@@ -99,13 +122,13 @@ public final class ShardLeader {
    */
   public Promise<Stamped> commit(CommitRequest request) {
     if (ReadWriteSet.isLarge(request)) {
-      Promise<ReadWriteSet> large = replica.lane.offload(() -> ReadWriteSet.of(request));
-      return replica.lane.spawn(() -> commitInTurn(request, large.await()).await());
+      Promise<ReadWriteSet> large = lane.offload(() -> ReadWriteSet.of(request));
+      return lane.spawn(() -> commitInTurn(request, large.await()).await());
     }
     ReadWriteSet footprint = ReadWriteSet.of(request);
     return admitsAtOnce(request, footprint)
         ? append(request, footprint, Map.of())
-        : replica.lane.spawn(() -> commitInTurn(request, footprint).await());
+        : lane.spawn(() -> commitInTurn(request, footprint).await());
   }
 
   /** Throws if the commit cannot be made now. If it returns false, it has changed nothing. */
@@ -116,7 +139,8 @@ public final class ShardLeader {
         || footprint.size() > POSITIONS_AT_ONCE) {
       return false;
     }
-    Validation validation = new Validation(replica, request, footprint, false);
+    Validation validation =
+        new Validation(replica, records, locks, watches, request, footprint, false);
     try {
       if (obstacle(request, footprint, validation) != null
           || !lockManager.isFirst(request, footprint)
@@ -135,17 +159,18 @@ public final class ShardLeader {
 
   /** Waits for the commit's rows and its locks. */
   private Promise<Stamped> commitInTurn(CommitRequest request, ReadWriteSet footprint) {
-    replica.rows.prefetch(request);
+    records.rows().prefetch(request);
     boolean closes = request.getStage() != 0;
     if (closes) {
       closing.add(request.getLayer());
     }
     Failure refusal;
-    try (Validation validation = new Validation(replica, request, footprint, true)) {
+    try (Validation validation =
+        new Validation(replica, records, locks, watches, request, footprint, true)) {
       lockManager.admit(
           request,
           footprint,
-          replica.lane.deadline(LOCK_WAIT_MILLIS),
+          lane.deadline(LOCK_WAIT_MILLIS),
           () -> awaitObstacle(request, footprint, validation));
       refusal = validation.failedCheck();
     } finally {
@@ -185,7 +210,7 @@ public final class ShardLeader {
 
   /** Goes on with a commit that has conditions or adds. */
   private Promise<Stamped> evaluate(CommitRequest request, ReadWriteSet footprint) {
-    Escrow escrow = new Escrow(replica, request);
+    Escrow escrow = new Escrow(records, locks, request);
     Map<ByteString, Version> sums;
     try {
       escrow.checkConditions();
@@ -202,7 +227,7 @@ public final class ShardLeader {
     Stamped prepared =
         append(request.toBuilder().addParticipants(replica.id()).build(), footprint, Map.of())
             .await();
-    replica.lane.start(
+    lane.start(
         () ->
             Invariants.guard(() -> decide(CommitAttempt.of(request).decided(prepared.getStamp()))));
     return Promise.of(prepared);
@@ -277,13 +302,13 @@ public final class ShardLeader {
       throw Failure.Kind.UNORDERED.because("another commit of the same record is under way");
     }
     return clash == null && footprint.hasOperations()
-        ? new Escrow(replica, request).obstacle()
+        ? new Escrow(records, locks, request).obstacle()
         : clash;
   }
 
   /** The gateway has checked the user's rights, but its copy of the catalog may be of any age. */
   private void requirePermitted(CommitRequest request) {
-    replica.tokenCheck.accept(request.getToken());
+    tokenCheck.accept(request.getToken());
     long changedIn =
         Math.max(
             state.layer(request.getLayer()).getWritersChangedIn(),
@@ -432,7 +457,7 @@ public final class ShardLeader {
       return;
     }
     draining = true;
-    if (replica.headroom.admitsDrain(replica.log(), state.stages::nextPieceBytes)) {
+    if (headroom.admitsDrain(replica.log(), state.stages::nextPieceBytes)) {
       proposer
           .append(
               Command.newBuilder()
@@ -440,7 +465,7 @@ public final class ShardLeader {
                   .build())
           .onDone(done -> resumeDrain(done.failure() == null));
     } else {
-      replica.lane.schedule(NO_ROOM_PAUSE_MILLIS, () -> resumeDrain(equals(replica.leader())));
+      lane.schedule(NO_ROOM_PAUSE_MILLIS, () -> resumeDrain(equals(replica.leader())));
     }
   }
 
@@ -483,7 +508,7 @@ public final class ShardLeader {
     Promise<Done> ended = new Promise<>();
     splitEnded = ended;
     try {
-      Deadline patience = replica.lane.deadline(LOCK_WAIT_MILLIS);
+      Deadline patience = lane.deadline(LOCK_WAIT_MILLIS);
       for (Locks.Hold open = locks.anyPrepare(); open != null; open = locks.anyPrepare()) {
         if (!proposer.awaitLock(open.released, patience)) {
           throw UNAVAILABLE.because("timed out waiting for prepared transactions to end");

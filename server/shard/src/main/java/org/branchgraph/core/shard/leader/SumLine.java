@@ -9,10 +9,11 @@ import java.util.function.Function;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.LayerState;
-import org.branchgraph.core.shard.Replica;
+import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.Prepares;
 
@@ -42,15 +43,19 @@ final class SumLine {
 
   private record Place(long committedAt, long preparedAt) {}
 
-  private final Replica replica;
+  private final Lane lane;
+  private final ReplicaRecords records;
+  private final Locks locks;
   private final ShardLeader leader;
   private final NavigableMap<Place, Entry> entries =
       new TreeMap<>(
           Comparator.comparingLong(Place::committedAt).thenComparingLong(Place::preparedAt));
   private boolean advanceDue;
 
-  SumLine(Replica replica, ShardLeader leader) {
-    this.replica = replica;
+  SumLine(Lane lane, ReplicaRecords records, Locks locks, ShardLeader leader) {
+    this.lane = lane;
+    this.records = records;
+    this.locks = locks;
     this.leader = leader;
   }
 
@@ -77,11 +82,11 @@ final class SumLine {
     try {
       leader.requireLeading();
       if (!hold.guardsReads()
-          || replica.state.layer(request.getLayer()).getLife() == LayerState.Life.DROPPED) {
+          || records.state().layer(request.getLayer()).getLife() == LayerState.Life.DROPPED) {
         entry.applied.follow(entry.logger.apply(List.of()));
         return true;
       }
-      Escrow escrow = new Escrow(replica, request);
+      Escrow escrow = new Escrow(records, locks, request);
       Locks.Hold earlier = escrow.addingBefore(hold.committedAt);
       if (earlier != null) {
         entry.worthALook = earlier.passed();
@@ -100,7 +105,7 @@ final class SumLine {
   private void advanceSoon() {
     if (!advanceDue) {
       advanceDue = true;
-      replica.lane.execute(
+      lane.execute(
           () -> {
             advanceDue = false;
             advance();

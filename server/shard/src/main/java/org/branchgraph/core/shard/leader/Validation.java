@@ -28,7 +28,9 @@ import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.leader.Presences.Presence;
 import org.branchgraph.core.shard.read.LayerScan;
 import org.branchgraph.core.shard.read.ReadWatch;
+import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.read.Watches;
+import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.ReadWriteSet;
 import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +43,16 @@ final class Validation implements AutoCloseable {
   private static final int CHECKS_AT_ONCE = 2;
 
   private final Replica replica;
+  private final ReplicaRecords records;
+  private final Locks locks;
+  private final Watches watches;
   private final CommitRequest request;
   private final ReadWriteSet footprint;
   private final int layer;
   private final boolean mayScan;
 
   /** One for each of the request's read sets, once they have turned out to need it. */
-  private List<Watches.Use> watches = List.of();
+  private List<Watches.Use> uses = List.of();
 
   private @Nullable Presences presences;
 
@@ -57,8 +62,18 @@ final class Validation implements AutoCloseable {
   /**
    * @param mayScan if not, its checks throw {@link CacheMiss} where the rows in memory cannot tell
    */
-  Validation(Replica replica, CommitRequest request, ReadWriteSet footprint, boolean mayScan) {
+  Validation(
+      Replica replica,
+      ReplicaRecords records,
+      Locks locks,
+      Watches watches,
+      CommitRequest request,
+      ReadWriteSet footprint,
+      boolean mayScan) {
     this.replica = replica;
+    this.records = records;
+    this.locks = locks;
+    this.watches = watches;
     this.request = request;
     this.footprint = footprint;
     this.mayScan = mayScan;
@@ -70,10 +85,10 @@ final class Validation implements AutoCloseable {
     for (int i = 0; i < request.getReadsCount(); i++) {
       Reads reads = request.getReads(i);
       replica.requireRetained(reads.getSince());
-      if (watches.isEmpty()
+      if (uses.isEmpty()
           ? LayerScan.changed(
-              replica, layer, reads, Long.MAX_VALUE, record -> matters(record, reads))
-          : watches.get(i).watch.hasChanged()) {
+              records, layer, reads, Long.MAX_VALUE, record -> matters(record, reads))
+          : uses.get(i).watch.hasChanged()) {
         throw CONFLICT.because("another commit changed what this transaction read; run it again");
       }
     }
@@ -81,21 +96,21 @@ final class Validation implements AutoCloseable {
 
   /** Waits until {@link #requireReadsHold} can always tell at once. */
   void watchReads() {
-    Invariants.check(watches.isEmpty(), "a commit's reads are watched once");
-    watches = request.getReadsList().stream().map(this::watch).toList();
-    watches.forEach(use -> use.watch.awaitSearch());
+    Invariants.check(uses.isEmpty(), "a commit's reads are watched once");
+    uses = request.getReadsList().stream().map(this::watch).toList();
+    uses.forEach(use -> use.watch.awaitSearch());
   }
 
   private Watches.Use watch(Reads reads) {
     long asker = reads.getOfEdits() ? request.getClaim().getOwner() : 0;
-    return replica.watches.open(
+    return watches.open(
         new ReadWatch.Question(layer, asker, Long.MAX_VALUE, reads),
         record -> matters(record, reads));
   }
 
   @Override
   public void close() {
-    watches.forEach(Watches.Use::close);
+    uses.forEach(Watches.Use::close);
     if (presences != null) {
       presences.close();
     }
@@ -134,7 +149,8 @@ final class Validation implements AutoCloseable {
   /** Does most of the work of {@link #failedCheck}, and gives way meanwhile. */
   void lookAhead() {
     if (request.getChecksCount() > CHECKS_AT_ONCE) {
-      presences = presences == null ? new Presences(replica, request, this::lookUp) : presences;
+      presences =
+          presences == null ? new Presences(replica, watches, request, this::lookUp) : presences;
       presences.catchUp();
     }
   }
@@ -162,8 +178,8 @@ final class Validation implements AutoCloseable {
 
   private boolean exists(Check check) {
     BooleanSupplier lookUp = () -> exists(check, present(Spans.of(check.getKey())));
-    return replica.state.stages.committed(layer).isEmpty()
-        ? replica.rows.exists(request, check, lookUp)
+    return records.state().stages.committed(layer).isEmpty()
+        ? records.rows().exists(request, check, lookUp)
         : lookUp.getAsBoolean();
   }
 
@@ -182,12 +198,12 @@ final class Validation implements AutoCloseable {
 
   /** True for most entities of a fork, and told without building a span. */
   private boolean isUnwritten(Check check) {
-    return replica.state.stages.committed(layer).isEmpty()
-        && replica.rows.lacksState(Keys.position(layer, check.getKey()));
+    return records.state().stages.committed(layer).isEmpty()
+        && records.rows().lacksState(Keys.position(layer, check.getKey()));
   }
 
   private long roomLeft(Check check) {
-    return check.getRoom() - replica.locks.propBytesAt(Keys.position(layer, check.getKey()));
+    return check.getRoom() - locks.propBytesAt(Keys.position(layer, check.getKey()));
   }
 
   private static boolean exists(Check check, Page records) {
@@ -196,7 +212,7 @@ final class Validation implements AutoCloseable {
 
   private Page present(Span span) {
     return mayScan
-        ? LayerScan.present(replica, layer, span)
-        : LayerScan.get(replica, layer, span, 0, Long.MAX_VALUE, 0, Integer.MAX_VALUE);
+        ? LayerScan.present(records, layer, span)
+        : LayerScan.get(records, layer, span, 0, Long.MAX_VALUE, 0, Integer.MAX_VALUE);
   }
 }

@@ -58,7 +58,7 @@ public final class LayerScan {
   private static final long HISTORY_BYTES_MAX =
       Math.min(Network.FRAME_BYTES_MAX / 2, Runtime.getRuntime().maxMemory() / 8);
 
-  private final Replica replica;
+  private final ReplicaRecords source;
   private final ScanSpec spec;
   private final long stamp;
   private final List<StagedRecords> staged;
@@ -84,11 +84,11 @@ public final class LayerScan {
 
   private int roomNeeded;
 
-  LayerScan(Replica replica, ScanSpec spec, long stamp, long @Nullable [] positions) {
-    this.replica = replica;
+  LayerScan(ReplicaRecords source, ScanSpec spec, long stamp, long @Nullable [] positions) {
+    this.source = source;
     this.spec = spec;
     this.stamp = stamp;
-    staged = replica.state.stages.committed(spec.getLayer());
+    staged = source.state().stages.committed(spec.getLayer());
     this.positions = positions;
     usesRows = canUseRows(spec);
   }
@@ -103,12 +103,12 @@ public final class LayerScan {
    * {@link CacheMiss} unless that can be told at once, and a {@link ReadWatch} must then tell.
    */
   public static boolean changed(
-      Replica replica, int layer, Reads reads, long until, Predicate<PageCursor> matters) {
+      ReplicaRecords source, int layer, Reads reads, long until, Predicate<PageCursor> matters) {
     if (!isShort(reads)) {
       throw new CacheMiss();
     }
     ScanSpec spec = ScanSpec.newBuilder().setLayer(layer).setSince(reads.getSince()).build();
-    LayerScan scan = new LayerScan(replica, spec, until, null);
+    LayerScan scan = new LayerScan(source, spec, until, null);
     scan.forbidWaiting();
     for (Span span : Span.of(reads.getSpansList())) {
       if (!span.isWithinEntity()) {
@@ -137,12 +137,19 @@ public final class LayerScan {
    * that takes a scan: for the disk, for staged records, or for versions that have been replaced.
    */
   public static Page get(
-      Replica replica, int layer, Span span, long since, long stamp, int limit, int bytesMax) {
+      ReplicaRecords source,
+      int layer,
+      Span span,
+      long since,
+      long stamp,
+      int limit,
+      int bytesMax) {
     int most = limit > 0 ? Math.min(limit, REPLY_RECORDS_VISITED) : REPLY_RECORDS_VISITED;
     ReplicaRows.Present present =
-        replica.state.stages.committed(layer).isEmpty()
-            ? replica.rows.read(
-                layer, span, since, most, bytesMax, replica.store::scanWithoutWaiting)
+        source.state().stages.committed(layer).isEmpty()
+            ? source
+                .rows()
+                .read(layer, span, since, most, bytesMax, source.store()::scanWithoutWaiting)
             : null;
     if (present == null || present.newest() > stamp) {
       throw new CacheMiss();
@@ -151,9 +158,9 @@ public final class LayerScan {
   }
 
   /** The span's first page, as of everything applied. */
-  public static Page present(Replica replica, int layer, Span span) {
+  public static Page present(ReplicaRecords source, int layer, Span span) {
     ScanSpec spec = ScanSpec.newBuilder().setLayer(layer).build();
-    LayerScan scan = new LayerScan(replica, spec, Long.MAX_VALUE, null);
+    LayerScan scan = new LayerScan(source, spec, Long.MAX_VALUE, null);
     scan.stepsMax = LANE_STEPS_MAX;
     return scan.page(span);
   }
@@ -176,7 +183,7 @@ public final class LayerScan {
 
   /** The same scan from its start, safe on a worker thread. */
   LayerScan forWorker() {
-    LayerScan scan = new LayerScan(replica, spec, stamp, positions);
+    LayerScan scan = new LayerScan(source, spec, stamp, positions);
     scan.usesRows = false;
     return scan;
   }
@@ -188,7 +195,7 @@ public final class LayerScan {
     try (SpanWalk opened =
         usesRows || !staged.isEmpty()
             ? null
-            : SpanWalk.over(replica.store, spec.getLayer(), spans)) {
+            : SpanWalk.over(source.store(), spec.getLayer(), spans)) {
       walk = opened;
       for (Span span : spans) {
         Span held = Spans.before(span, spec.getLayer(), end);
@@ -288,7 +295,7 @@ public final class LayerScan {
     long counted = Fiber.recordsCounted();
     ReplicaRows.Present present =
         usesRows
-            ? replica.rows.read(spec.getLayer(), span, since, room(), bytesLeft(), this::scan)
+            ? source.rows().read(spec.getLayer(), span, since, room(), bytesLeft(), this::scan)
             : null;
     steps += Fiber.recordsCounted() - counted;
     if (present == null
@@ -330,7 +337,7 @@ public final class LayerScan {
   private @Nullable Version remembered(PageCursor record) {
     return since >= stamp
         ? Version.getDefaultInstance()
-        : replica.rows.at(spec.getLayer(), record.key(), stamp);
+        : source.rows().at(spec.getLayer(), record.key(), stamp);
   }
 
   /** Takes from the store only the content, and what the records above the stamp have replaced. */
@@ -507,11 +514,11 @@ public final class LayerScan {
     byte[] stored = Keys.stored(spec.getLayer(), key, version.getStamp());
     if (Remains.areIn(version)) {
       KeyRange earlier = new KeyRange(Column.CONTENT, stored, Keys.stored(spec.getLayer(), key, 0));
-      try (Cursor cursor = replica.store.scan(earlier)) {
+      try (Cursor cursor = source.store().scan(earlier)) {
         return cursor.valid() ? cursor.value() : new byte[0];
       }
     }
-    byte[] content = replica.store.get(Column.CONTENT, stored);
+    byte[] content = source.store().get(Column.CONTENT, stored);
     if (content == null) {
       throw Failure.Kind.WRONG_REPLICA.because("the content was removed while it was read");
     }
@@ -519,13 +526,13 @@ public final class LayerScan {
   }
 
   private Cursor scan(KeyRange range) {
-    Cursor all = mayWait ? replica.store.scan(range) : replica.store.scanWithoutWaiting(range);
+    Cursor all = mayWait ? source.store().scan(range) : source.store().scanWithoutWaiting(range);
     return positions == null ? all : new PositionsCursor(all, positions);
   }
 
   /** For content and staged records, which the store does not cache. */
   private void requireLeaveToWait() {
-    if (!mayWait && replica.store.mayWaitForDisk()) {
+    if (!mayWait && source.store().mayWaitForDisk()) {
       throw new CacheMiss();
     }
   }

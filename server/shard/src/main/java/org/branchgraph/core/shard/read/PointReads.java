@@ -79,7 +79,7 @@ public final class PointReads {
       return Promise.of(refusal(failure));
     }
 
-    Found known = replica.answers.get(read, replica.state.progress().getForgottenIn());
+    Found known = replica.answers().get(read, replica.state().progress().getForgottenIn());
     if (known != null) {
       replica.load().noteRead();
       return Promise.of(known);
@@ -135,7 +135,7 @@ public final class PointReads {
             reply.forgottenIn(),
             CompactPage.of(page, spans.getFirst()));
     if (remember && page.isLast()) {
-      replica.answers.put(read, found);
+      replica.answers().put(read, found);
     }
     return found;
   }

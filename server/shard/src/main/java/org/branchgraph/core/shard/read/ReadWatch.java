@@ -18,6 +18,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.Replica;
@@ -42,6 +43,10 @@ public final class ReadWatch implements Watches.Watcher {
 
   final Question question;
   private final Replica replica;
+  private final Lane lane;
+  private final ReplicaRecords records;
+  private final TypeIndex types;
+  private final Watches watches;
   private final Predicate<PageCursor> matters;
   private final int layer;
   private final long since;
@@ -53,8 +58,19 @@ public final class ReadWatch implements Watches.Watcher {
   private Predicate<PageCursor> dependedOn = any -> true;
   private boolean changed;
 
-  ReadWatch(Replica replica, Question question, Predicate<PageCursor> matters) {
+  ReadWatch(
+      Replica replica,
+      Lane lane,
+      ReplicaRecords records,
+      TypeIndex types,
+      Watches watches,
+      Question question,
+      Predicate<PageCursor> matters) {
     this.replica = replica;
+    this.lane = lane;
+    this.records = records;
+    this.types = types;
+    this.watches = watches;
     this.question = question;
     this.matters = matters;
     layer = question.layer();
@@ -65,7 +81,7 @@ public final class ReadWatch implements Watches.Watcher {
 
   /** It must be told of every write from now on. */
   void start() {
-    searched.follow(replica.lane.start(this::search));
+    searched.follow(lane.start(this::search));
   }
 
   /** Waits until {@link #hasChanged} can answer. */
@@ -93,7 +109,7 @@ public final class ReadWatch implements Watches.Watcher {
   }
 
   private boolean hasMissedAStage() {
-    return !stagesSearched.containsAll(replica.watches.committedStages(layer));
+    return !stagesSearched.containsAll(watches.committedStages(layer));
   }
 
   @Override
@@ -114,11 +130,12 @@ public final class ReadWatch implements Watches.Watcher {
   private void search() {
     Reads reads = question.reads();
     if (!reads.getSearched().isEmpty()) {
-      dependedOn = replica.lane.offload(() -> Searched.of(reads)).await();
+      dependedOn = lane.offload(() -> Searched.of(reads)).await();
     }
-    watched = replica.lane.offload(() -> SortedSpans.byType(Span.of(reads.getSpansList()))).await();
-    stagesSearched = replica.watches.committedStages(layer);
-    WrittenHashes journal = new WrittenHashes(replica, layer, since);
+    watched = lane.offload(() -> SortedSpans.byType(Span.of(reads.getSpansList()))).await();
+    stagesSearched = watches.committedStages(layer);
+    WrittenHashes journal =
+        new WrittenHashes(replica, lane, layer, since, records.state().progress().getClosed());
     for (SortedSpans spans : watched) {
       Deque<Span> rest = new ArrayDeque<>(spans.spans());
       long[] hashes = null;
@@ -132,10 +149,7 @@ public final class ReadWatch implements Watches.Watcher {
   }
 
   private Deque<Span> narrowed(Deque<Span> spans, long[] hashes) {
-    return replica
-        .lane
-        .offload(() -> new ArrayDeque<>(SortedSpans.narrowed(spans, hashes)))
-        .await();
+    return lane.offload(() -> new ArrayDeque<>(SortedSpans.narrowed(spans, hashes))).await();
   }
 
   /** Reads one reply's worth of the spans, and leaves the rest. */
@@ -146,8 +160,8 @@ public final class ReadWatch implements Watches.Watcher {
     }
     replica.requireSameState(restores, shard);
     ScanSpec newer = ScanSpec.newBuilder().setLayer(layer).setSince(since).build();
-    LayerScan scan = new LayerScan(replica, newer, question.until(), positionsOf(all)).forWorker();
-    List<Page> pages = replica.lane.offload(() -> scan.pages(some, shard.getTo())).await();
+    LayerScan scan = new LayerScan(records, newer, question.until(), positionsOf(all)).forWorker();
+    List<Page> pages = lane.offload(() -> scan.pages(some, shard.getTo())).await();
     List<Span> unread = new ArrayList<>();
     for (Page page : pages) {
       Span after = Spans.after(rest.remove(), page);
@@ -173,6 +187,6 @@ public final class ReadWatch implements Watches.Watcher {
 
   /** A search for a type has read only the entities that have ever had it, if those are known. */
   private long @Nullable [] positionsOf(SortedSpans spans) {
-    return replica.types.positionsFor(layer, spans.spans().subList(0, 1));
+    return types.positionsFor(layer, spans.spans().subList(0, 1));
   }
 }

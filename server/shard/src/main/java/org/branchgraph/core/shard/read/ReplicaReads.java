@@ -15,6 +15,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Fiber;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Contention;
 import org.branchgraph.core.shard.Freshness;
@@ -33,6 +34,7 @@ import org.branchgraph.core.shard.leader.ReadLeases;
 import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.Locks;
 import org.branchgraph.core.shard.state.ReadWriteSet;
+import org.branchgraph.core.shard.state.ShardState;
 import org.branchgraph.core.store.CacheMiss;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +48,32 @@ public final class ReplicaReads {
   private static final int GET_BYTES_MAX = 2 << 20;
 
   private final Replica replica;
+  private final Lane lane;
+  private final ReplicaRecords records;
+  private final ShardState state;
+  private final Locks locks;
+  private final TypeIndex types;
+  private final Watches watches;
 
-  public ReplicaReads(Replica replica) {
+  public ReplicaReads(
+      Replica replica,
+      Lane lane,
+      ReplicaRecords records,
+      Locks locks,
+      TypeIndex types,
+      Watches watches) {
     this.replica = replica;
+    this.lane = lane;
+    this.records = records;
+    this.locks = locks;
+    this.types = types;
+    this.watches = watches;
+    state = records.state();
+  }
+
+  /** Only on the leader. */
+  public ReadLeases leases(int layer) {
+    return new ReadLeases(replica, lane, records, locks, layer);
   }
 
   /**
@@ -64,9 +89,9 @@ public final class ReplicaReads {
 
   private @Nullable LayerPages get(
       int layer, long wanted, boolean recent, List<Span> spans, int limit, int bytesMax) {
-    long closed = replica.state.closed();
+    long closed = state.closed();
     long stamp = recent ? Math.max(wanted, closed) : wanted;
-    long safe = replica.state.safe(layer);
+    long safe = state.safe(layer);
     if (spans.size() > SPANS_PER_TURN || (stamp > closed && !replica.isLeader())) {
       return null;
     }
@@ -82,7 +107,7 @@ public final class ReplicaReads {
           return null;
         }
         Span span = spans.get(i);
-        Page page = LayerScan.get(replica, layer, span, span.since(), stamp, limit, bytesMax);
+        Page page = LayerScan.get(records, layer, span, span.since(), stamp, limit, bytesMax);
         bytes += page.bytes();
         if (bytes > bytesMax) {
           return null;
@@ -111,7 +136,7 @@ public final class ReplicaReads {
                 request.getRoom() > 0 ? Math.min(request.getRoom(), GET_BYTES_MAX) : GET_BYTES_MAX);
     return found != null
         ? Promise.of(found.toMessage())
-        : replica.lane.spawn(() -> getInTurn(request, spans).toMessage());
+        : lane.spawn(() -> getInTurn(request, spans).toMessage());
   }
 
   private LayerPages getInTurn(GetRequest request, List<Span> spans) {
@@ -127,12 +152,10 @@ public final class ReplicaReads {
     long stamp = request.getStamp();
     if (request.getFreshness() != Freshness.LATEST) {
       long at =
-          request.getFreshness() == Freshness.RECENT
-              ? Math.max(stamp, replica.state.closed())
-              : stamp;
+          request.getFreshness() == Freshness.RECENT ? Math.max(stamp, state.closed()) : stamp;
       return read(spec, spans, at, at, usesRows, false);
     }
-    ReadLeases leases = new ReadLeases(replica, layer);
+    ReadLeases leases = leases(layer);
     Contention contended = leases.acquire(request.getStrong(), spans);
     if (contended != null) {
       return LayerPages.turnedBack(contended);
@@ -149,7 +172,7 @@ public final class ReplicaReads {
     LayerPagesMessage pages = scan(request.getSpec(), Span.of(request.getSpansList())).toMessage();
     return request.getSpec().getSettledAt() == 0
         ? pages
-        : pages.toBuilder().setSent(replica.state.progress().getSent()).build();
+        : pages.toBuilder().setSent(state.progress().getSent()).build();
   }
 
   /** Waits for whatever it needs. */
@@ -163,9 +186,9 @@ public final class ReplicaReads {
     boolean usesRows =
         LayerScan.canUseRows(spec) && (spans.size() <= SPANS_PER_TURN || isLeadersOwn(spec));
     if (usesRows) {
-      replica.rows.prefetch(spec.getLayer(), spans);
+      records.rows().prefetch(spec.getLayer(), spans);
     }
-    replica.types.prepare(spec.getLayer(), spans);
+    types.prepare(spec.getLayer(), spans);
     return usesRows;
   }
 
@@ -182,9 +205,9 @@ public final class ReplicaReads {
 
     Shard shard = replica.shard();
     // A mirror's stamps are another cluster's, of which the closed stamp says nothing.
-    long known = spec.getSettledAt() == 0 ? Math.max(settled, replica.state.safe(layer)) : stamp;
-    long[] positions = replica.types.positionsFor(layer, spans);
-    LayerScan scan = new LayerScan(replica, spec, stamp, positions);
+    long known = spec.getSettledAt() == 0 ? Math.max(settled, state.safe(layer)) : stamp;
+    long[] positions = types.positionsFor(layer, spans);
+    LayerScan scan = new LayerScan(records, spec, stamp, positions);
     boolean isShort = spans.size() <= SPANS_PER_TURN;
     boolean onLane = (isShort || usesRows) && spans.stream().allMatch(Span::isWithinEntity);
     int restores = replica.restores();
@@ -192,7 +215,7 @@ public final class ReplicaReads {
     if (pages == null || !isShort) {
       if (pages == null) {
         LayerScan anew = scan.forWorker();
-        pages = replica.lane.offload(() -> anew.pages(spans, shard.getTo())).await();
+        pages = lane.offload(() -> anew.pages(spans, shard.getTo())).await();
         scan = anew;
       }
       replica.requireSameState(restores, shard);
@@ -209,7 +232,7 @@ public final class ReplicaReads {
       long validUntil,
       @Nullable LayerScan scan,
       boolean leased) {
-    Progress progress = replica.state.progress();
+    Progress progress = state.progress();
     Shard shard = progress.getShard();
     return new LayerPages(
         pages,
@@ -223,7 +246,7 @@ public final class ReplicaReads {
         progress.getForgottenIn(),
         shard.getFrom() <= Keys.firstPosition(layer)
             && shard.getTo() >= Keys.firstPosition(layer + 1),
-        replica.state.layer(layer).getLife() == LayerState.Life.RETIRED,
+        state.layer(layer).getLife() == LayerState.Life.RETIRED,
         leased,
         scan == null ? 0 : scan.roomNeeded(),
         null);
@@ -257,12 +280,12 @@ public final class ReplicaReads {
     Reads reads = request.getReads();
     List<Span> spans = Span.of(reads.getSpansList());
     if (LayerScan.isShort(reads)) {
-      replica.rows.prefetch(layer, spans);
+      records.rows().prefetch(layer, spans);
     }
     if (request.getLatest()) {
       replica.log().confirmLead().await();
     }
-    long stamp = request.getLatest() ? new ReadLeases(replica, layer).latest() : request.getStamp();
+    long stamp = request.getLatest() ? leases(layer).latest() : request.getStamp();
     awaitSettled(layer, spans, stamp);
     replica.requireHolds(ReadWriteSet.ofReads(layer, spans));
     requireReadable(layer, spans, reads.getSince(), false);
@@ -274,10 +297,10 @@ public final class ReplicaReads {
 
   private boolean hasChanged(int layer, Reads reads, long until) {
     try {
-      return LayerScan.changed(replica, layer, reads, until, any -> true);
+      return LayerScan.changed(records, layer, reads, until, any -> true);
     } catch (CacheMiss e) {
       ReadWatch.Question question = new ReadWatch.Question(layer, 0, until, reads);
-      try (Watches.Use use = replica.watches.open(question, any -> true)) {
+      try (Watches.Use use = watches.open(question, any -> true)) {
         use.watch.awaitSearch();
         return use.watch.hasChanged();
       }
@@ -286,10 +309,10 @@ public final class ReplicaReads {
 
   /** Waits until the store holds every version of the spans that there will be up to the stamp. */
   public void awaitSettled(int layer, List<Span> spans, long stamp) {
-    if (stamp <= replica.state.safe(layer)) {
+    if (stamp <= state.safe(layer)) {
       return;
     }
-    LayerHolds.requireReadable(replica.state.layer(layer), stamp);
+    LayerHolds.requireReadable(state.layer(layer), stamp);
     ReadWriteSet footprint = ReadWriteSet.ofReads(layer, spans);
     Deadline patience = null;
     while (true) {
@@ -300,7 +323,7 @@ public final class ReplicaReads {
       if (pending == null) {
         return;
       }
-      patience = patience == null ? replica.lane.deadline(WAIT_MILLIS) : patience;
+      patience = patience == null ? lane.deadline(WAIT_MILLIS) : patience;
       // A follower hears of a decision late, and sends the reader on.
       if (!replica.requireLeader().proposer.awaitLock(pending.released, patience)) {
         throw UNAVAILABLE.because("timed out waiting for a commit in progress");
@@ -310,36 +333,33 @@ public final class ReplicaReads {
 
   /** Whether {@link #awaitSettled} would return at once. */
   boolean isSettled(int layer, List<Span> spans, long stamp) {
-    if (stamp <= replica.state.safe(layer)) {
+    if (stamp <= state.safe(layer)) {
       return true;
     }
-    LayerHolds.requireReadable(replica.state.layer(layer), stamp);
+    LayerHolds.requireReadable(state.layer(layer), stamp);
     return promises(stamp) && pendingAt(ReadWriteSet.ofReads(layer, spans), stamp) == null;
   }
 
   /** Stamps no more commits at or below the stamp, and says whether a later leader will know. */
   private boolean promises(long stamp) {
-    if (stamp <= replica.state.closed()) {
+    if (stamp <= state.closed()) {
       return true;
     }
     Proposer proposer = replica.requireLeader().proposer;
     proposer.advance(stamp);
     return proposer.ceilingHolds()
-        && (stamp <= replica.state.progress().getCeiling()
-            || stamp <= replica.log().ceilingAtRest());
+        && (stamp <= state.progress().getCeiling() || stamp <= replica.log().ceilingAtRest());
   }
 
   private Locks.@Nullable Hold pendingAt(ReadWriteSet read, long stamp) {
-    return replica.locks.hasCommits()
-        ? replica.locks.clashing(read, hold -> hold.stamp <= stamp)
-        : null;
+    return locks.hasCommits() ? locks.clashing(read, hold -> hold.stamp <= stamp) : null;
   }
 
   public void requireReadable(int layer, List<Span> spans, long stamp, boolean pinned) {
     for (int i = 0; i < spans.size(); i++) {
       replica.requireHolds(spans.get(i).position(layer));
     }
-    if (replica.state.layer(layer).getLife() == LayerState.Life.DROPPED) {
+    if (state.layer(layer).getLife() == LayerState.Life.DROPPED) {
       throw EXPIRED.because("the branch was deleted, and its records are gone");
     }
     if (!pinned) {

@@ -8,6 +8,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Skips;
 import org.branchgraph.core.shard.StoredValues;
@@ -29,12 +30,16 @@ public final class TypeIndex {
   private static final byte PAST_ALL_PARTS = Byte.MAX_VALUE;
 
   private final Replica replica;
+  private final Lane lane;
+  private final ReplicaRecords records;
   private final TypeLists lists;
   private final Object owner = new Object();
   private boolean wasAsked;
 
-  public TypeIndex(Replica replica, TypeLists lists) {
+  public TypeIndex(Replica replica, Lane lane, ReplicaRecords records, TypeLists lists) {
     this.replica = replica;
+    this.lane = lane;
+    this.records = records;
     this.lists = lists;
   }
 
@@ -55,7 +60,7 @@ public final class TypeIndex {
               Column.GRAPH,
               Math.max(replica.shard().getFrom(), Keys.firstPosition(layer)),
               Math.min(replica.shard().getTo(), Keys.firstPosition(layer + 1)));
-      list = lists.begin(key, replica, () -> scan(replica.store, range, key.type()));
+      list = lists.begin(key, replica, lane, () -> scan(records.store(), range, key.type()));
     } else {
       lists.noteRead(key, list);
     }
@@ -69,7 +74,9 @@ public final class TypeIndex {
     Key key = keyOf(layer, spans);
     Positions list = key == null ? null : current(key);
     // A list hears of staged headers only as they are drained.
-    return list == null || !replica.state.stages.committed(layer).isEmpty() ? null : list.sorted();
+    return list == null || !records.state().stages.committed(layer).isEmpty()
+        ? null
+        : list.sorted();
   }
 
   /** To be told of everything that the replica writes. */

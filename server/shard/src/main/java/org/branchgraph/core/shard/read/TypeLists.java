@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.jspecify.annotations.Nullable;
@@ -59,18 +60,18 @@ public final class TypeLists {
    *
    * @param scan runs on a worker
    */
-  @Nullable Positions begin(Key key, Replica replica, Supplier<LongSet> scan) {
+  @Nullable Positions begin(Key key, Replica replica, Lane lane, Supplier<LongSet> scan) {
     if (scans == SCANS_MAX) {
       return null;
     }
-    Positions list = new Positions(replica);
+    Positions list = new Positions(replica, lane);
     Positions old = lists.putLast(key, list);
     if (old != null) {
       old.drop();
     }
     grow(LIST_BYTES);
     scans++;
-    list.built.follow(replica.lane.start(() -> list.addAll(replica.lane.offload(scan).await())));
+    list.built.follow(lane.start(() -> list.addAll(lane.offload(scan).await())));
     list.built.onDone(unused -> scans--);
     return list;
   }
@@ -92,6 +93,7 @@ public final class TypeLists {
 
     private final Promise<Done> built = new Promise<>();
     private final Deadline patience;
+    private final Lane lane;
     private final long madeNanos;
     private final int restores;
     private final long end;
@@ -101,9 +103,10 @@ public final class TypeLists {
 
     private long @Nullable [] sorted;
 
-    private Positions(Replica replica) {
-      patience = replica.lane.deadline(BUILD_WAIT_MILLIS);
-      madeNanos = replica.lane.nanos();
+    private Positions(Replica replica, Lane lane) {
+      this.lane = lane;
+      patience = lane.deadline(BUILD_WAIT_MILLIS);
+      madeNanos = lane.nanos();
       restores = replica.restores();
       end = replica.shard().getTo();
     }
@@ -116,7 +119,7 @@ public final class TypeLists {
       return restores != replica.restores()
           || end != replica.shard().getTo()
           || built.failure() != null
-          || (all == null && replica.lane.nanos() - madeNanos > COMMON_FOR_NANOS);
+          || (all == null && lane.nanos() - madeNanos > COMMON_FOR_NANOS);
     }
 
     void add(long position) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Reads;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Batch;
@@ -29,18 +30,24 @@ public final class Watches {
   }
 
   private final Replica replica;
+  private final Lane lane;
+  private final ReplicaRecords records;
+  private final TypeIndex types;
 
   /** A watch is listed once for each of its users. */
   private final ListMultimap<Integer, Watcher> byLayer = ArrayListMultimap.create();
 
-  public Watches(Replica replica) {
+  public Watches(Replica replica, Lane lane, ReplicaRecords records, TypeIndex types) {
     this.replica = replica;
+    this.lane = lane;
+    this.records = records;
+    this.types = types;
   }
 
   /** One request's use of a watch. */
   public final class Use implements AutoCloseable {
     public final ReadWatch watch;
-    private final long beganNanos = replica.lane.nanos();
+    private final long beganNanos = lane.nanos();
 
     private Use(ReadWatch watch) {
       this.watch = watch;
@@ -50,8 +57,8 @@ public final class Watches {
     @Override
     public void close() {
       Runnable leave = () -> remove(watch.question.layer(), watch);
-      if (replica.lane.nanos() - beganNanos > SLOW_NANOS) {
-        replica.lane.schedule(KEPT_MILLIS, leave);
+      if (lane.nanos() - beganNanos > SLOW_NANOS) {
+        lane.schedule(KEPT_MILLIS, leave);
       } else {
         leave.run();
       }
@@ -67,7 +74,7 @@ public final class Watches {
         return new Use(watch);
       }
     }
-    Use use = new Use(new ReadWatch(replica, question, matters));
+    Use use = new Use(new ReadWatch(replica, lane, records, types, this, question, matters));
     use.watch.start();
     return use;
   }
@@ -82,7 +89,7 @@ public final class Watches {
 
   /** A stage's records count from its commit on, but a watcher hears of them only as they drain. */
   public List<Long> committedStages(int layer) {
-    return Lists.transform(replica.state.stages.committed(layer), each -> each.stage().getId());
+    return Lists.transform(records.state().stages.committed(layer), each -> each.stage().getId());
   }
 
   /** To be told of everything that the replica writes, after its {@link TypeIndex}. */

@@ -3,6 +3,7 @@ package org.branchgraph.core.shard.read;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.state.ChangedPositions;
@@ -21,6 +22,7 @@ final class WrittenHashes {
   private static final int HASHES_MAX = 262_144;
 
   private final Replica replica;
+  private final Lane lane;
   private final int layer;
   private final long since;
   private final long until;
@@ -29,11 +31,12 @@ final class WrittenHashes {
   private long[] hashes = {};
   private boolean useless;
 
-  WrittenHashes(Replica replica, int layer, long since) {
+  WrittenHashes(Replica replica, Lane lane, int layer, long since, long until) {
     this.replica = replica;
+    this.lane = lane;
     this.layer = layer;
     this.since = since;
-    until = replica.state.progress().getClosed();
+    this.until = until;
     reached = since;
     // Staged records enter the journal only as they are drained.
     useless = replica.isDraining(layer, since) || !isJournaled();
@@ -47,7 +50,7 @@ final class WrittenHashes {
       stretch *= changes.until() == reached + stretch ? 2 : 1;
       reached = changes.until();
       long[] before = hashes;
-      hashes = replica.lane.offload(() -> union(before, changes.positions())).await();
+      hashes = lane.offload(() -> union(before, changes.positions())).await();
       useless = hashes.length > HASHES_MAX || !isJournaled();
     }
     return useless || reached < until ? null : hashes;
