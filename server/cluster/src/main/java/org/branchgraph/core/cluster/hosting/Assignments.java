@@ -1,0 +1,123 @@
+package org.branchgraph.core.cluster.hosting;
+
+
+import com.google.common.collect.Iterables;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.Change;
+import org.branchgraph.core.cluster.GroupChanges;
+import org.branchgraph.core.cluster.NodeRoster;
+import org.branchgraph.core.cluster.PlacedGroups;
+import org.branchgraph.core.cluster.Tenancy;
+import org.branchgraph.core.log.Member;
+import org.jspecify.annotations.Nullable;
+
+/** Reads from the catalog which replicas the node with this address is to have. */
+record Assignments(String self) {
+  /** The groups that may want a replica here. Every node asks at every change of any shard. */
+  List<Shard> candidates(CatalogView view) {
+    BitSet changing = new BitSet();
+    view.rows(GroupChanges.TABLE, "").values().forEach(change -> changing.set(change.getGroup()));
+    List<Shard> groups = PlacedGroups.all(view);
+    groups.removeIf(
+        group ->
+            !changing.get(group.getId())
+                && !Iterables.any(group.getMembersList(), each -> each.getNode().equals(self)));
+    return groups;
+  }
+
+  @Nullable Member wanted(CatalogView view, Shard group) {
+    return mine(
+        GroupChanges.running(group, GroupChanges.of(view, group.getId())).stream()
+            .filter(member -> !NodeRoster.isLost(view, member)));
+  }
+
+  @Nullable Member mine(Stream<Member> members) {
+    return members
+        .filter(member -> member.getNode().equals(self))
+        .max(Comparator.comparingInt(Member::getIncarnation))
+        .orElse(null);
+  }
+
+  static boolean isUnwanted(CatalogView view, Tenancy tenancy) {
+    Member member = tenancy.getMember();
+    Shard group = PlacedGroups.get(view, tenancy.getGroup());
+    if (group != null) {
+      return !isRunning(view, group, member) && !group.getUnconfirmed();
+    }
+    Shard parent = shardOver(view, tenancy);
+    if (parent == null) {
+      return isDropped(view, tenancy.getGroup());
+    }
+    // A child of a split is here before its row is, unless its parent went on from another replica.
+    return (tenancy.hasRevival() ? isOfOtherRevival(parent, tenancy) : parent.hasRevivedFrom())
+        && !parent.getUnconfirmed()
+        && !parent.getRevivedFrom().equals(member)
+        && !isRunning(view, parent, member);
+  }
+
+  /** The catalog lists a member until its group has committed its removal, lost or not. */
+  static boolean isRunning(CatalogView view, Shard group, Member member) {
+    return GroupChanges.running(group, GroupChanges.of(view, group.getId())).contains(member);
+  }
+
+  static boolean isSplitting(CatalogView view, int group) {
+    Change change = GroupChanges.of(view, group);
+    return change != null && change.getChild() != 0;
+  }
+
+  boolean isInTheWay(CatalogView view, Tenancy tenancy) {
+    return candidates(view).stream()
+        .filter(group -> group.getId() == tenancy.getGroup() || Tenancies.overlap(tenancy, group))
+        .anyMatch(group -> wanted(view, group) != null);
+  }
+
+  /** Once the group has other members again, an old disk's replica must not found it twice. */
+  boolean isRevivedFrom(Shard group, Tenancy tenancy) {
+    return group.getRevivedFrom().equals(tenancy.getMember()) && isRevivedHere(group);
+  }
+
+  boolean isRevivedHere(Shard group) {
+    return group.getRevivedFrom().getNode().equals(self)
+        && group.getMembersCount() == 1
+        && group.getMembers(0).getNode().equals(self);
+  }
+
+  /**
+   * Whether the replica is to go because of a revival after the known one, and not because its
+   * group has done without it.
+   */
+  boolean isOutlived(CatalogView view, Tenancy tenancy, long known) {
+    Shard row = PlacedGroups.get(view, tenancy.getGroup());
+    if (!isUnwanted(view, tenancy) || (row != null && isRevivedFrom(row, tenancy))) {
+      return false;
+    }
+    return PlacedGroups.require(view, CatalogMachine.GROUP).getRevival() > known
+        || (row == null
+            ? shardOver(view, tenancy) != null
+            : row.getRevival() > known || isOfOtherRevival(row, tenancy));
+  }
+
+  private static boolean isOfOtherRevival(Shard row, Tenancy tenancy) {
+    return tenancy.hasRevival() && tenancy.getRevival() != row.getRevival();
+  }
+
+  /** The one that has the replica's first position. No shard takes over those of a dropped one. */
+  private static @Nullable Shard shardOver(CatalogView view, Tenancy tenancy) {
+    return view.shards().stream().filter(shard -> beginsIn(shard, tenancy)).findAny().orElse(null);
+  }
+
+  private static boolean beginsIn(Shard shard, Tenancy tenancy) {
+    return shard.getFrom() <= tenancy.getFrom() && tenancy.getFrom() < shard.getTo();
+  }
+
+  private static boolean isDropped(CatalogView view, int id) {
+    return id <= Figure.LAST_SHARD_ID.in(view) && !GroupChanges.makes(view, id);
+  }
+}

@@ -1,0 +1,127 @@
+package org.branchgraph.core.cluster.hosting;
+
+import static java.util.stream.Collectors.joining;
+import static org.branchgraph.core.runtime.Done.DONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.PlacedGroups;
+import org.branchgraph.core.cluster.Tenancy;
+import org.branchgraph.core.cluster.recovery.SetAside;
+import org.branchgraph.core.cluster.recovery.SetAside.History;
+import org.branchgraph.core.log.Member;
+import org.branchgraph.core.runtime.Lane;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Erases the replicas that the catalog no longer wants here. If one may hold commits that no
+ * majority has, a copy of the store is set aside first. On the control lane.
+ */
+final class ReplicaRemoval {
+  private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
+
+  private final Lane lane;
+  private final SetAside setAside;
+  private final Assignments assignments;
+  private final Tenancies tenancies;
+  private final OpenReplicas open;
+  private final Farewells farewells;
+  private @Nullable History history;
+
+  ReplicaRemoval(
+      Lane lane,
+      SetAside setAside,
+      Assignments assignments,
+      Tenancies tenancies,
+      OpenReplicas open,
+      Farewells farewells) {
+    this.lane = lane;
+    this.setAside = setAside;
+    this.assignments = assignments;
+    this.tenancies = tenancies;
+    this.open = open;
+    this.farewells = farewells;
+    history = setAside.history();
+  }
+
+  /**
+   * Erases removed replicas. One that was away may hold commits that a silent voter has forgotten,
+   * so it waits for that voter. If it cannot, all that wait are set aside in one copy.
+   */
+  void dismiss(CatalogView view, List<Tenancy> unwanted) {
+    List<Tenancy> waiting = new ArrayList<>();
+    boolean urgent = false;
+    for (Tenancy tenancy : unwanted) {
+      Shard row = PlacedGroups.get(view, tenancy.getGroup());
+      List<Member> silent = farewells.silentVoters(tenancy.getGroup());
+      if (silent == null) {
+        waiting.add(tenancy);
+      } else if (silent.isEmpty() || row == null) {
+        destroy(tenancy);
+      } else {
+        waiting.add(tenancy);
+        urgent |=
+            silent.stream().noneMatch(voter -> Assignments.isRunning(view, row, voter))
+                || assignments.isInTheWay(view, tenancy);
+      }
+    }
+    if (urgent) {
+      keep("replaced while this node was away, and a former peer is silent", waiting);
+      waiting.forEach(this::destroy);
+    }
+  }
+
+  /** Returns the replicas of which it has set a copy aside. */
+  List<Tenancy> followHistory(CatalogView view) {
+    History current = History.of(view);
+    long known = history == null ? 0 : history.revivals();
+    List<Tenancy> outlived =
+        tenancies.all().stream()
+            .filter(
+                each -> open.contains(each.getGroup()) && assignments.isOutlived(view, each, known))
+            .toList();
+    if (!outlived.isEmpty()) {
+      keep("revived without this node", outlived);
+    }
+    if (!current.equals(history)) {
+      setAside.note(current);
+      history = current;
+    }
+    return outlived;
+  }
+
+  /** For replicas that may hold what no majority does. They take part in nothing afterwards. */
+  private void keep(String why, List<Tenancy> replicas) {
+    replicas.forEach(each -> open.applyWholeLog(each.getGroup()));
+    String reason =
+        why
+            + ": "
+            + replicas.stream()
+                .map(each -> PlacedGroups.name(each.getGroup()))
+                .collect(joining(", "));
+    // The child of a split that may never have been committed must not start.
+    List<Tenancy> unborn =
+        tenancies.all().stream()
+            .filter(each -> !open.contains(each.getGroup()))
+            .filter(each -> replicas.stream().anyMatch(parent -> Tenancies.overlap(parent, each)))
+            .toList();
+    lane.offload(
+            () -> {
+              setAside.keepStore(reason);
+              return DONE;
+            })
+        .await();
+    unborn.forEach(tenancies::remove);
+    LOG.warn("Set a copy of the store aside, since these were {}", reason);
+  }
+
+  void destroy(Tenancy tenancy) {
+    open.close(tenancy.getGroup());
+    tenancies.remove(tenancy);
+    LOG.info("Removed this node's replica of {}", PlacedGroups.name(tenancy.getGroup()));
+  }
+}
