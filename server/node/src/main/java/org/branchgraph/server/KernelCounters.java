@@ -33,7 +33,7 @@ final class KernelCounters {
           times.stream().mapToLong(Long::parseLong).sum(),
           Long.parseLong(times.getLast()));
     } catch (IOException e) {
-      // A node that is out of file descriptors must still answer the steward.
+      // A node that is out of file descriptors must still answer the placement controller.
       return new MachineTotals(0, 0, 0, 0);
     }
   }

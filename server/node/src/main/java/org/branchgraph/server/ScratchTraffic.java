@@ -159,10 +159,10 @@ final class ScratchTraffic implements AutoCloseable {
   }
 
   private void moveReplica() {
-    var steward = ClusterGrpc.newBlockingStub(first).withDeadlineAfter(CALL_SECONDS, SECONDS);
-    List<ShardStatus> shards = steward.getStatus(StatusQuery.getDefaultInstance()).getShardsList();
+    var admin = ClusterGrpc.newBlockingStub(first).withDeadlineAfter(CALL_SECONDS, SECONDS);
+    List<ShardStatus> shards = admin.getStatus(StatusQuery.getDefaultInstance()).getShardsList();
     ShardStatus shard = shards.get(below(shards.size()));
-    steward.moveReplica(
+    admin.moveReplica(
         MoveRequest.newBuilder().setShard(shard.getId()).setFrom(shard.getReplicas(0)).build());
   }
 

@@ -203,7 +203,8 @@ public final class Node {
   }
 
   /**
-   * Lets the steward see that the machine loses packets or time. Call it before the node starts.
+   * Lets the placement controller see that the machine loses packets or time. Call it before the
+   * node starts.
    */
   public void reportMachine(Supplier<MachineTotals> totals) {
     membership.vitals().watchMachineWith(totals);

@@ -29,7 +29,7 @@ final class HostLoads {
   private static final int SERVING_INHERITED_READS = 2;
 
   /** The catalog's leader surveys all nodes each second, and tells them of each change. */
-  private static final int NODES_STEWARDED_PER_UNIT = 100;
+  private static final int NODES_SURVEYED_PER_UNIT = 100;
 
   /** Of the followers of a full lane, the last whose machine leads none can take half its load. */
   private static final int STANDING_BY = 4;
@@ -50,7 +50,7 @@ final class HostLoads {
         .forEach(node -> add(node, SERVING_INHERITED_READS));
     add(
         PlacedGroups.require(view, CatalogMachine.GROUP).getMembers(0).getNode(),
-        view.rows(CatalogTable.NODES, "").size() / NODES_STEWARDED_PER_UNIT);
+        view.rows(CatalogTable.NODES, "").size() / NODES_SURVEYED_PER_UNIT);
   }
 
   /** The member that serves the inherited reads of the shard's copyset. */

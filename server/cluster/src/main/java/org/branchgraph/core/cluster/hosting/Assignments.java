@@ -1,6 +1,5 @@
 package org.branchgraph.core.cluster.hosting;
 
-
 import com.google.common.collect.Iterables;
 import java.util.BitSet;
 import java.util.Comparator;

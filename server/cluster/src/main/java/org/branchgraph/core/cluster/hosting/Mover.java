@@ -275,7 +275,7 @@ public final class Mover {
     int id = group.getId();
     Member preferred = group.getMembers(0);
     if (isHere(preferred)) {
-      // Should the steward choose another, there is no reason to wait.
+      // Should the placement controller choose another, there is no reason to wait.
       handOverAt.put(id, lane.deadline(0));
       inOrder.add(id);
     } else if (site.log(id).lagging().contains(preferred)) {

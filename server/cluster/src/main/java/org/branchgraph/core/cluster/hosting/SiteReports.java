@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The control lane's knowledge of one site. A lane that is overloaded answers late, which is when
- * the steward most needs to hear of it, so its last answer stands in for a while.
+ * the placement controller most needs to hear of it, so its last answer stands in for a while.
  */
 public final class SiteReports {
   private static final long KEPT_MILLIS = 10_000;

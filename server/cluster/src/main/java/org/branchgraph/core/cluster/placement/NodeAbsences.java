@@ -49,7 +49,9 @@ public final class NodeAbsences {
         update -> update.put(TABLE, node.getAddress(), next.build()));
   }
 
-  /** A steward that has just started may have planned on an old copy of the catalog. */
+  /**
+   * A placement controller that has just started may have planned on an old copy of the catalog.
+   */
   private static Predicate<CatalogView> isStill(String key, @Nullable Absence absence) {
     return view -> Objects.equals(view.get(TABLE, key), absence);
   }

@@ -28,7 +28,7 @@ final class Stragglers {
 
   private static final long SLOW_AFTER_MILLIS = 2500;
 
-  /** The next steward has yet to begin its own watch. */
+  /** The next placement controller has yet to begin its own watch. */
   private static final long SUSPECTED_AFTER_MILLIS = 1500;
 
   private static final long RECOVERED_AFTER_MILLIS = 15_000;
@@ -73,7 +73,8 @@ final class Stragglers {
   }
 
   /**
-   * If all others have become late at once, it may be the steward that is. Another one can tell.
+   * If all others have become late at once, it may be the placement controller that is. Another one
+   * can tell.
    */
   private void suspectSelf(Census census, Plan plan) {
     Census.Group catalog = Invariants.present(census.group(CatalogMachine.GROUP), "the catalog");

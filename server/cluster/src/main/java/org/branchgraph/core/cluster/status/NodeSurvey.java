@@ -35,7 +35,7 @@ public final class NodeSurvey {
   private static final long REPORT_MILLIS = 1000;
   private static final long RELAY_MILLIS = 2 * REPORT_MILLIS;
 
-  /** From one of the steward's rounds to the next. */
+  /** From one of the placement controller's rounds to the next. */
   private static final long PACE_KNOWN_MILLIS = 1500;
 
   private final Rpc rpc;
