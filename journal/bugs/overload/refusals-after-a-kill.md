@@ -23,6 +23,8 @@ Transactions that read and write one entity [take turns](../../design/lock-table
 
 **Cost.** A slowly growing overload is shed up to 4 s later.
 
-**Tests.** The Java client's `BacklogTest`. Its two earlier cases now name a timeout of 2 s, which gives the second that they had.
+**Since then** the client [keeps the excess back](../../design/client-backlog.md), and needs no grace.
+
+**Tests.** The Java client's `BacklogTest`.
 What is open is marked as expected to fail in `SlowNodesTest.nothingIsRefusedWhenALeaderIsKilledAtTheirCapacity` and `ContentionTest.transactionsThatComeFasterThanOneEntityServesThemAreNotRefused`.
 The first needs a cold successor: with a warm one, the simulated nodes refused nothing, even at their full capacity.

@@ -127,8 +127,8 @@ final class Attempts {
     failedNodes.remove(failedNode);
     failedNodes.add(failedNode);
     if (now - startedAt > SLOW) {
-      // One that still commits is only busy, and the others would have to pass its work on to it.
-      if (!node.hasCommittedSince(now - SLOW)) {
+      // The others would have to pass a busy node's work on to it.
+      if (!node.isWorking(now - SLOW)) {
         node.shun();
         failedNode.shun();
       }

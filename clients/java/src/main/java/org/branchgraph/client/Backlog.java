@@ -2,63 +2,152 @@ package org.branchgraph.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
 /**
- * Tells a queue that stands from one that drains by itself, as the calls do that piled up during a
- * failover. Thread-safe.
+ * The new transactions that wait in the client, because their session's node has a queue already.
+ * They leave as its answers come, so an overloaded node is sent only what it serves.
+ *
+ * <p>One that runs out of time here has cost the node nothing, and has certainly not committed. At
+ * the node it would have to be read and refused, or else resolved and sent again, and under a large
+ * overload that leaves no time to serve any. See journal/design/client-backlog.md.
+ *
+ * <p>Thread-safe. The caller sends or refuses the waiters that a method returns.
  */
 final class Backlog {
-  private static final long LATE = MILLISECONDS.toNanos(300);
-  private static final long GRACE_MIN = MILLISECONDS.toNanos(1000);
-  private static final long GRACE_MAX = MILLISECONDS.toNanos(5000);
+  private static final long QUEUED_MILLIS_MAX = 100;
 
-  /** A pile counts as draining if its wait falls by a second in so many. */
-  private static final int SLOWEST_DRAIN = 10;
+  /** So many calls that take so long are a queue too, at a disk or at another node. */
+  private static final int CROWD_CALLS = 1024;
 
-  /** A new leader is cold, and takes seconds over calls that still have time. */
-  private final long grace;
+  private static final long CROWD_WAIT = MILLISECONDS.toNanos(300);
 
-  /** Unless it drains, so long a queue gets the least grace: its calls would run out of time. */
-  private final long tooLate;
+  /** So many may always be under way, since only their answers tell that the queue has gone. */
+  private static final int CALLS_MIN = 2;
 
-  private volatile boolean standing;
-  private boolean late;
-  private long lateSince;
-  private long stoodAt;
-  private long peakWait;
-  private long peakAt;
+  private static final int TURNS_PER_PING = 4;
 
-  Backlog(long now, long timeoutNanos) {
-    grace = Math.max(GRACE_MIN, Math.min(timeoutNanos / 2, GRACE_MAX));
-    tooLate = grace / 4;
-    stoodAt = now - GRACE_MIN;
+  /**
+   * Once some run out of time, a long backlog serves no more than a short one, and lasts longer.
+   */
+  private static final long WAIT_WHEN_SHEDDING = MILLISECONDS.toNanos(1000);
+
+  /** A transaction of which nothing has been sent. Times are on {@link System#nanoTime}. */
+  interface Waiter {
+    long since();
+
+    long until();
+
+    /** Chooses its node again, and is sent if that is still the one at which it has its turn. */
+    void resume(boolean hasTurn);
+
+    void refuse();
   }
 
-  boolean isStanding() {
-    return standing;
+  private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private volatile int size;
+  private volatile boolean congested;
+  private boolean closed;
+
+  /** How many may leave, in halves. */
+  private int halfTurns;
+
+  private long sheddingUntil;
+
+  Backlog(long now) {
+    sheddingUntil = now;
   }
 
-  /** No call is under way, so the next ones wait behind none of those that were late. */
-  synchronized void drained() {
-    late = false;
-    standing = false;
+  int size() {
+    return size;
   }
 
-  /** Takes in some answers, by the shortest time that any of them took. */
-  synchronized void answered(long now, long shortestWait) {
-    if (!late) {
-      lateSince = now;
+  /** Whether a new transaction has to wait. */
+  boolean holdsBack() {
+    return congested || size > 0;
+  }
+
+  /** Returns false if the session has ended. */
+  synchronized boolean add(Waiter waiter) {
+    if (!closed) {
+      waiting.add(waiter);
+      size = waiting.size();
     }
-    if (!late || shortestWait >= peakWait) {
-      peakWait = shortestWait;
-      peakAt = now;
+    return !closed;
+  }
+
+  /**
+   * Takes in a message from the node, and returns those whose turn has come: two for each answer if
+   * the node has no queue, one if it has a short one, and else one for every two.
+   *
+   * @param begun how many of its answers were to first requests
+   * @param shortestWait the least time that any of its answers took, or 0 if it has none
+   * @param underWay the calls that are still unanswered
+   */
+  List<Waiter> answered(int begun, long shortestWait, int queuedMillis, int underWay) {
+    congested =
+        (queuedMillis > QUEUED_MILLIS_MAX && underWay >= CALLS_MIN)
+            || (shortestWait > CROWD_WAIT && underWay >= CROWD_CALLS);
+    if (size == 0) {
+      return List.of();
+    } else if (shortestWait == 0 && queuedMillis == 0) {
+      // It has answered a ping and nothing else, so those under way are long, or stuck.
+      return release(2 * TURNS_PER_PING, underWay);
     }
-    boolean draining = SLOWEST_DRAIN * (peakWait - shortestWait) > now - peakAt;
-    late = shortestWait > LATE;
-    long allowed = shortestWait > tooLate && !draining ? GRACE_MIN : grace;
-    // A queue that stood a moment ago has only been cut short by refusals, and gets no new grace.
-    standing = late && (now - lateSince >= allowed || now - stoodAt < GRACE_MIN);
-    if (standing) {
-      stoodAt = now;
+    return release(begun * (congested ? 1 : queuedMillis > 0 ? 2 : 4), underWay);
+  }
+
+  /** Those who must go so that more answers come. */
+  List<Waiter> topUp(int underWay) {
+    if (underWay < CALLS_MIN) {
+      congested = false;
     }
+    return release(0, underWay);
+  }
+
+  private synchronized List<Waiter> release(int moreHalfTurns, int underWay) {
+    halfTurns += moreHalfTurns;
+    int turns = Math.max(halfTurns / 2, CALLS_MIN - underWay);
+    halfTurns %= 2;
+    return take(turns);
+  }
+
+  /** Those who have waited too long. */
+  synchronized List<Waiter> overdue(long now) {
+    boolean shedding = now - sheddingUntil < 0;
+    List<Waiter> overdue = new ArrayList<>();
+    waiting.removeIf(
+        each ->
+            (now - each.until() >= 0 || (shedding && waitedLong(each, now))) && overdue.add(each));
+    size = waiting.size();
+    if (overdue.stream().anyMatch(each -> waitedLong(each, now))) {
+      sheddingUntil = now + WAIT_WHEN_SHEDDING;
+    }
+    return overdue;
+  }
+
+  private static boolean waitedLong(Waiter waiter, long now) {
+    return now - waiter.since() > WAIT_WHEN_SHEDDING;
+  }
+
+  synchronized List<Waiter> takeAll() {
+    return take(size);
+  }
+
+  synchronized List<Waiter> close() {
+    closed = true;
+    return takeAll();
+  }
+
+  private List<Waiter> take(int count) {
+    List<Waiter> taken = new ArrayList<>();
+    while (taken.size() < count && !waiting.isEmpty()) {
+      taken.add(waiting.remove());
+    }
+    size = waiting.size();
+    return taken;
   }
 }

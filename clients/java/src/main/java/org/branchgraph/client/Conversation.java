@@ -174,6 +174,9 @@ final class Conversation {
     private int editsSent;
     private int refusals;
 
+    /** From when it is held back until it is sent. */
+    private @Nullable Wait held;
+
     Exchange(List<Edit> edits, Request.Builder operation, Attempts attempts) {
       this.attempts = attempts;
       this.edits = edits;
@@ -202,10 +205,8 @@ final class Conversation {
             hint.isEmpty() && small && route.isLight() && !firstEntity().isEmpty()
                 ? attempts.nextInUse().session()
                 : attempts.next(hint, small ? route.lane() : 0).session();
-        if (target.isBacklogged()) {
-          // Another node would have to ask this one, so it is no way round.
-          throw new UnavailableException(
-              "the cluster is overloaded; keep fewer transactions under way, and try again");
+        if (waitsAt(target)) {
+          return;
         }
         session = target;
         id = database.nextSequence();
@@ -231,7 +232,62 @@ final class Conversation {
       if (request.hasCommit()) {
         database.nameCommit(request.getCommitBuilder().setOwnLast(route.ownLast()));
       }
-      target.send(new Piece(target.node(), request, deadline(request, whole), last));
+      var piece = new Piece(target.node(), request, deadline(request, whole), last);
+      held = null;
+      target.send(piece);
+    }
+
+    /**
+     * Another node would have to ask this one, so it is no way round. Those who come from another
+     * backlog wait in any case, lest they all arrive at once.
+     */
+    private boolean waitsAt(Session target) {
+      Wait before = held;
+      if (before == null ? !target.isBacklogged() : before.hasTurn && before.at == target) {
+        return false;
+      }
+      Wait next =
+          before == null
+              ? new Wait(target, System.nanoTime(), attempts.share(1, 2))
+              : new Wait(target, before.since, before.until);
+      held = next;
+      return target.holdBack(next);
+    }
+
+    private final class Wait implements Backlog.Waiter {
+      final Session at;
+      final long since;
+      final long until;
+      boolean hasTurn;
+
+      Wait(Session at, long since, long until) {
+        this.at = at;
+        this.since = since;
+        this.until = until;
+      }
+
+      @Override
+      public long since() {
+        return since;
+      }
+
+      @Override
+      public long until() {
+        return until;
+      }
+
+      @Override
+      public void resume(boolean withTurn) {
+        hasTurn = withTurn;
+        proceed();
+      }
+
+      @Override
+      public void refuse() {
+        fail(
+            new UnavailableException(
+                "the cluster is overloaded; keep fewer transactions under way, and try again"));
+      }
     }
 
     private String firstEntity() {
@@ -337,6 +393,8 @@ final class Conversation {
             !observed || rerunnable || writes(request) ? attempts.patience() : STAYS);
         this.node = node;
         this.last = last;
+        // One that was held back is sent from a callback, but not by a loop of the program's.
+        hurried &= held == null;
         inLoop |= hurried && request.hasBegin();
         hurried |= inLoop;
       }

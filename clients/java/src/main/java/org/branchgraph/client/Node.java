@@ -210,8 +210,10 @@ final class Node {
     committedAt = System.nanoTime();
   }
 
-  boolean hasCommittedSince(long nanos) {
-    return committedAt - nanos > 0;
+  /** Whether it has a queue or has just committed, and so is slow only because it is busy. */
+  boolean isWorking(long since) {
+    Session current = session;
+    return committedAt - since > 0 || (current != null && current.isOverloaded());
   }
 
   boolean hasAlternative() {

@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class Session implements Connection.Listener {
   private static final int CALLS_MAX = 200_000;
   private static final int BUSY_CALLS = 8;
-  private static final int BACKLOG_CALLS_MIN = 1024;
   private static final int LARGE_BYTES = 64 << 10;
 
   /** Of the timeout, for a reply of unknown size to arrive. */
@@ -84,7 +83,6 @@ final class Session implements Connection.Listener {
   private volatile boolean greeted;
   private volatile boolean draining;
   private volatile boolean cutOff;
-  private volatile boolean queued;
   private volatile int unansweredTicks;
   private volatile int frozenTicks;
   private volatile int calmTicks = CALM_TICKS;
@@ -99,7 +97,7 @@ final class Session implements Connection.Listener {
   Session(Node node, Loop loop) {
     this.node = node;
     this.loop = loop;
-    backlog = new Backlog(System.nanoTime(), node.timeoutNanos());
+    backlog = new Backlog(System.nanoTime());
     connection = new Connection(loop, this);
     connection.open(node.hostAndPort(), node.tls(), node.opening());
     onLoop(this::start);
@@ -154,14 +152,29 @@ final class Session implements Connection.Listener {
 
   /** Whether calls are made faster than the node answers them, so that more would only queue. */
   boolean isBacklogged() {
-    return backlog.isStanding()
-        && calls.get() >= (queued ? BUSY_CALLS : BACKLOG_CALLS_MIN)
-        && unansweredTicks < LATE_TICKS;
+    return backlog.holdsBack();
+  }
+
+  /** Whether the node answers, and has had a queue within the last few seconds. */
+  boolean isOverloaded() {
+    return calmTicks < CALM_TICKS && !isSilent() && !cutOff && !isClosed();
+  }
+
+  /** Has a new transaction wait for its turn. Returns false if the session has ended. */
+  boolean holdBack(Backlog.Waiter waiter) {
+    if (backlog.size() >= CALLS_MAX) {
+      throw tooManyCalls();
+    }
+    return backlog.add(waiter);
+  }
+
+  private static UnavailableException tooManyCalls() {
+    return new UnavailableException("too many calls are under way; wait for some to end");
   }
 
   void send(Call call) {
     if (calls.get() >= CALLS_MAX) {
-      call.failed(new UnavailableException("too many calls are under way; wait for some to end"));
+      call.failed(tooManyCalls());
       return;
     }
     boolean few = calls.incrementAndGet() <= BUSY_CALLS && awaitedByLoop.get() == 0;
@@ -320,19 +333,19 @@ final class Session implements Connection.Listener {
     long now = System.nanoTime();
     noteNews(answers, now);
     long shortestWait = Long.MAX_VALUE;
+    int begun = 0;
     for (Answer answer : answers.all) {
       Call call = take(answer.id);
       if (call != null) {
         shortestWait = Math.min(shortestWait, now - call.madeAt);
+        begun += call.request.hasBegin() ? 1 : 0;
         deliver(call, answer, now);
       }
     }
-    if (shortestWait != Long.MAX_VALUE) {
-      backlog.answered(now, Math.max(shortestWait, MILLISECONDS.toNanos(answers.queuedMillis)));
-    }
-    if (calls.get() == 0) {
-      backlog.drained();
-    }
+    long waited = shortestWait == Long.MAX_VALUE ? 0 : shortestWait;
+    backlog
+        .answered(begun, waited, answers.queuedMillis, calls.get())
+        .forEach(waiter -> waiter.resume(true));
   }
 
   private void deliver(Call call, Answer answer, long now) {
@@ -370,7 +383,6 @@ final class Session implements Connection.Listener {
       draining = true;
     }
     cutOff = answers.cutOff;
-    queued = answers.queuedMillis > 0;
     if (answers.queuedMillis > NANOSECONDS.toMillis(TICK)) {
       calmTicks = 0;
     }
@@ -405,6 +417,17 @@ final class Session implements Connection.Listener {
           call -> call.deadline - now < TICK || (move && outlasts(call.patience)),
           () -> move ? new NodeLostException(node.address(), "it fell silent") : timedOut());
     }
+    if (backlog.holdsBack()) {
+      tendBacklog(now);
+    }
+  }
+
+  private void tendBacklog(long now) {
+    backlog.overdue(now).forEach(Backlog.Waiter::refuse);
+    if ((isSilent() || draining) && node.hasAlternative()) {
+      backlog.takeAll().forEach(waiter -> waiter.resume(false));
+    }
+    backlog.topUp(calls.get()).forEach(waiter -> waiter.resume(true));
   }
 
   /** On a slow line a ping queues behind large messages, so a second connection is asked too. */
@@ -503,6 +526,7 @@ final class Session implements Connection.Listener {
     BranchgraphException cause = end;
     if (cause != null) {
       greeting.completeExceptionally(cause);
+      backlog.close().forEach(waiter -> waiter.resume(false));
     }
     for (Call call; cause != null && (call = outbox.poll()) != null; ) {
       calls.decrementAndGet();

@@ -1,74 +1,84 @@
 package org.branchgraph.client;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
-  private Backlog backlog = new Backlog(0, SECONDS.toNanos(2));
+  private final Backlog backlog = new Backlog(0);
 
   @Test
-  void aPileThatDrainsIsNoBacklog() {
-    assertThat(standsAt(5000, 1200)).isFalse();
-    assertThat(standsAt(5800, 400)).isFalse();
-    assertThat(standsAt(5900, 5)).isFalse();
-    assertThat(standsAt(6100, 400)).isFalse();
+  void onlyALongQueueOrACrowdOfSlowCallsHoldsBack() {
+    assertThat(holdsBackAfter(50, 40, 5000)).isFalse();
+    assertThat(holdsBackAfter(2000, 0, 100)).isFalse();
+    assertThat(holdsBackAfter(150, 150, 10)).isTrue();
+    assertThat(holdsBackAfter(400, 0, 1024)).isTrue();
+    assertThat(holdsBackAfter(5, 0, 1024)).isFalse();
   }
 
   @Test
-  void aLastingQueueIsOneAndGetsNoSecondGrace() {
-    assertThat(standsAt(5000, 400)).isFalse();
-    assertThat(standsAt(6000, 900)).isTrue();
-    assertThat(standsAt(6100, 5)).isFalse();
-    assertThat(standsAt(6500, 400)).isTrue();
-    assertThat(standsAt(6600, 5)).isFalse();
-    assertThat(standsAt(9000, 400)).isFalse();
+  void aLoneCallerIsNeverHeldBack() {
+    assertThat(holdsBackAfter(900, 900, 0)).isFalse();
   }
 
   @Test
-  void aPileMayTakeHalfOfTheTimeoutToDrain() {
-    backlog = new Backlog(0, SECONDS.toNanos(10));
-    assertThat(standsAt(5000, 600)).isFalse();
-    assertThat(standsAt(7000, 900)).isFalse();
-    assertThat(standsAt(9900, 400)).isFalse();
-    assertThat(standsAt(10_000, 400)).isTrue();
+  void theLongerTheNodesQueueTheFewerLeaveForEachAnswer() {
+    add(1000, 0);
+
+    assertThat(backlog.answered(10, nanos(500), 400, 50)).hasSize(5);
+    assertThat(backlog.answered(10, nanos(50), 40, 50)).hasSize(10);
+    assertThat(backlog.answered(10, nanos(5), 0, 50)).hasSize(20);
+    assertThat(backlog.answered(1, nanos(500), 400, 50)).isEmpty();
+    assertThat(backlog.answered(1, nanos(500), 400, 50)).hasSize(1);
   }
 
   @Test
-  void aQueueThatGrowsLongGetsOnlyASecond() {
-    backlog = new Backlog(0, SECONDS.toNanos(10));
-    assertThat(standsAt(5000, 600)).isFalse();
-    assertThat(standsAt(6000, 1500)).isTrue();
+  void callsThatEndWithoutAnAnswerAreReplaced() {
+    backlog.answered(1, nanos(500), 400, 50);
+    add(3, 0);
+
+    assertThat(backlog.topUp(50)).isEmpty();
+    assertThat(backlog.topUp(0)).hasSize(2);
+    assertThat(backlog.topUp(0)).hasSize(1);
+    assertThat(backlog.holdsBack()).isFalse();
   }
 
   @Test
-  void aLongPileIsNoBacklogWhileItShrinks() {
-    backlog = new Backlog(0, SECONDS.toNanos(10));
-    for (int tenths = 0; tenths < 50; tenths++) {
-      assertThat(standsAt(5000 + 100 * tenths, 2000 - 20 * tenths)).as("at %s", tenths).isFalse();
+  void aPileMayWaitUntilItsTimeIsUpAndIsThenCutToASecond() {
+    add(1, 0);
+    add(10, 3000);
+    add(100, 4500);
+
+    assertThat(backlog.overdue(nanos(4999))).isEmpty();
+    assertThat(backlog.overdue(nanos(5000))).hasSize(1);
+    assertThat(backlog.overdue(nanos(5050))).hasSize(10);
+    assertThat(backlog.overdue(nanos(5550))).hasSize(100);
+
+    add(1, 7000);
+    assertThat(backlog.overdue(nanos(11_000))).isEmpty();
+  }
+
+  private boolean holdsBackAfter(long waitMillis, int queuedMillis, int underWay) {
+    backlog.answered(1, nanos(waitMillis), queuedMillis, underWay);
+    return backlog.holdsBack();
+  }
+
+  private void add(int count, long atMillis) {
+    for (int i = 0; i < count; i++) {
+      backlog.add(new Idle(nanos(atMillis), nanos(atMillis + 5000)));
     }
   }
 
-  @Test
-  void aPileThatStopsShrinkingIsABacklog() {
-    backlog = new Backlog(0, SECONDS.toNanos(10));
-    assertThat(standsAt(5000, 2000)).isFalse();
-    assertThat(standsAt(6000, 1800)).isFalse();
-    assertThat(standsAt(7100, 1800)).isTrue();
+  private static long nanos(long millis) {
+    return MILLISECONDS.toNanos(millis);
   }
 
-  @Test
-  void aQueueThatHasEmptiedIsForgotten() {
-    assertThat(standsAt(5000, 400)).isFalse();
-    assertThat(standsAt(6000, 900)).isTrue();
-    backlog.drained();
-    assertThat(backlog.isStanding()).isFalse();
-    assertThat(standsAt(21_000, 400)).isFalse();
-  }
+  private record Idle(long since, long until) implements Backlog.Waiter {
+    @Override
+    public void resume(boolean hasTurn) {}
 
-  private boolean standsAt(long millis, long waitMillis) {
-    backlog.answered(millis * 1_000_000, waitMillis * 1_000_000);
-    return backlog.isStanding();
+    @Override
+    public void refuse() {}
   }
 }

@@ -31,6 +31,9 @@ final class ScriptedNode implements AutoCloseable {
   /** In place of a reply: nothing is heard from the node ever again. */
   static final Reply.Builder FREEZE = Reply.newBuilder();
 
+  /** In place of a reply: the request stays unanswered, while others are served. */
+  static final Reply.Builder STUCK = Reply.newBuilder();
+
   /** In place of a reply: the stream ends, as over a message that is too heavy for the heap. */
   static final Reply.Builder TOO_HEAVY = Reply.newBuilder();
 
@@ -39,6 +42,8 @@ final class ScriptedNode implements AutoCloseable {
   final List<String> lanesAskedFor = new CopyOnWriteArrayList<>();
   final List<Request> hurried = new CopyOnWriteArrayList<>();
   final Semaphore sessionsOpened = new Semaphore(0);
+  final Semaphore pings = new Semaphore(0);
+  volatile int queuedMillis;
   volatile boolean draining;
   volatile List<String> peers = List.of();
   volatile List<String> partners = List.of();
@@ -94,6 +99,7 @@ final class ScriptedNode implements AutoCloseable {
         Replies.newBuilder()
             .setNow(42)
             .setDraining(draining)
+            .setQueuedMillis(queuedMillis)
             .addAllNodes(peers)
             .addAllPartners(partners);
     for (Request request : requests.getRequestsList()) {
@@ -112,7 +118,12 @@ final class ScriptedNode implements AutoCloseable {
         return false;
       }
       frozen |= reply == FREEZE;
-      replies.addReplies(reply.clone().setId(request.getId()));
+      if (reply != STUCK) {
+        replies.addReplies(reply.clone().setId(request.getId()));
+      }
+    }
+    if (requests.getRequestsCount() == 0) {
+      pings.release();
     }
     if (!frozen) {
       send(replies, client);

@@ -1,0 +1,113 @@
+package org.branchgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.branchgraph.client.ScriptedNode.CRASH;
+import static org.branchgraph.client.ScriptedNode.FREEZE;
+import static org.branchgraph.client.ScriptedNode.STUCK;
+import static org.branchgraph.client.ScriptedNode.committed;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.branchgraph.api.BranchInfo;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A branch's node reports a long queue, and the program makes further commits all the same. */
+class OverloadedNodeTest {
+  private static final int COMMITS = 100;
+
+  private ScriptedNode busy;
+  private ScriptedNode other;
+  private Database db;
+  private Branch branch;
+  private List<CompletableFuture<Long>> further;
+
+  @BeforeEach
+  void overload() throws IOException {
+    busy = new ScriptedNode();
+    other = new ScriptedNode();
+    db = Database.connect(Config.of(List.of(busy.address()), "t").withTimeout(Duration.ofHours(1)));
+    branch = db.branch(BranchInfo.newBuilder().setId(1).setBestNode(busy.address()).build());
+
+    busy.queuedMillis = 500;
+    busy.script = request -> busy.commits().size() <= 2 ? STUCK : committed(1);
+    commit(2);
+    awaitPings();
+    further = commit(COMMITS);
+  }
+
+  @AfterEach
+  void stop() {
+    db.close();
+    busy.close();
+    other.close();
+  }
+
+  @Test
+  void theyAreSentOnlyOnceTheQueueHasGoneThoughEarlierCallsAreStuck() {
+    awaitPings();
+    assertThat(busy.commits()).hasSize(2);
+
+    busy.queuedMillis = 0;
+    further.forEach(CompletableFuture::join);
+    assertThat(busy.commits()).hasSize(2 + COMMITS);
+  }
+
+  @Test
+  void theyGoToAnotherNodeIfItDies() {
+    introduceOther();
+    busy.script = request -> CRASH;
+    busy.close();
+
+    further.forEach(CompletableFuture::join);
+    assertThat(other.commits()).hasSizeGreaterThan(COMMITS / 2);
+  }
+
+  @Test
+  void theyGoToAnotherNodeIfItFreezes() {
+    introduceOther();
+    busy.script = request -> FREEZE;
+    busy.queuedMillis = 0;
+
+    further.forEach(CompletableFuture::join);
+    assertThat(other.commits()).hasSizeGreaterThan(COMMITS / 2);
+  }
+
+  @Test
+  void theyFailIfTheDatabaseIsClosed() {
+    db.close();
+
+    for (CompletableFuture<Long> commit : further) {
+      assertThatThrownBy(commit::join).hasMessageContaining("closed");
+    }
+    assertThat(busy.commits()).hasSize(2);
+  }
+
+  private void introduceOther() {
+    busy.peers = List.of(other.address());
+    awaitPings();
+  }
+
+  /** The client pings again only once it has taken in the last answer. */
+  private void awaitPings() {
+    busy.pings.drainPermits();
+    busy.pings.acquireUninterruptibly(3);
+  }
+
+  private List<CompletableFuture<Long>> commit(int times) {
+    return Stream.generate(
+            () -> {
+              Transaction tx = branch.transaction(Isolation.WEAK);
+              tx.set("a", Map.of("n", 1));
+              return tx.commitAsync();
+            })
+        .limit(times)
+        .toList();
+  }
+}
