@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.client.Isolation.STRONG;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
@@ -107,6 +109,53 @@ class PartsTest {
     assertThat(run(source, "export", "--out", dir, "--at", "then", "--part", "2/3").err())
         .contains("another export");
     assertThat(run(empty(), "export", "--out", dir, "--part", "2/2").err()).contains("needs a tag");
+  }
+
+  @Test
+  void anExportWithAnEmptiedFileIsRefusedUntilItsPartHasRunAgain() throws IOException {
+    Branch source = graph();
+    Object[] export = {"export", "--out", dir, "--at", "then"};
+    succeed(inParts(1, source, export));
+    List<String> rows = rowsUnder(dir);
+
+    write("links/0001/part-07.jsonl", "");
+    assertThat(run(empty(), importing()).err()).contains("part 1/1 of this export");
+
+    write("links/0001/part-08.jsonl.partial", "{");
+    succeed(inParts(1, source, export));
+    assertThat(rowsUnder(dir)).isEqualTo(rows);
+  }
+
+  @Test
+  void aFileThatChangesWhileItsPartWaitsIsRefused() throws IOException {
+    write("entities/a.csv", "id\na\nlost\n");
+    write("entities/b.csv", "id\nb\n");
+    write("links/a.csv", "source,target\n");
+    Branch branch = empty();
+    Consumer<String> whileWaiting =
+        line -> {
+          if (line.startsWith("waiting for")) {
+            assertDoesNotThrow(() -> write("entities/a.csv", "id\na\n"));
+            assertDoesNotThrow(() -> runUntilItWaits(branch, options(), new Part(2, 2)));
+          }
+        };
+
+    assertThatThrownBy(() -> PartImporter.run(branch, options(), "", new Part(1, 2), whileWaiting))
+        .hasMessageContainingAll("a.csv", "written to during the import");
+    assertThat(branch.digest().entities()).isEqualTo(2);
+  }
+
+  @Test
+  void anImportThatHasEndedDoesNotVouchForABranchThatHasChanged() throws IOException {
+    write("entities/a.csv", "id\na\n");
+    write("links/a.csv", "source,target\n");
+    Branch branch = empty();
+    succeed(importInParts(1, branch, "--keep-all"));
+    succeed(importInParts(1, branch, "--keep-all"));
+
+    branch.reset(branch.forkedAt());
+    succeed(List.of(run(branch, "put", "other", "--type", "T")));
+    assertThat(refusal(branch, "--keep-all")).contains("has ended");
   }
 
   @Test

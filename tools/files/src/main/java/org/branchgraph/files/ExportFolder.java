@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * <pre>
  * entities/0007/part-00.jsonl ... part-63.jsonl    the pieces of part 7
  * links/0007/part-00.jsonl ...
- * marks/JOB/0007/00 ...                            a piece is on disk, with these counts
+ * marks/JOB/0007/00 ...                            a piece is on disk, with these counts and sizes
  * marks/JOB/0007.done                              all of them are
  * </pre>
  *
@@ -66,16 +66,23 @@ final class ExportFolder {
       int parts = Integer.parseInt(name.substring(0, name.indexOf('-')));
       for (int part = 1; part <= parts; part++) {
         Path pieces = folder.resolve(name(part));
-        if (!Files.exists(job.resolve(name(part) + ".done"))
-            || !Files.isDirectory(pieces)
-            || Partition.parts(pieces).size() < PIECES) {
+        if (!(ExportMark.in(job.resolve(name(part) + ".done")) instanceof ExportMark mark
+            && holds(pieces, folder.endsWith(LINKS) ? mark.linkBytes() : mark.entityBytes()))) {
           throw new BadFileException(
               dir,
-              "part %s of this export is not all there; run it again, or copy its files here"
+              ("part %s of this export is not there as it was written; run it again, or copy its files here."
+ + " If you have changed them on purpose, delete the folder marks")
                   .formatted(new Part(part, parts)));
         }
       }
     }
+  }
+
+  /** An interrupted copy leaves a file that is empty or cut short, and may still parse. */
+  private static boolean holds(Path pieces, long bytes) throws IOException {
+    List<Path> files = Files.isDirectory(pieces) ? Partition.parts(pieces) : List.of();
+    return files.size() == PIECES
+        && files.stream().mapToLong(file -> file.toFile().length()).sum() == bytes;
   }
 
   Path entities(int piece) {

@@ -30,7 +30,7 @@ final class JsonLinesWriter implements AutoCloseable {
 
   JsonLinesWriter(Path file) throws IOException {
     this.file = file;
-    this.partial = file.resolveSibling(file.getFileName() + ".partial");
+    this.partial = partialOf(file);
     this.out = FileChannel.open(partial, CREATE, WRITE);
     if (!isLocked()) {
       out.close();
@@ -38,6 +38,15 @@ final class JsonLinesWriter implements AutoCloseable {
           file, "another export is writing it; wait, or choose another folder");
     }
     this.json = JsonValues.JSON.createGenerator(Channels.newOutputStream(out.truncate(0)));
+  }
+
+  /** Whether the file is there with that size, and no killed writer has left another beside it. */
+  static boolean hasPublished(Path file, long bytes) throws IOException {
+    return Files.exists(file) && Files.size(file) == bytes && !Files.exists(partialOf(file));
+  }
+
+  private static Path partialOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".partial");
   }
 
   /** If the name is gone, the other export has just published the file that was opened here. */

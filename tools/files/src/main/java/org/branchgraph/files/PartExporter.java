@@ -5,9 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,38 +52,37 @@ public final class PartExporter {
   }
 
   private Result writeAll(Progress progress) throws IOException {
-    var entities = new LongAdder();
-    var links = new LongAdder();
+    var sum = new AtomicReference<>(ExportMark.NOTHING);
     progress.begin("pieces written", ExportFolder.PIECES);
     Workers.threads(PIECES_AT_ONCE)
         .forEach(
             IntStream.range(0, ExportFolder.PIECES).boxed().toList(),
             piece -> {
-              Result counts = Retry.patiently(() -> writeUnlessDone(piece));
-              entities.add(counts.entities());
-              links.add(counts.links());
+              sum.accumulateAndGet(Retry.patiently(() -> writeUnlessDone(piece)), ExportMark::plus);
               progress.add(1);
             });
-    return mark(folder.doneMark(), new Result(entities.sum(), links.sum(), stamp));
+    ExportMark all = Objects.requireNonNull(sum.get());
+    all.writeTo(folder.doneMark());
+    return new Result(all.entities(), all.links(), stamp);
   }
 
-  private Result writeUnlessDone(int piece) {
-    Path mark = folder.pieceMark(piece);
+  private ExportMark writeUnlessDone(int piece) {
     try {
-      if (Stream.of(mark, folder.entities(piece), folder.links(piece)).allMatch(Files::exists)
-          && JsonValues.parse(Files.readString(mark)) instanceof Map<?, ?> counts
-          && counts.get("entities") instanceof Long entities
-          && counts.get("links") instanceof Long links) {
-        return new Result(entities, links, stamp);
+      if (ExportMark.in(folder.pieceMark(piece)) instanceof ExportMark done
+          && JsonLinesWriter.hasPublished(folder.entities(piece), done.entityBytes())
+          && JsonLinesWriter.hasPublished(folder.links(piece), done.linkBytes())) {
+        return done;
       }
       Files.deleteIfExists(folder.doneMark());
-      return mark(mark, write(piece));
+      ExportMark written = write(piece);
+      written.writeTo(folder.pieceMark(piece));
+      return written;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Result write(int piece) throws IOException {
+  private ExportMark write(int piece) throws IOException {
     int range = (part.number() - 1) * ExportFolder.PIECES + piece;
     try (Transaction reader = branch.transactionAt(stamp);
         var entities = new JsonLinesWriter(folder.entities(piece));
@@ -92,17 +90,10 @@ public final class PartExporter {
       Stream<Entity> found = reader.scan(null, range, part.count() * ExportFolder.PIECES);
       Iterators.partition(found.map(Entity::id).iterator(), Exporter.IDS_PER_READ)
           .forEachRemaining(ids -> reader.forEach(ids, entities::write, links::write));
-      var counts = new Result(entities.publish(), links.publish(), stamp);
+      var counts = new ExportMark(entities.publish(), links.publish(), Files.size(folder.entities(piece)), Files.size(folder.links(piece)));
       folder.syncPieces();
       return counts;
     }
   }
 
-  private static Result mark(Path file, Result counts) throws IOException {
-    try (var mark = new JsonLinesWriter(file)) {
-      mark.line(List.of("entities", counts.entities(), "links", counts.links()));
-      mark.publish();
-    }
-    return counts;
-  }
 }

@@ -9,6 +9,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +51,40 @@ public final class PartImporter {
   private static final int FILES_AT_ONCE = 4;
   private static final String CHECKED = "check";
   private static final String HAS_ENTITIES = "has entities";
+  private static final String COUNT_OF_LINKS = "count of links";
+  private static final String RELEASES = "releases";
+  private static final String DIGEST = "digest";
 
   /** What the files of one part came to, with what earlier runs wrote. Root does not count. */
   public record Result(long entities, long links) {}
 
-  /** A file of this part, with its number among all the import's. */
-  private record Share(int number, InputFile file) {}
+  /**
+   * A file of this part.
+   *
+   * @param number among all the import's files
+   * @param version its size and time before its checksum was taken
+   */
+  private record Share(int number, InputFile file, Map<String, Object> version) {
+    Share(int number, InputFile file) {
+      this(number, file, versionOf(file));
+    }
+
+    /** The final count cannot tell, since it compares the branch with the rows that were read. */
+    void requireUnchanged() {
+      if (!version.equals(versionOf(file))) {
+        throw new BadFileException(
+            file.path(), "it was written to during the import; run this part again");
+      }
+    }
+
+    private static Map<String, Object> versionOf(InputFile file) {
+      try {
+        return Files.readAttributes(file.path(), "size,lastModifiedTime");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
 
   private final Branch branch;
   private final Part part;
@@ -96,6 +125,7 @@ public final class PartImporter {
       var importer = new PartImporter(branch, part, files, scratch, new Progress(progressLines));
       importer.join(files, settings);
       importer.check(options);
+      importer.refuseIfEndedAndChanged(options.attach ? COUNT_OF_LINKS : RELEASES);
       return importer.write(options);
     }
   }
@@ -205,7 +235,7 @@ public final class PartImporter {
     compareCounts(allEntities, finishStep("links", () -> links));
     if (!options.attach) {
       finishStep(
-          "releases", () -> load("releases", Kind::hasEntities, FileLoader::releaseEntities));
+          RELEASES, () -> load(RELEASES, Kind::hasEntities, FileLoader::releaseEntities));
     }
     if (part.number() == 1) {
       try {
@@ -230,7 +260,12 @@ public final class PartImporter {
             long rows =
                 ledger.once(
                     step + "/file/" + share.number(),
-                    () -> work.applyAsLong(loader, rowsOf(share)));
+                    () -> {
+ share.requireUnchanged();
+ long written = work.applyAsLong(loader, rowsOf(share));
+ share.requireUnchanged();
+ return written;
+});
             if (rows > 0) {
               agreed.computeIfAbsent(HAS_ENTITIES, name -> ledger.propose(name, "true"));
             }
@@ -242,19 +277,38 @@ public final class PartImporter {
 
   /** Waits until all parts have finished the step, and returns the sum of their counts. */
   private long finishStep(String step, LongSupplier work) {
-    ledger.once(step + "/part/" + part.number(), work);
+    ledger.once(mark(step, part.number()), work);
     return ledger.awaitSum(
-        IntStream.rangeClosed(1, part.count()).mapToObj(each -> step + "/part/" + each).toList(),
+        marksOfAll(step),
         index ->
             progress.note(
                 "waiting for part %s (%s)".formatted(new Part(index + 1, part.count()), step)));
+  }
+
+  private List<String> marksOfAll(String step) {
+    return IntStream.rangeClosed(1, part.count()).mapToObj(each -> mark(step, each)).toList();
+  }
+
+  private static String mark(String step, int part) {
+    return step + "/part/" + part;
+  }
+
+  /** A run after the end writes nothing, so it may report success only if the rows are there. */
+  private void refuseIfEndedAndChanged(String lastStep) {
+    if (marksOfAll(lastStep).stream().allMatch(each -> ledger.get(each).isPresent())) {
+      long now = Retry.patiently(this::digestOfOwnRange).digest().hashCode();
+      if (ledger.once(mark(DIGEST, part.number()), () -> now) != now) {
+        throw mustStartAnew("this import has ended, and %s has changed since".formatted(branch));
+      }
+    }
   }
 
   /** Each part counts one range of the branch. */
   private void compareCounts(long entities, long links) {
     Supplier<Digest> own = Suppliers.memoize(() -> Retry.patiently(this::digestOfOwnRange));
     long storedEntities = finishStep("count of entities", () -> own.get().entities()) - 1;
-    long storedLinks = finishStep("count of links", () -> own.get().links());
+    ledger.once(mark(DIGEST, part.number()), () -> own.get().digest().hashCode());
+    long storedLinks = finishStep(COUNT_OF_LINKS, () -> own.get().links());
     if (storedEntities != entities || storedLinks != links) {
       throw mustStartAnew(
           ("the files list %s entities and %s links, but %s got %s and %s. Either some are listed"
