@@ -165,10 +165,14 @@ final class Node {
         && now - shunnedUntil >= 0;
   }
 
-  /** Unary calls that overlap are the pages of a long job, each of which is much work. */
+  /** How many are under way. */
+  int unaryCalls() {
+    return watchers.get();
+  }
+
   boolean isBusy() {
     Session current = session;
-    return watchers.get() > 1 || (current != null && current.isBusy());
+    return current != null && current.isBusy();
   }
 
   /** This node has named another as being in service. */

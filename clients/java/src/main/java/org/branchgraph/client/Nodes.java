@@ -26,6 +26,11 @@ final class Nodes {
 
   private static final int OTHER_CANDIDATES = 8;
   private static final int STAND_INS = 5;
+  private static final int UNARY_CALLS_PER_NODE = 2;
+
+  /** A prime, so that it reaches every node. Neighbours in the list often share a machine. */
+  private static final long STRIDE = 7919;
+
   private static final long RECONNECTION_GAP_MICROS = 1_000_000;
 
   private record OnLane(String address, int lane) {}
@@ -107,8 +112,12 @@ final class Nodes {
     }
     Node usual = home;
     if (fit.test(usual)) {
+      boolean free = hint.isEmpty() && avoid.isEmpty();
+      if (free && !usual.isBusy() && usual.unaryCalls() >= UNARY_CALLS_PER_NODE) {
+        return firstWithRoom(usual);
+      }
       // A busy client spreads its work on a branch that no one node leads.
-      boolean spreads = hint.isEmpty() && avoid.isEmpty() && usual.isBusy();
+      boolean spreads = free && usual.isBusy();
       Node any = spreads ? all.get(ThreadLocalRandom.current().nextInt(all.size())) : usual;
       return fit.test(any) ? any : usual;
     }
@@ -124,6 +133,22 @@ final class Nodes {
       other = standIn(Node::isResponsive);
     }
     return other != null ? other : all.get(ThreadLocalRandom.current().nextInt(all.size()));
+  }
+
+  /**
+   * Unary calls that overlap are the pages of a long job. They keep to as few nodes as their number
+   * needs, since each further one takes a connection, and runs the job's code cold.
+   */
+  private Node firstWithRoom(Node usual) {
+    Node best = usual;
+    int count = all.size();
+    for (int i = 0; i < count && best.unaryCalls() >= UNARY_CALLS_PER_NODE; i++) {
+      Node node = all.get((int) ((first + i * STRIDE) % count));
+      if (node.unaryCalls() < best.unaryCalls() && node.isHealthy()) {
+        best = node;
+      }
+    }
+    return best;
   }
 
   /**

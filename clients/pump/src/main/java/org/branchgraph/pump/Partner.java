@@ -41,6 +41,9 @@ public final class Partner {
   private static final int PRUNED_AT_ONCE = 500;
   private static final long SPREAD_BYTES_MIN = 1 << 20;
 
+  /** One copyset takes in less within seconds, while the others are busy with other runs. */
+  private static final long SPREAD_BYTES_AMONG_MANY = 128 << 20;
+
   /** What some files held, and those of their runs that are not published. */
   public record Applied(Moved moved, List<Run> runs, List<RunStatus> unpublished) {}
 
@@ -92,9 +95,14 @@ public final class Partner {
         : SendChunksRequest.newBuilder().setPartner(access).setOrigin(origin).build();
   }
 
-  /** Has the cluster make room for runs of which it has the first chunks. */
+  /**
+   * Has the cluster make room for runs of which it has the first chunks. No chunk travels
+   * meanwhile, and a crash prolongs that, so it is only for runs that would hold up the job.
+   */
   void spread(List<RunSize> runs) {
-    List<RunSize> large = runs.stream().filter(run -> run.getBytes() >= SPREAD_BYTES_MIN).toList();
+    long quarter = runs.stream().mapToLong(RunSize::getBytes).sum() / 4;
+    long least = Math.max(SPREAD_BYTES_MIN, Math.min(quarter, SPREAD_BYTES_AMONG_MANY));
+    List<RunSize> large = runs.stream().filter(run -> run.getBytes() >= least).toList();
     if (!large.isEmpty()) {
       var request = SpreadRequest.newBuilder().setOrigin(origin).addAllRuns(large).build();
       cluster.call(SyncTargetGrpc.getSpreadMethod(), request, SETTLE_PATIENCE);
