@@ -238,11 +238,11 @@ public final class Plan {
    */
   @Nullable Seat target(
       Census.Group group, @Nullable Member leaving, boolean urgent, Collection<Seat> among) {
-    if (!sender(group).canSend() || !(urgent || isCalm(sender(group)))) {
+    if (!sender(group).canSend(group) || !(urgent || isCalm(sender(group)))) {
       return null;
     }
     return among.stream()
-        .filter(seat -> seat.canReceive() && (leaving == null || !seat.equals(seat(leaving))))
+        .filter(seat -> seat.canReceive(group) && (leaving == null || !seat.equals(seat(leaving))))
         .filter(seat -> urgent || isCalm(seat))
         .filter(suits(group, leaving))
         .min(

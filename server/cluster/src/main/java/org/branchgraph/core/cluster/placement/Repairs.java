@@ -85,7 +85,7 @@ final class Repairs {
     String reason = Invariants.present(trouble(census, member), "a reason");
     if (!seat.available || !plan.suits(group, member).test(seat)) {
       copy(plan, group, member, reason);
-    } else if (seat.canReceive() && plan.sender(group).canSend()) {
+    } else if (seat.canReceive(group) && plan.sender(group).canSend(group)) {
       plan.move(group, member, seat, reason);
     }
   }

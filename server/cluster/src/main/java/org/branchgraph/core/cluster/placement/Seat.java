@@ -20,6 +20,9 @@ public final class Seat {
   /** The most copies that a node sends, and the most that it receives, at a time. */
   private static final int COPIES_MAX = 2;
 
+  /** For groups that lack a replica. Some copies then arrive while others are being loaded. */
+  private static final int REPAIRS_MAX = 6;
+
   /** Beyond this share of its disk, a node is given nothing that another could take. */
   private static final double DISK_CROWDED = 0.7;
 
@@ -120,11 +123,15 @@ public final class Seat {
         .orElseThrow();
   }
 
-  boolean canSend() {
-    return sending < COPIES_MAX;
+  boolean canSend(Census.Group group) {
+    return sending < copiesMax(group);
   }
 
-  boolean canReceive() {
-    return available && receiving < COPIES_MAX && !rowChanged;
+  boolean canReceive(Census.Group group) {
+    return available && receiving < copiesMax(group) && !rowChanged;
+  }
+
+  private static int copiesMax(Census.Group group) {
+    return group.isWhole() ? COPIES_MAX : REPAIRS_MAX;
   }
 }
