@@ -43,6 +43,7 @@
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
 | [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
+| [parts-vouch-for-missing-rows](parts-vouch-for-missing-rows.md) | Imports in parts reported success with rows missing |
 | [pipes-overwrite-junctions](pipes-overwrite-junctions.md) | Pipes overwrote the junctions that had their numbers |
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
