@@ -71,7 +71,7 @@ final class ExportFolder {
           throw new BadFileException(
               dir,
               ("part %s of this export is not there as it was written; run it again, or copy its files here."
- + " If you have changed them on purpose, delete the folder marks")
+                      + " If you have changed them on purpose, delete the folder marks")
                   .formatted(new Part(part, parts)));
         }
       }

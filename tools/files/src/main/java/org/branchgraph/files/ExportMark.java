@@ -25,12 +25,25 @@ record ExportMark(long entities, long links, long entityBytes, long linkBytes) {
   }
 
   ExportMark plus(ExportMark more) {
-    return new ExportMark(entities + more.entities, links + more.links, entityBytes + more.entityBytes, linkBytes + more.linkBytes);
+    return new ExportMark(
+        entities + more.entities,
+        links + more.links,
+        entityBytes + more.entityBytes,
+        linkBytes + more.linkBytes);
   }
 
   void writeTo(Path mark) throws IOException {
     try (var file = new JsonLinesWriter(mark)) {
-      file.line(List.of("entities", entities, "links", links, "entity_bytes", entityBytes, "link_bytes", linkBytes));
+      file.line(
+          List.of(
+              "entities",
+              entities,
+              "links",
+              links,
+              "entity_bytes",
+              entityBytes,
+              "link_bytes",
+              linkBytes));
       file.publish();
     }
   }

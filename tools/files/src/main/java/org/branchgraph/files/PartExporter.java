@@ -90,10 +90,14 @@ public final class PartExporter {
       Stream<Entity> found = reader.scan(null, range, part.count() * ExportFolder.PIECES);
       Iterators.partition(found.map(Entity::id).iterator(), Exporter.IDS_PER_READ)
           .forEachRemaining(ids -> reader.forEach(ids, entities::write, links::write));
-      var counts = new ExportMark(entities.publish(), links.publish(), Files.size(folder.entities(piece)), Files.size(folder.links(piece)));
+      var counts =
+          new ExportMark(
+              entities.publish(),
+              links.publish(),
+              Files.size(folder.entities(piece)),
+              Files.size(folder.links(piece)));
       folder.syncPieces();
       return counts;
     }
   }
-
 }

@@ -234,8 +234,7 @@ public final class PartImporter {
         load("links", Kind::hasLinks, (loader, rows) -> loader.createLinks(rows, progress));
     compareCounts(allEntities, finishStep("links", () -> links));
     if (!options.attach) {
-      finishStep(
-          RELEASES, () -> load(RELEASES, Kind::hasEntities, FileLoader::releaseEntities));
+      finishStep(RELEASES, () -> load(RELEASES, Kind::hasEntities, FileLoader::releaseEntities));
     }
     if (part.number() == 1) {
       try {
@@ -261,11 +260,11 @@ public final class PartImporter {
                 ledger.once(
                     step + "/file/" + share.number(),
                     () -> {
- share.requireUnchanged();
- long written = work.applyAsLong(loader, rowsOf(share));
- share.requireUnchanged();
- return written;
-});
+                      share.requireUnchanged();
+                      long written = work.applyAsLong(loader, rowsOf(share));
+                      share.requireUnchanged();
+                      return written;
+                    });
             if (rows > 0) {
               agreed.computeIfAbsent(HAS_ENTITIES, name -> ledger.propose(name, "true"));
             }
