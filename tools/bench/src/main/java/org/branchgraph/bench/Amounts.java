@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 import org.branchgraph.client.Entity;
 
 /**
@@ -25,8 +27,12 @@ final class Amounts {
 
   private Amounts() {}
 
-  /** Each process checks some entities for all. Returns how many amounts this one read. */
-  static long check(Scenarios scenarios, Team team, Findings findings) {
+  /**
+   * Each process checks some entities for all. Returns how many amounts this one read.
+   *
+   * @param isFresh whether this run loaded the basin, so that the amounts before the mix are known
+   */
+  static long check(Scenarios scenarios, boolean isFresh, Team team, Findings findings) {
     Map<Integer, Map<Integer, Long>> movedByScenario = new HashMap<>();
     for (ByteString message : team.exchange("amounts", entriesByPart(scenarios, team.size()))) {
       for (ByteBuffer entries = message.asReadOnlyByteBuffer(); entries.hasRemaining(); ) {
@@ -43,7 +49,9 @@ final class Amounts {
               .gather(Gatherers.windowFixed(IDS_PER_READ))
               .forEach(entities -> batches.add(new Batch(branch, entities, moved)));
         });
-    Tasks.forEach(batches, WIDTH, batch -> check(batch, scenarios.base(), findings));
+    // Or all the reads under way would wait for the leader of one large fork.
+    Collections.shuffle(batches);
+    Tasks.forEach(batches, WIDTH, batch -> check(batch, isFresh ? null : scenarios.base(), findings));
     return batches.stream().mapToLong(batch -> batch.entities.size()).sum();
   }
 
@@ -54,21 +62,25 @@ final class Amounts {
       for (var moved : scenarios.all().get(scenario).moved().entrySet()) {
         entry.clear().putInt(scenario).putInt(moved.getKey()).putLong(moved.getValue());
         // A fork is checked in one place, in few reads. Main may be too large for that.
-        int part = (scenario == 0 ? moved.getKey() : scenario) % parts;
+        int part = scenario == 0 ? moved.getKey() % parts : Scenarios.checkerOf(scenario, parts);
         outputs.get(part).write(entry.array(), 0, ENTRY_BYTES);
       }
     }
     return outputs.stream().map(ByteString.Output::toByteString).toList();
   }
 
-  private static void check(Batch batch, Branch base, Findings findings) {
+  private static List<Optional<Long>> read(Branch branch, List<String> ids) {
+    return Patience.read(branch, tx -> tx.getMany(ids, false)).stream().map(entity -> entity.map(Basin::amountOf)).toList();
+  }
+
+  private static void check(Batch batch, @Nullable Branch base, Findings findings) {
     List<String> ids = batch.entities.stream().map(Basin::id).toList();
-    List<Optional<Entity>> before = Patience.read(base, tx -> tx.getMany(ids, false));
-    List<Optional<Entity>> after = Patience.read(batch.branch, tx -> tx.getMany(ids, false));
+    List<Optional<Long>> before = base == null ? Collections.nCopies(ids.size(), Optional.of(Basin.FIRST_AMOUNT)) : read(base, ids);
+    List<Optional<Long>> after = read(batch.branch, ids);
     for (int i = 0; i < ids.size(); i++) {
       long moved = batch.moved.getOrDefault(batch.entities.get(i), 0L);
-      Optional<Long> expected = before.get(i).map(entity -> Basin.amountOf(entity) + moved);
-      Optional<Long> found = after.get(i).map(Basin::amountOf);
+      Optional<Long> expected = before.get(i).map(amount -> amount + moved);
+      Optional<Long> found = after.get(i);
       if (expected.isEmpty() || !expected.equals(found)) {
         findings.add(
             "%s on %s has the amount %s, but the acknowledged transfers leave %s"

@@ -21,6 +21,8 @@ import org.branchgraph.client.Link;
 import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.client.UnavailableException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class Audit {
   private static final long LISTING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int LONG_LIST_LINKS = 64;
   private static final int SAMPLES_AT_ONCE = 256;
+  private static final int RESOLVED_AT_ONCE = 32;
   private static final int KEPT_MAX = 5_000;
 
   private record Sample(Scenario scenario, long stamp, WeakEdits.Trace trace) {}
@@ -45,7 +48,7 @@ final class Audit {
   private final AtomicLong nextListingAt = new AtomicLong(System.nanoTime());
   private final Semaphore room = new Semaphore(SAMPLES_AT_ONCE);
   private final List<Sample> lasting = new ArrayList<>();
-  private final Queue<Runnable> unresolved = new ConcurrentLinkedQueue<>();
+  private final ExecutorService resolvers = Executors.newFixedThreadPool(RESOLVED_AT_ONCE, Thread.ofVirtual().factory());
   private final LongAdder readBack = new LongAdder();
 
   /**
@@ -127,8 +130,9 @@ final class Audit {
     }
   }
 
+  /** Asks while the mix goes on, as a client would. Never blocks. */
   void resolveLater(OutcomeUnknownException unknown, LongConsumer ifCommitted) {
-    unresolved.add(() -> Patience.resolve(unknown).ifPresent(ifCommitted));
+    resolvers.execute(() -> findings.attempt("an outcome", () -> Patience.resolve(unknown).ifPresent(ifCommitted)));
   }
 
   void awaitSamples() {
@@ -139,10 +143,10 @@ final class Audit {
   /** Once the traffic has stopped: settles outcomes, and returns how many edits were read back. */
   long finish() {
     awaitSamples();
-    Tasks.forEach(List.copyOf(unresolved), 64, Runnable::run);
+    resolvers.close();
     Tasks.forEach(
         lasting,
-        64,
+        SAMPLES_AT_ONCE,
         sample -> {
           if (!Patience.read(sample.scenario.branch(), sample.trace.shows()::test)) {
             report(sample, "is lost");

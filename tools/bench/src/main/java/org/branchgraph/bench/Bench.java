@@ -30,13 +30,13 @@ public final class Bench {
   private final Venue venue;
   private final Database database;
   private final Team team;
-  private final Consumer<String> progress;
+  private final Progress progress;
   private final Basin basin;
   private final Findings findings = new Findings();
   private final Result result = new Result();
 
   private Bench(
-      Workload workload, Venue venue, Database database, Team team, Consumer<String> progress) {
+      Workload workload, Venue venue, Database database, Team team, Progress progress) {
     this.workload = workload;
     this.venue = venue;
     this.database = database;
@@ -45,7 +45,7 @@ public final class Bench {
     this.basin = new Basin(workload.graph(), workload.seed());
   }
 
-  public static Result run(Workload workload, Venue venue, Consumer<String> progress) {
+  public static Result run(Workload workload, Venue venue, Progress progress) {
     try (Database database = Database.connect(venue.config());
         Team team = new Team(database, venue.run(), venue.part(), venue.parts())) {
       try {
@@ -59,52 +59,63 @@ public final class Bench {
 
   /** Writes the workload's basin to a branch. */
   public static void load(Workload.Graph graph, long seed, Database database, Branch branch) {
-    load(graph, seed, database, branch, new Team(database, "", 0, 1));
-  }
-
-  private static void load(
-      Workload.Graph graph, long seed, Database database, Branch branch, Team team) {
-    Runnable load =
-        () -> {
-          team.meet("retention");
-          try (var loader = new Loader(graph, seed, database, branch, team)) {
-            loader.load();
-          }
-        };
-    if (team.isFirst()) {
-      LongRetention.during(database, branch, load);
-    } else {
-      load.run();
-    }
+    LongRetention.during(database, branch, () -> Loader.loadThroughManyNodes(graph, seed, branch, Team.alone(database), line -> {}));
   }
 
   private Result run() {
     Branch main = Patience.get(() -> database.branch("main"));
     result.put("client_tls", !venue.config().ca().isEmpty());
-    load(main);
+    requireBasinAsStated(main);
     Config partner = workload.sync() && team.isFirst() ? venue.partner() : null;
-    if (partner != null) {
-      withMirrors(partner, this::mirrorMain);
+    SyncPhase sync = partner == null ? null : new SyncPhase(database, partner, venue.run(), result, progress);
+    Workload.Batch size = workload.sync() ? workload.syncBatch() : null;
+    SyncBatch batch = size == null ? null : new SyncBatch(workload, size, database, venue.run());
+    if (sync != null && batch != null) {
+      batch.forkParent(main);
+      sync.mirror(batch.branches());
+    }
+    load(main);
+    if (sync != null && batch == null) {
+      sync.mirror(List.of("main"));
     }
     Scenarios scenarios = mix(main);
-    if (partner != null) {
-      withMirrors(partner, mirrors -> syncAll(mirrors, scenarios));
+    gatherFindings();
+    if (batch != null) {
+      progress.accept("Writing the changes for the sync");
+      batch.write(team);
     }
+    if (sync != null) {
+      Pump.Result sent = sync.sync(batch != null ? batch.branches() : scenarios.branches());
+      progress.phaseEnded(result);
+      sync.compare(sent, findings);
+    }
+    if (workload.sync()) {
+      gatherFindings();
+    }
+    if (venue.local() == null && team.isFirst()) {
+      progress.accept("Deleting the run's branches");
+      scenarios.deleteForks(database);
+      Patience.delete(database, scenarios.base().name());
+      main.deleteTag(scenarios.base().name());
+      if (batch != null) {
+        batch.delete();
+      }
+    }
+    return result;
+  }
+
+  private void gatherFindings() {
     result.setProblems(
         team
             .gather("findings", ByteString.copyFromUtf8(String.join("\n", findings.list())))
             .stream()
             .flatMap(lines -> lines.toStringUtf8().lines())
             .toList());
-    if (venue.local() == null && team.isFirst()) {
-      scenarios.deleteForks(database);
-      Patience.delete(database, scenarios.base().name());
-      main.deleteTag(scenarios.base().name());
-    }
-    return result;
+    progress.accept(result.problems().isEmpty() ? "The checks so far have passed" : "A check has failed: " + result.problems().getFirst());
+    progress.phaseEnded(result);
   }
 
-  private void load(Branch main) {
+  private void requireBasinAsStated(Branch main) {
     boolean present = Patience.read(main, tx -> tx.get(Basin.id(0)).isPresent());
     if (present != venue.loaded()) {
       throw new IllegalArgumentException(
@@ -112,13 +123,24 @@ public final class Bench {
               ? "main holds a basin already; pass --loaded if it is this workload's"
               : "main holds no basin; leave out --loaded");
     }
+  }
+
+  private void load(Branch main) {
+    if (venue.loaded()) {
+      result.put("load_seconds", 0.0);
+    } else if (team.isFirst()) {
+      LongRetention.during(database, main, () -> loadShare(main));
+    } else {
+      loadShare(main);
+    }
+  }
+
+  private void loadShare(Branch main) {
     team.meet("ready");
     long start = System.nanoTime();
-    if (!present) {
-      progress.accept(String.format(Locale.ROOT, "Loading %,d entities", basin.size()));
-      load(workload.graph(), workload.seed(), database, main, team);
-      progress.accept(String.format(Locale.ROOT, "Loaded in %.1f s", Tasks.secondsSince(start)));
-    }
+    progress.accept(String.format(Locale.ROOT, "Loading %,d entities", basin.size()));
+    Loader.loadThroughManyNodes(workload.graph(), workload.seed(), main, team, progress);
+    progress.accept(String.format(Locale.ROOT, "Loaded in %.1f s", Tasks.secondsSince(start)));
     result.put("load_seconds", Tasks.secondsSince(start));
   }
 
@@ -177,15 +199,18 @@ public final class Bench {
     checkCacheShare(metrics, main, List.of(base));
     try (Database observer = Database.connect(venue.config().withStreams(1));
         Passes passes =
-            workload.gc() && team.isFirst() ? new Passes(database, workload.gcPeriod()) : null) {
+            workload.gc() && team.isFirst() ? new Passes(database, workload.gcPeriod(), workload.fineTimeline() ? progress : line -> {}) : null) {
       Measurement.Outcome outcome =
           new Measurement(
-                  workload, database, observer, team, servers, metrics, findings, result, progress)
+                  workload, !venue.loaded(), database, observer, team, servers, metrics, findings, result, progress)
               .run(forks);
+      if (passes != null) {
+        passes.stop();
+      }
+      countEdits(outcome.scenarios());
       if (passes != null) {
         findings.attempt("collection", () -> checkCollection(passes, outcome.tally(), main));
       }
-      countEdits(outcome.scenarios());
       checkCacheShare(
           metrics, main, outcome.scenarios().forks().stream().map(Scenario::branch).toList());
       return outcome.scenarios();
@@ -229,6 +254,9 @@ public final class Bench {
       findings.add("no collection pass finished during the measured period");
     }
     result.putPasses(during);
+    if (workload.fineTimeline()) {
+      result.putEachPass(finished.stream().map(Passes.Finished::pass).toList());
+    }
     finished.stream()
         .map(Passes.Finished::pass)
         .max(Comparator.comparingDouble(Pass::getSeconds))
@@ -238,20 +266,26 @@ public final class Bench {
     LocalCluster local = venue.local();
     if (local != null) {
       awaitGarbageGone(main, local);
+    } else {
+      List<String> garbage = sampleOfGarbage();
+      result.put("gc_garbage_left_share", countPresent(main, garbage) / Math.max(1.0, garbage.size()));
     }
   }
 
-  private void awaitGarbageGone(Branch main, LocalCluster local) {
+  private List<String> sampleOfGarbage() {
     int garbage = basin.size() - basin.live();
     int sample = Math.min(garbage, GARBAGE_SAMPLE);
-    List<String> ids =
-        LongStream.range(0, sample)
+    return LongStream.range(0, sample)
             .mapToObj(i -> Basin.id(basin.live() + (int) (i * garbage / sample)))
             .toList();
+  }
+
+  private void awaitGarbageGone(Branch main, LocalCluster local) {
+    List<String> ids = sampleOfGarbage();
     long deadline = System.nanoTime() + GARBAGE_WAIT.toNanos();
     for (long left; (left = countPresent(main, ids)) > 0; Passes.runOne(database)) {
       if (System.nanoTime() > deadline) {
-        findings.add(left + " of " + sample + " unreachable entities were never collected");
+        findings.add(left + " of " + ids.size() + " unreachable entities were never collected");
         return;
       }
       local.up(); // Garbage waits for a killed node, which may have had transactions open.
@@ -269,30 +303,4 @@ public final class Bench {
         });
   }
 
-  private void withMirrors(Config partner, Consumer<Mirrors> work) {
-    try (Database mirror = Database.connect(partner)) {
-      work.accept(new Mirrors(database, mirror, venue.run()));
-    }
-  }
-
-  private void mirrorMain(Mirrors mirrors) {
-    progress.accept("Mirroring main to the partner");
-    long start = System.nanoTime();
-    mirrors.sync(List.of("main"), 0, moved -> {});
-    result.put("first_sync_seconds", Tasks.secondsSince(start));
-  }
-
-  private void syncAll(Mirrors mirrors, Scenarios scenarios) {
-    List<String> branches =
-        scenarios.forks().isEmpty() ? List.of("main") : List.of("main", scenarios.prefix() + "*");
-    progress.accept("Syncing all branches");
-    long start = System.nanoTime();
-    Moved moved = mirrors.sync(branches, 0, sofar -> {}).moved();
-    double seconds = Tasks.secondsSince(start);
-    result.put("sync_records", moved.records());
-    result.put("sync_seconds", seconds);
-    result.put("sync_records_per_second", moved.records() / seconds);
-    progress.accept("Comparing digests");
-    result.put("digests_compared", mirrors.compare(branches, findings).size());
-  }
 }

@@ -15,6 +15,8 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.LoadOrder;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.client.Transaction;
 
 /**
@@ -22,12 +24,13 @@ import org.branchgraph.client.Transaction;
  * {@link LoadOrder}, so that a commit touches few shards. Until its links have come nothing reaches
  * an entity, so the caller must keep the collector off with a {@link LongRetention}.
  */
-final class Loader implements AutoCloseable {
+final class Loader {
   private static final int WIDTH = 32;
   private static final int COMMIT_BYTES = 1 << 20;
   private static final int COMMIT_EDITS = 2_000;
   private static final int PROP_BYTES = 16;
   private static final int SHARDS_PER_BULK = 256;
+  private static final int TOLD_EDITS_MIN = 100_000;
   private static final int BULK_MAX = 4;
   private static final int NODES_PER_COMMIT = 4;
 
@@ -55,9 +58,8 @@ final class Loader implements AutoCloseable {
   private final Workload.Graph graph;
   private final Basin basin;
   private final Team team;
-
-  /** One client would send all commits to one node, whose lane would have to plan them all. */
-  private final List<Database> clients;
+  private final Consumer<String> progress;
+  private final AtomicLong written = new AtomicLong();
 
   private final List<Branch> branches;
 
@@ -66,19 +68,35 @@ final class Loader implements AutoCloseable {
 
   private final int width;
 
-  Loader(Workload.Graph graph, long seed, Database database, Branch branch, Team team) {
+  /** For a fork, whose leader takes all commits. */
+  Loader(Workload.Graph graph, long seed, Branch fork) {
+    this(graph, seed, List.of(fork), 1, Team.alone(fork.database()), line -> {});
+  }
+
+  private Loader(Workload.Graph graph, long seed, List<Branch> branches, long shards, Team team, Consumer<String> progress) {
+    this.progress = progress;
     this.graph = graph;
     this.basin = new Basin(graph, seed);
     this.team = team;
-    ClusterStatus status = Patience.status(database);
-    int bulk = Math.clamp(countShards(status, branch) / SHARDS_PER_BULK, 1, BULK_MAX);
-    int nodes = Math.ceilDiv(status.getNodesCount(), NODES_PER_COMMIT * team.size());
+    this.branches = branches;
+    int bulk = Math.clamp(shards / SHARDS_PER_BULK, 1, BULK_MAX);
     linksPerCommit = bulk * COMMIT_EDITS;
-    width = Math.clamp(nodes, WIDTH / bulk, WIDTH);
-    Config anyNode = withAllNodes(database.config(), status).withStreams(1);
-    clients =
-        Stream.generate(() -> Database.connect(anyNode)).limit(Math.min(nodes, width)).toList();
-    branches = clients.stream().map(client -> client.branch(branch.info())).toList();
+    width = Math.max(branches.size(), WIDTH / bulk);
+  }
+
+  /** With several clients, since one would send all commits to one node, which has to plan them. */
+  static void loadThroughManyNodes(Workload.Graph graph, long seed, Branch branch, Team team, Consumer<String> progress) {
+    ClusterStatus status = Patience.status(branch.database());
+    int nodes = Math.ceilDiv(status.getNodesCount(), NODES_PER_COMMIT * team.size());
+    Config anyNode = withAllNodes(branch.database().config(), status).withStreams(1);
+    List<Database> clients =
+        Stream.generate(() -> Database.connect(anyNode)).limit(Math.min(nodes, WIDTH)).toList();
+    try {
+      List<Branch> branches = clients.stream().map(client -> client.branch(branch.info())).toList();
+      new Loader(graph, seed, branches, countShards(status, branch), team, progress).load();
+    } finally {
+      clients.forEach(Database::close);
+    }
   }
 
   private static long countShards(ClusterStatus status, Branch branch) {
@@ -115,11 +133,6 @@ final class Loader implements AutoCloseable {
     team.meet("links");
   }
 
-  @Override
-  public void close() {
-    clients.forEach(Database::close);
-  }
-
   /** Cuts the order into ranges of up to one commit's items, and deals them out to the team. */
   private void write(
       long count, int perCommit, int atOnce, Items items, ObjLongConsumer<Transaction> edit) {
@@ -139,10 +152,16 @@ final class Loader implements AutoCloseable {
       Tasks.forEach(
           commits.size(),
           atOnce,
-          i ->
-              Patience.commit(
-                  branches.get(i % branches.size()),
-                  tx -> commits.get(i).forEach((long item) -> edit.accept(tx, item))));
+          i -> commit(branches.get(i % branches.size()), commits.get(i), edit));
+    }
+  }
+
+  private void commit(Branch branch, LongList items, ObjLongConsumer<Transaction> edit) {
+    Patience.commit(branch, tx -> items.forEach((long item) -> edit.accept(tx, item)));
+    long tenth = (long) (basin.size() * (1 + graph.linksPerEntity())) / team.size() / 10;
+    long done = written.addAndGet(items.size());
+    if (tenth >= TOLD_EDITS_MIN && done % tenth < items.size()) {
+      progress.accept("  " + 10 * (done / tenth) + "%");
     }
   }
 

@@ -22,6 +22,7 @@ final class Measurement {
           Sum.REMOTE_READS, "branchgraph_remote_reads_total",
           Sum.PACKETS, "branchgraph_packets_received_total");
   private static final long SCRAPE_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int NARRATED_ONE_IN = 10;
   private static final int QUIET_FORKS = 20;
 
   private final Workload workload;
@@ -32,11 +33,13 @@ final class Measurement {
   private final NodeMetrics metrics;
   private final Findings findings;
   private final Result result;
-  private final Consumer<String> progress;
+  private final Progress progress;
+  private final boolean isFresh;
   private final SplittableRandom seeds;
 
   Measurement(
       Workload workload,
+      boolean isFresh,
       Database database,
       Database observer,
       Team team,
@@ -44,7 +47,8 @@ final class Measurement {
       NodeMetrics metrics,
       Findings findings,
       Result result,
-      Consumer<String> progress) {
+      Progress progress) {
+    this.isFresh = isFresh;
     this.workload = workload;
     this.database = database;
     this.observer = observer;
@@ -154,15 +158,16 @@ final class Measurement {
             load,
             workload.warmupSeconds(),
             workload.seconds(),
-            counted -> watch(traffic, counted, spending));
+            counted -> Tasks.together(List.of(() -> watch(traffic, counted, spending), () -> narrate(traffic, counted))));
     progress.accept("Measured " + verdict(tally.perSecond(Sum.ANSWERED), tally));
     if (tally.count(Tally.Kind.FORK) == 0 && team.isFirst()) {
       findings.attempt("forks", () -> timeQuietForks(scenarios, tally));
     }
-    result.putTraffic(tally, workload.strong().oneRequest());
+    result.putTraffic(tally, workload);
     result.putSpending(spending, tally.get(Sum.COMMITS));
     progress.accept("The nodes took " + result.count("server_micros_per_commit") + " µs a commit");
     result.put("fork_all_seconds", scenarios.forkSeconds());
+    progress.phaseEnded(result);
     check(scenarios, audit);
     return new Outcome(tally, scenarios);
   }
@@ -176,9 +181,11 @@ final class Measurement {
     Map<String, ToDoubleFunction<String>> before = scrape();
     Tasks.sleepUntil(tally.from());
     long clientCpu = ownCpuNanos();
+    Instant from = Instant.now().minusNanos(System.nanoTime() - tally.from());
+    result.put("measured_from_unix_millis", from.toEpochMilli());
     sample.run();
     progress.accept(
-        String.format(Locale.ROOT, "Measuring for %.0f s from %s", tally.seconds(), Instant.now()));
+        String.format(Locale.ROOT, "Measuring for %.0f s from %s", tally.seconds(), from));
     Double killAt = workload.killNodeAtSecond();
     if (killAt != null) {
       sampleUntil(tally.from() + (long) (killAt * 1e9), traffic, sample);
@@ -191,6 +198,19 @@ final class Measurement {
     double share = tally.seconds() / Tasks.secondsSince(scrapedAt);
     scrape()
         .forEach((node, after) -> addGrowth(tally, before.getOrDefault(node, after), after, share));
+  }
+
+  /** Tells of this process's share of one second in ten, once most of its answers are in. */
+  private void narrate(Traffic traffic, Tally tally) {
+    List<Tally> seconds = workload.fineTimeline() ? tally.slices() : List.of();
+    for (int i = 0; i + NARRATED_ONE_IN / 2 < seconds.size() && !traffic.isStopped(); i += NARRATED_ONE_IN) {
+      traffic.awaitStop(seconds.get(i + NARRATED_ONE_IN / 2).to());
+      Tally second = seconds.get(i);
+      progress.accept(
+          "  Second %s, in this process: %s commits, %s refused, p99s of %s ms"
+              .formatted(i, second.get(Sum.COMMITS), second.get(Sum.REFUSED),
+                  Tally.LIMITED.stream().map(kind -> Math.round(second.millis(kind, 99))).toList()));
+    }
   }
 
   private static void addGrowth(
@@ -227,7 +247,8 @@ final class Measurement {
   private void check(Scenarios scenarios, Audit audit) {
     progress.accept("Checking the answers");
     result.add("edits_read_back", team.sum("edits", findings.count("the samples", audit::finish)));
-    long amounts = findings.count("the amounts", () -> Amounts.check(scenarios, team, findings));
+    progress.accept("Checking the amounts");
+    long amounts = findings.count("the amounts", () -> Amounts.check(scenarios, isFresh, team, findings));
     result.add("amounts_checked", team.sum("amounts", amounts));
   }
 

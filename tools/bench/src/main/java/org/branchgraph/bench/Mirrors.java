@@ -14,6 +14,7 @@ import org.branchgraph.pump.Workers;
 /** Syncs a cluster's branches to a partner, and compares the two. */
 public final class Mirrors {
   private static final int CALLS_AT_ONCE = 16;
+  private static final int DIGEST_CALLS_MAX = 128;
 
   private final Database source;
   private final Database partner;
@@ -59,6 +60,13 @@ public final class Mirrors {
           }
         });
     return originals;
+  }
+
+  /** The branches whose mirrors lack the digest that they had at that sync. */
+  List<String> differing(Pump.Result sent) {
+    int calls = Math.clamp(Patience.status(source).getNodesCount(), CALLS_AT_ONCE, DIGEST_CALLS_MAX);
+    return new Mirroring(source::call, Workers.threads(calls))
+        .differing(sent.branches(), new Partner(partner::call, origin));
   }
 
   public static Inspector inspector(Database database) {

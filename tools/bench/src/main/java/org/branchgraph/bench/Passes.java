@@ -11,6 +11,8 @@ import java.util.function.BooleanSupplier;
 import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
+import java.util.Locale;
+import java.util.function.Consumer;
 import org.branchgraph.client.Database;
 
 /** Runs one collection pass after the other, until it is closed. */
@@ -27,18 +29,20 @@ public final class Passes implements AutoCloseable {
   private final Duration period;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final boolean dry;
+  private final Consumer<String> progress;
   private volatile long giveUpAt;
 
   public Passes(Database database) {
-    this(database, Duration.ZERO);
+    this(database, Duration.ZERO, line -> {});
   }
 
   /** Starts no two passes within the period. */
-  Passes(Database database, Duration period) {
-    this(database, period, false);
+  Passes(Database database, Duration period, Consumer<String> progress) {
+    this(database, period, false, progress);
   }
 
-  private Passes(Database database, Duration period, boolean dry) {
+  private Passes(Database database, Duration period, boolean dry, Consumer<String> progress) {
+    this.progress = progress;
     this.dry = dry;
     this.database = database;
     this.period = period;
@@ -47,7 +51,7 @@ public final class Passes implements AutoCloseable {
 
   /** Dry runs mark even where a pass would know that there is no garbage. */
   public static Passes dry(Database database) {
-    return new Passes(database, Duration.ZERO, true);
+    return new Passes(database, Duration.ZERO, true, line -> {});
   }
 
   /** Runs a pass that starts after this call, and waits for it. */
@@ -73,11 +77,18 @@ public final class Passes implements AutoCloseable {
     return List.copyOf(finished);
   }
 
+  /** Starts no further pass. */
+  void stop() {
+    if (closed.getCount() > 0) {
+      giveUpAt = System.nanoTime() + LAST_PASS_WAIT.toNanos();
+      closed.countDown();
+    }
+  }
+
   /** Waits for the pass that is running, but not for long. */
   @Override
   public void close() {
-    giveUpAt = System.nanoTime() + LAST_PASS_WAIT.toNanos();
-    closed.countDown();
+    stop();
     loop.join();
   }
 
@@ -87,6 +98,9 @@ public final class Passes implements AutoCloseable {
       long began = System.nanoTime();
       Pass pass = run(database, dry, () -> closed.getCount() > 0 || System.nanoTime() < giveUpAt);
       pause = AFTER_FAILURE;
+      progress.accept(
+          String.format(Locale.ROOT, "  A pass took %.1f s on %d workers, and collected %,d. %s",
+              pass.getSeconds(), pass.getWorkers(), pass.getCollected(), pass.getProblem()).stripTrailing());
       if (pass.getPhase() == Pass.Phase.DONE && pass.getProblem().isEmpty()) {
         finished.add(new Finished(pass, System.nanoTime()));
         pause = period.minusNanos(System.nanoTime() - began);

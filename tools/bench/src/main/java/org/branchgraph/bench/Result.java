@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.branchgraph.api.Pass;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Max;
+import com.google.common.collect.ImmutableMap;
 import org.branchgraph.bench.Tally.Sum;
 
 /** The figures of a run, by the names that docs/reference/benchmark.md explains. */
@@ -20,6 +21,13 @@ public final class Result {
   public Map<String, Object> figures() {
     var all = new LinkedHashMap<>(figures);
     all.put("checks_passed", problems.isEmpty());
+    all.put("problems", problems);
+    return all;
+  }
+
+  /** Without the verdict, which a run has only at its end. */
+  public Map<String, Object> figuresSoFar() {
+    var all = new LinkedHashMap<>(figures);
     all.put("problems", problems);
     return all;
   }
@@ -46,7 +54,8 @@ public final class Result {
     figures.merge(name, amount, (sum, more) -> (Long) sum + (Long) more);
   }
 
-  void putTraffic(Tally tally, boolean oneRequest) {
+  void putTraffic(Tally tally, Workload workload) {
+    boolean oneRequest = workload.strong().oneRequest();
     put("commits_per_second", tally.perSecond(Sum.COMMITS));
     put("reads_per_second", tally.perSecond(Sum.READS));
     Map<String, Object> latencies = new LinkedHashMap<>();
@@ -71,11 +80,11 @@ public final class Result {
     put(
         "client_micros_per_commit",
         ratio(tally.get(Sum.CLIENT_CPU_NANOS) / 1e3, tally.get(Sum.COMMITS)));
-    put("timeline", tally.slices().stream().map(slice -> moment(slice, tally.from())).toList());
+    put("timeline", tally.slices().stream().map(slice -> moment(slice, tally.from(), workload.fineTimeline())).toList());
   }
 
-  private static Map<String, Long> moment(Tally slice, long start) {
-    Map<String, Long> moment = new LinkedHashMap<>();
+  private static Map<String, Object> moment(Tally slice, long start, boolean isFine) {
+    Map<String, Object> moment = new LinkedHashMap<>();
     moment.put("second", Math.round((slice.from() - start) / 1e9));
     moment.put("commits_per_second", Math.round(slice.perSecond(Sum.COMMITS)));
     for (Kind kind : Tally.LIMITED) {
@@ -84,6 +93,9 @@ public final class Result {
     moment.put("errors", slice.get(Sum.REFUSED));
     moment.put("weak_lag_ms_max", Math.round(slice.get(Max.LAG_NANOS) / 1e6));
     moment.put("longest_commit_gap_ms", Math.round(slice.get(Max.COMMIT_GAP_NANOS) / 1e6));
+    if (isFine) {
+      Tally.LIMITED.forEach(kind -> moment.put(Tally.nameOf(kind) + "_ms", slice.histogram(kind)));
+    }
     return moment;
   }
 
@@ -106,6 +118,18 @@ public final class Result {
     put("gc_passes", passes.size());
     put("gc_seconds_per_pass", ratio(seconds, passes.size()));
     put("gc_links_per_second", ratio(passes.stream().mapToLong(Pass::getLinks).sum(), seconds));
+  }
+
+  void putEachPass(List<Pass> passes) {
+    put("gc_timeline", passes.stream().map(Result::describe).toList());
+  }
+
+  private static Map<String, Object> describe(Pass pass) {
+    return ImmutableMap.of(
+        "started_unix_millis", pass.getStartedUnixMillis(),
+        "seconds", rounded(pass.getSeconds()),
+        "workers", pass.getWorkers(),
+        "collected", pass.getCollected());
   }
 
   /** Of the whole run, since the pass that removes the garbage often ends in the warm-up. */

@@ -18,7 +18,7 @@ import org.branchgraph.client.Database;
  */
 record Scenarios(List<Scenario> all, Branch base, String prefix, double forkSeconds) {
   private static final int FORKS_PER_CALL = 3_000;
-  private static final int WIDTH = 64;
+  static final int WIDTH = 64;
 
   /** Forks from where {@code base} was forked, so that every generation starts alike. */
   static Scenarios fork(
@@ -45,8 +45,18 @@ record Scenarios(List<Scenario> all, Branch base, String prefix, double forkSeco
     return new Scenarios(List.copyOf(all), base, prefix, seconds);
   }
 
+  /** Which of so many processes checks a scenario: the one that has its client, if any one has. */
+  static int checkerOf(int scenario, int parts) {
+    return Math.floorMod(scenario - 1, parts);
+  }
+
   Scenario main() {
     return all.getFirst();
+  }
+
+  /** Names and globs that match them all. */
+  List<String> branches() {
+    return forks().isEmpty() ? List.of("main") : List.of("main", prefix + "*");
   }
 
   List<Scenario> forks() {

@@ -22,11 +22,20 @@ import org.branchgraph.api.LinkChange;
 import org.branchgraph.api.Prop;
 import org.branchgraph.bench.Acknowledged.Kind;
 import org.branchgraph.bench.Scenario.CrossLink;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.branchgraph.api.Snapshot;
+import org.branchgraph.client.Database;
+import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Remote;
+import org.branchgraph.pump.Workers;
 import org.branchgraph.client.Branch;
 
 /** Counts the edits that each branch holds, by its diff, against those that were acknowledged. */
 final class StoredEdits {
   private static final int WIDTH = 16;
+  private static final int PAGES_AT_ONCE = 64;
   private static final int SOURCES_PER_READ = 64;
 
   private final Basin basin;
@@ -66,6 +75,8 @@ final class StoredEdits {
   /** Each process checks some branches for all. Returns how many edits this one found. */
   static long check(Basin basin, Scenarios scenarios, Team team, Findings findings) {
     LongAdder found = new LongAdder();
+    Branch base = scenarios.base();
+    Inspector inspector = sharedInspector(base.database());
     Tasks.forEach(
         List.copyOf(share(scenarios, team).entrySet()),
         WIDTH,
@@ -75,12 +86,34 @@ final class StoredEdits {
               Patience.get(
                   () -> {
                     var fresh = new StoredEdits(basin, each.getValue());
-                    scenarios.base().diff(branch, fresh::count);
+                    inspector.diff(latest(inspector, base), latest(inspector, branch), fresh::count);
                     return fresh;
                   });
           found.add(count.judge(branch, findings));
         });
     return found.sum();
+  }
+
+  /** The diffs share their turns, so the largest has them all once the others have ended. */
+  private static Inspector sharedInspector(Database database) {
+    var turns = new Semaphore(PAGES_AT_ONCE, true);
+    Remote inTurn =
+        new Remote() {
+          @Override
+          public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+            turns.acquireUninterruptibly();
+            try {
+              return database.call(method, request, timeout);
+            } finally {
+              turns.release();
+            }
+          }
+        };
+    return new Inspector(inTurn, Workers.threads(PAGES_AT_ONCE));
+  }
+
+  private static Snapshot latest(Inspector inspector, Branch branch) {
+    return inspector.snapshots(List.of(branch.name()), 0).getFirst().getSnapshot();
   }
 
   /** What all processes have had acknowledged on the branches that fall to this one. */
@@ -90,7 +123,7 @@ final class StoredEdits {
     Map<Integer, Acknowledged> mine = new TreeMap<>();
     try {
       for (int i = 0; i < scenarios.all().size(); i++) {
-        var out = new DataOutputStream(parts.get(i % parts.size()));
+        var out = new DataOutputStream(parts.get(Scenarios.checkerOf(i, parts.size())));
         out.writeInt(i);
         scenarios.all().get(i).acknowledged().writeTo(out);
       }

@@ -15,6 +15,12 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** What happened in one period. May be shared between threads, and merged across processes. */
@@ -68,7 +74,11 @@ final class Tally {
 
   /** The period runs between two readings of {@link System#nanoTime}. */
   Tally(long from, long to) {
-    this(from, to, sliceUp(from, to));
+    this(from, to, Math.max(SLICE_NANOS, Math.ceilDiv(to - from, SLICES_MAX)));
+  }
+
+  Tally(long from, long to, long sliceNanos) {
+    this(from, to, sliceUp(from, to, sliceNanos));
   }
 
   private Tally(long from, long to, List<Tally> slices) {
@@ -80,8 +90,7 @@ final class Tally {
     Arrays.setAll(maxima, i -> new LongAccumulator(Math::max, 0));
   }
 
-  private static List<Tally> sliceUp(long from, long to) {
-    long width = Math.max(SLICE_NANOS, Math.ceilDiv(to - from, SLICES_MAX));
+  private static List<Tally> sliceUp(long from, long to, long width) {
     return LongStream.iterate(from, start -> start < to, start -> start + width)
         .mapToObj(start -> new Tally(start, Math.min(to, start + width), List.of()))
         .toList();
@@ -182,6 +191,18 @@ final class Tally {
     return micros[kind.ordinal()].getValueAtPercentile(percentile) / 1e3;
   }
 
+  /** How many took each whole number of milliseconds, rounded up to two digits. */
+  Map<Long, Long> histogram(Kind kind) {
+    var twoDigits = new MathContext(DIGITS, RoundingMode.CEILING);
+    Histogram histogram = micros[kind.ordinal()];
+    Map<Long, Long> counts = new TreeMap<>();
+    for (var bucket : histogram.recordedValues()) {
+      long millis = Math.ceilDiv(histogram.medianEquivalentValue(bucket.getValueIteratedTo()), 1_000);
+      counts.merge(new BigDecimal(millis, twoDigits).longValue(), bucket.getCountAtValueIteratedTo(), Long::sum);
+    }
+    return counts;
+  }
+
   /** Whether the period can no longer meet the limits, given how many operations it will have. */
   boolean isLost(ToDoubleFunction<Kind> expected) {
     double all = LIMITED.stream().mapToDouble(expected).sum();
@@ -221,12 +242,18 @@ final class Tally {
     return kind.name().toLowerCase(Locale.ROOT);
   }
 
-  /** The sum of this period over all processes. */
+  /** The sum of this period over all processes. Only the first gets that of the slices. */
   Tally merged(Team team) {
-    var all = new Tally(from, to);
+    var all = new Tally(from, to, slices.getFirst().to - from);
     all.refusal = refusal;
-    for (ByteString encoded : team.gather("tally", encode())) {
-      all.addEncoded(ByteBuffer.wrap(encoded.toByteArray()));
+    List<ByteString> messages = new ArrayList<>(Collections.nCopies(team.size(), encode()));
+    messages.set(0, slices.stream().map(Tally::encode).reduce(encode(), ByteString::concat));
+    for (ByteString encoded : team.exchange("tally", messages)) {
+      ByteBuffer buffer = ByteBuffer.wrap(encoded.toByteArray());
+      all.addEncoded(buffer);
+      if (team.isFirst()) {
+        all.slices.forEach(slice -> slice.addEncoded(buffer));
+      }
     }
     return all;
   }
@@ -240,9 +267,7 @@ final class Tally {
       buffer.putLong(slow.get(kind));
       micros[kind].encodeIntoByteBuffer(buffer);
     }
-    return slices.stream()
-        .map(Tally::encode)
-        .reduce(ByteString.copyFrom(buffer.flip()), ByteString::concat);
+    return ByteString.copyFrom(buffer.flip());
   }
 
   private void addEncoded(ByteBuffer buffer) {
@@ -252,6 +277,5 @@ final class Tally {
       slow.addAndGet(kind, buffer.getLong());
       micros[kind].add(Histogram.decodeFromByteBuffer(buffer, 0));
     }
-    slices.forEach(slice -> slice.addEncoded(buffer));
   }
 }

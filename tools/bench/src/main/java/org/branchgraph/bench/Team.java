@@ -11,6 +11,7 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Transaction;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ final class Team implements AutoCloseable {
     this.part = part;
     this.parts = parts;
     this.notes = parts == 1 ? null : Patience.get(() -> forkOrFind(database, run + "-notes"));
+  }
+
+  static Team alone(Database database) {
+    return new Team(database, "", 0, 1);
   }
 
   int size() {
@@ -87,8 +92,11 @@ final class Team implements AutoCloseable {
     if (board == null) {
       return messages;
     }
-    Tasks.forEach(parts, 8, to -> post(board, meeting + to + "/" + part, messages.get(to)));
-    return collect(board, meeting + part + "/");
+    // The message to itself is often by far the largest, and need not travel.
+    Tasks.forEach(parts, 8, to -> post(board, meeting + to + "/" + part, to == part ? ByteString.EMPTY : messages.get(to)));
+    List<ByteString> received = new ArrayList<>(collect(board, meeting + part + "/"));
+    received.set(part, messages.get(part));
+    return received;
   }
 
   /** Tells the others not to wait for this process. */

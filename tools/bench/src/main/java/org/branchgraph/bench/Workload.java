@@ -31,8 +31,11 @@ public record Workload(
     double seconds,
     boolean gc,
     @Omissible @Nullable Double gcEverySeconds,
-    boolean sync) {
+    @Omissible boolean fineTimeline,
+    boolean sync,
+    @Omissible @Nullable Batch syncBatch) {
   private static final int CONTENT_MEAN_MAX = 4_000_000;
+  private static final int FINE_SECONDS_MAX = 3_600;
   private static final double ANY = 1e9;
   private static final double GC_EVERY_SECONDS = 15;
   private static final double RATE_ASSUMED = 100_000;
@@ -47,7 +50,7 @@ public record Workload(
     within("entity_zipf", entityZipf, 0, 10);
     within("ramp_seconds", rampSeconds, 0, warmupSeconds);
     within("warmup_seconds", warmupSeconds, 0, ANY);
-    within("seconds", seconds, 0.1, ANY);
+    within("seconds", seconds, 0.1, fineTimeline ? FINE_SECONDS_MAX : ANY);
     within("strong.reads", strong.reads, 1, Math.min(10_000, graph.live()));
     if (commitsPerSecond != null) {
       within("commits_per_second", commitsPerSecond, 0.1, ANY);
@@ -118,9 +121,22 @@ public record Workload(
       within("graph.hub_link_share", hubLinkShare, 0, hubs == 0 ? 0 : 1 - 1 / linksPerEntity);
     }
 
+    /** One of the same shape, without hubs and garbage. */
+    Graph smaller(int size) {
+      return new Graph(size, linksPerEntity, propsPerEntity, contentBytes, 0, 0, (int) Math.sqrt(size), 0);
+    }
+
     /** How many entities {@code root} reaches. */
     int live() {
       return (int) (entities - Math.round(entities * garbageShare));
+    }
+  }
+
+  /** So many branches, each with a basin of so many entities. */
+  public record Batch(int branches, int entities) {
+    public Batch {
+      within("sync_batch.branches", branches, 1, 1_000_000);
+      within("sync_batch.entities", entities, 2, 100_000);
     }
   }
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import org.branchgraph.bench.Progress;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -98,10 +101,26 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--run", paramLabel = "NAME", description = "A new name, the same for all parts.")
   private @Nullable String run;
 
+  @Option(names = "--out", paramLabel = "FILE", description = "Keep the figures so far in this file, as JSON.")
+  private @Nullable Path out;
+
+  private final class Reporter implements Progress {
+    @Override
+    public void accept(String line) {
+      output.progress(line);
+    }
+
+    @Override
+    public void phaseEnded(Result sofar) {
+      save(sofar.figuresSoFar());
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
     Workload workload = WorkloadFile.read(file, overrides);
     refuseContradictions(workload);
+    save(Map.of());
     Result result;
     try (var scratch = new Scratch(port)) {
       Venue venue = prepare(workload, scratch);
@@ -109,16 +128,30 @@ final class BenchCommand implements Callable<Integer> {
           Trouble.keepingLogs(
               scratch,
               output,
-              () -> Bench.run(workload, venue, output::progress),
+              () -> Bench.run(workload, venue, new Reporter()),
               r -> r.problems().isEmpty());
     }
     Map<String, Object> figures =
         part == 0 ? result.figures() : Map.of("checks_passed", result.problems().isEmpty());
+    save(figures);
     output.result(figures, asText(figures, ""));
     return result.problems().isEmpty() ? 0 : 1;
   }
 
+  private void save(Map<String, Object> figures) {
+    if (out != null && part == 0) {
+      try {
+        Files.writeString(out, Output.toJsonLine(figures));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
   private void refuseContradictions(Workload workload) {
+    if (loaded && workload.sync() && workload.syncBatch() != null) {
+      throw new UsageException("sync_batch needs a main that is still empty; leave out --loaded");
+    }
     if (config == null && (loaded || parts != 1)) {
       throw new UsageException("--loaded and --parts are for a running cluster; pass --config");
     }
@@ -186,7 +219,7 @@ final class BenchCommand implements Callable<Integer> {
         (name, value) -> {
           if (value instanceof Map<?, ?> group && indent.isEmpty()) {
             text.append(name).append('\n').append(asText(group, "  "));
-          } else if (!name.equals("timeline")) {
+          } else if (!name.toString().endsWith("timeline")) {
             text.append("%-28s %s%n".formatted(indent + name, value));
           }
         });

@@ -109,6 +109,11 @@ final class TortureCommand implements Callable<Integer> {
   private boolean disconnected;
 
   @Option(
+      names = "--shared",
+      description = "With --config: it has other work, so run no restores, passes or final check.")
+  private boolean shared;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Also write the history, as JSON Lines.")
@@ -136,6 +141,7 @@ final class TortureCommand implements Callable<Integer> {
                 Duration.ofSeconds(seconds),
                 scale,
                 seed,
+ shared,
                 TortureCommand::runCommand,
                 output::progress);
         verdict =
@@ -157,9 +163,9 @@ final class TortureCommand implements Callable<Integer> {
       throw new UsageException(
           "give --seconds of at least 1, a --scale above 0 and up to 1, and at least 3 --nodes");
     }
-    if (config == null && (partner != null || disconnected)) {
+    if (config == null && (partner != null || disconnected || shared)) {
       throw new UsageException(
-          "--partner and --disconnected are for a running cluster; pass --config");
+          "--partner, --disconnected and --shared are for a running cluster; pass --config");
     }
     if (config != null && faults != null) {
       throw new UsageException(

@@ -39,7 +39,9 @@ public enum Scenario {
             case SYNC -> atLeast(new CrashingSync(stage, recorder).run());
             case HUB -> atLeast(new HubStorm(stage, recorder).run());
           };
+      if (!stage.shared()) {
       verifyStoredState(stage.source(), stage, recorder);
+}
       if (stage.partner() != null) {
         verifyStoredState(stage.partner(), stage, recorder);
       }

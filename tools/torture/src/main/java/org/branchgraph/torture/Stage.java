@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param partner the cluster that it syncs to, if there is one
  * @param duration how long the timed scenarios run
  * @param scale from 0 to 1, the share of their full size that the sized scenarios have
+ * @param shared whether the cluster has other work and data, which must not be read whole
  */
 public record Stage(
     Side source,
@@ -29,6 +30,7 @@ public record Stage(
     Duration duration,
     double scale,
     long seed,
+    boolean shared,
     CommandLine commands,
     Consumer<String> progress) {
   /** Long enough for a sweep to be raced, and short enough that there are many. */

@@ -33,7 +33,6 @@ import org.branchgraph.torture.work.Transactions;
 /** The scenarios in which clients keep working for a set time while faults come and go. */
 final class UnderFaults {
   private static final int STUDIES_AT_ONCE = 6;
-  private static final long RESTORED_BYTES_MAX = 1L << 30;
   private static final List<FaultKind> PARTNER_FAULTS = List.of(FaultKind.KILL, FaultKind.RESTART);
 
   private final Stage stage;
@@ -43,7 +42,6 @@ final class UnderFaults {
   private final Duration retention;
   private final Map<Evidence, Long> least = new EnumMap<>(Evidence.class);
   private final boolean allNodesHoldEverything;
-  private final boolean fitsOneNode;
   private int faultsMin;
 
   UnderFaults(Stage stage, Recorder recorder) {
@@ -55,9 +53,6 @@ final class UnderFaults {
         database.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
     this.retention = Duration.ofMillis(status.getRetentionMillis());
     this.allNodesHoldEverything = status.getNodesCount() == status.getReplicas();
-    this.fitsOneNode =
-        status.getShardsList().stream().mapToLong(ShardStatus::getBytes).sum()
-            <= RESTORED_BYTES_MAX;
   }
 
   /** As {@link #mixed}, but it goes on until every fault has come, and must test every promise. */
@@ -75,7 +70,10 @@ final class UnderFaults {
     if (stage.partner() == null) {
       tested.remove(Promise.MIRRORS);
     }
-    if (!fitsOneNode) {
+    if (!Revivals.fallDue(retention)) {
+      tested.removeAll(EnumSet.of(Promise.COLLECTION, Promise.GARBAGE));
+    }
+    if (stage.shared()) {
       tested.remove(Promise.RESTORES);
     }
     return new Demands(Recorder.CALL_MAX, mixed(), tested);
@@ -92,12 +90,12 @@ final class UnderFaults {
       demandPerMinute(6, Evidence.PAST_READS, Evidence.FORKS);
       var studies = new Studies(recorder, database, retention, seeds.split());
       loops.addAll(studies.loops(STUDIES_AT_ONCE));
-      if (fitsOneNode) {
+      if (!stage.shared()) {
         loops.add(
             studies.restoringLoop(
                 stage.commands(), stage.source().config(), transactions::readRestored));
       } else {
-        stage.progress().accept("Skipping restores, which need a cluster of at most 1 GiB");
+        stage.progress().accept("Skipping restores, which would copy all of main");
       }
       loops.add(transactions.pipeliningLoop());
       loops.add(new StaleHandles(recorder, database).loop());
@@ -167,7 +165,7 @@ final class UnderFaults {
             recorder.stop();
           }
         });
-    try (var passes = new Passes(database)) {
+    try (Passes passes = stage.shared() ? null : new Passes(database)) {
       Tasks.together(loops);
     }
     stage.progress().accept("Reading everything back, and waiting for the garbage to go");

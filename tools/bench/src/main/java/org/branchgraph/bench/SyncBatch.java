@@ -1,0 +1,77 @@
+package org.branchgraph.bench;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ClusterStatus;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+
+/**
+ * Changes of a set size for a sync, on branches that inherit nothing. To mirror the mix's own forks,
+ * the partner would first have to take all of {@code main}, which may be many times as much.
+ */
+final class SyncBatch {
+  private static final int FORKS_PER_CALL = 3_000;
+  private static final int BRANCHES_AT_ONCE = 4;
+
+  private final Workload workload;
+  private final Workload.Batch size;
+  private final Database database;
+  private final String parent;
+
+  SyncBatch(Workload workload, Workload.Batch size, Database database, String run) {
+    this.workload = workload;
+    this.size = size;
+    this.database = database;
+    this.parent = run + "-batch";
+  }
+
+  /** Matches the parent and its forks. */
+  List<String> branches() {
+    return List.of(parent + "*");
+  }
+
+  /** To be called before the basin is loaded. */
+  void forkParent(Branch main) {
+    main.fork(parent);
+  }
+
+  /** Forks the branches, and loads a basin into each. */
+  void write(Team team) {
+    List<String> names = names();
+    if (team.isFirst()) {
+      Branch empty = Patience.get(() -> database.branch(parent));
+      Lists.partition(names, FORKS_PER_CALL).forEach(empty::forkMany);
+    }
+    team.meet("batch-forked");
+    Workload.Graph graph = workload.graph().smaller(size.entities());
+    // Neighbours share a lane, so the order jumps about.
+    List<Integer> mine =
+        IntStream.range(0, names.size())
+            .filter(team::owns)
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(mine);
+    Tasks.forEach(
+        mine,
+        BRANCHES_AT_ONCE,
+        i -> {
+          Branch fork = Patience.get(() -> database.branch(names.get(i)));
+          new Loader(graph, workload.seed() + i, fork).load();
+        });
+    team.meet("batch-written");
+  }
+
+  void delete() {
+    Tasks.forEach(names(), Scenarios.WIDTH, name -> Patience.delete(database, name));
+    Patience.delete(database, parent);
+  }
+
+  private List<String> names() {
+    return IntStream.range(0, size.branches()).mapToObj(i -> parent + "-" + i).toList();
+  }
+}
