@@ -18,6 +18,7 @@ import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.local.LocalCluster;
+import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Moved;
 
 /** One run of a workload: load, fork, mix, collect, sync, and the checks of each. */

@@ -9,6 +9,7 @@ import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Workers;
 
 /** Syncs a cluster's branches to a partner, and compares the two. */

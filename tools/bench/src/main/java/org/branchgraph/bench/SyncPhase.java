@@ -30,6 +30,7 @@ record SyncPhase(
       var mirrors = new Mirrors(source, target, origin);
       var lines = RateLimiter.create(LINES_PER_SECOND);
       lines.acquire();
+      result.put("sync_from_unix_millis", System.currentTimeMillis());
       long start = System.nanoTime();
       Pump.Result sent =
           mirrors.sync(

@@ -110,7 +110,7 @@ final class TortureCommand implements Callable<Integer> {
 
   @Option(
       names = "--shared",
-      description = "With --config: it has other work, so run no restores, passes or final check.")
+      description = "With --config: it has other data, so leave out restores and the final check.")
   private boolean shared;
 
   @Option(

@@ -165,7 +165,8 @@ final class UnderFaults {
             recorder.stop();
           }
         });
-    try (Passes passes = stage.shared() ? null : new Passes(database)) {
+    boolean collects = !stage.shared() || Revivals.fallDue(retention);
+    try (Passes passes = collects ? new Passes(database) : null) {
       Tasks.together(loops);
     }
     stage.progress().accept("Reading everything back, and waiting for the garbage to go");
