@@ -33,7 +33,7 @@ class GetCollectionRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "node", "not_yet_due", "phase", "problem", "removals", "rescued", "seconds", "started_unix_millis", "steps", "unreachable", "workers"]
+    __slots__ = ["branches", "branches_swept", "collected", "deferred", "dry_run", "entities", "garbage", "links", "mark_seconds", "marking_nodes", "node", "not_yet_due", "phase", "problem", "removals", "rescued", "seconds", "started_unix_millis", "steps", "unreachable", "workers"]
     class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
@@ -46,6 +46,7 @@ class Pass(_message.Message):
     GARBAGE_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     MARKING: Pass.Phase
+    MARKING_NODES_FIELD_NUMBER: _ClassVar[int]
     MARK_SECONDS_FIELD_NUMBER: _ClassVar[int]
     NODE_FIELD_NUMBER: _ClassVar[int]
     NOT_YET_DUE_FIELD_NUMBER: _ClassVar[int]
@@ -71,6 +72,7 @@ class Pass(_message.Message):
     garbage: _containers.RepeatedCompositeFieldContainer[GarbageEntity]
     links: int
     mark_seconds: float
+    marking_nodes: _containers.RepeatedScalarFieldContainer[str]
     node: str
     not_yet_due: int
     phase: Pass.Phase
@@ -82,7 +84,7 @@ class Pass(_message.Message):
     steps: _containers.RepeatedCompositeFieldContainer[PassStep]
     unreachable: _containers.RepeatedCompositeFieldContainer[GarbageEntity]
     workers: int
-    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ..., node: _Optional[str] = ..., not_yet_due: _Optional[int] = ..., unreachable: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[PassStep, _Mapping]]] = ...) -> None: ...
+    def __init__(self, phase: _Optional[_Union[Pass.Phase, str]] = ..., dry_run: bool = ..., started_unix_millis: _Optional[int] = ..., seconds: _Optional[float] = ..., mark_seconds: _Optional[float] = ..., entities: _Optional[int] = ..., links: _Optional[int] = ..., workers: _Optional[int] = ..., branches: _Optional[int] = ..., branches_swept: _Optional[int] = ..., collected: _Optional[int] = ..., deferred: _Optional[int] = ..., rescued: _Optional[int] = ..., garbage: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., problem: _Optional[str] = ..., node: _Optional[str] = ..., not_yet_due: _Optional[int] = ..., unreachable: _Optional[_Iterable[_Union[GarbageEntity, _Mapping]]] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[PassStep, _Mapping]]] = ..., marking_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class PassStep(_message.Message):
     __slots__ = ["name", "seconds"]

@@ -3,6 +3,7 @@ package org.branchgraph.bench;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,7 @@ import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
-import java.util.Collections;
 import org.jspecify.annotations.Nullable;
-import org.branchgraph.client.Entity;
 
 /**
  * Checks that each amount that a transfer touched has changed by exactly what the committed
@@ -51,7 +50,8 @@ final class Amounts {
         });
     // Or all the reads under way would wait for the leader of one large fork.
     Collections.shuffle(batches);
-    Tasks.forEach(batches, WIDTH, batch -> check(batch, isFresh ? null : scenarios.base(), findings));
+    Tasks.forEach(
+        batches, WIDTH, batch -> check(batch, isFresh ? null : scenarios.base(), findings));
     return batches.stream().mapToLong(batch -> batch.entities.size()).sum();
   }
 
@@ -70,12 +70,17 @@ final class Amounts {
   }
 
   private static List<Optional<Long>> read(Branch branch, List<String> ids) {
-    return Patience.read(branch, tx -> tx.getMany(ids, false)).stream().map(entity -> entity.map(Basin::amountOf)).toList();
+    return Patience.read(branch, tx -> tx.getMany(ids, false)).stream()
+        .map(entity -> entity.map(Basin::amountOf))
+        .toList();
   }
 
   private static void check(Batch batch, @Nullable Branch base, Findings findings) {
     List<String> ids = batch.entities.stream().map(Basin::id).toList();
-    List<Optional<Long>> before = base == null ? Collections.nCopies(ids.size(), Optional.of(Basin.FIRST_AMOUNT)) : read(base, ids);
+    List<Optional<Long>> before =
+        base == null
+            ? Collections.nCopies(ids.size(), Optional.of(Basin.FIRST_AMOUNT))
+            : read(base, ids);
     List<Optional<Long>> after = read(batch.branch, ids);
     for (int i = 0; i < ids.size(); i++) {
       long moved = batch.moved.getOrDefault(batch.entities.get(i), 0L);

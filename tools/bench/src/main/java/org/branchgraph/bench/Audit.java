@@ -3,8 +3,8 @@ package org.branchgraph.bench;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +21,6 @@ import org.branchgraph.client.Link;
 import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.client.UnavailableException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +46,8 @@ final class Audit {
   private final AtomicLong nextListingAt = new AtomicLong(System.nanoTime());
   private final Semaphore room = new Semaphore(SAMPLES_AT_ONCE);
   private final List<Sample> lasting = new ArrayList<>();
-  private final ExecutorService resolvers = Executors.newFixedThreadPool(RESOLVED_AT_ONCE, Thread.ofVirtual().factory());
+  private final ExecutorService resolvers =
+      Executors.newFixedThreadPool(RESOLVED_AT_ONCE, Thread.ofVirtual().factory());
   private final LongAdder readBack = new LongAdder();
 
   /**
@@ -132,7 +131,9 @@ final class Audit {
 
   /** Asks while the mix goes on, as a client would. Never blocks. */
   void resolveLater(OutcomeUnknownException unknown, LongConsumer ifCommitted) {
-    resolvers.execute(() -> findings.attempt("an outcome", () -> Patience.resolve(unknown).ifPresent(ifCommitted)));
+    resolvers.execute(
+        () ->
+            findings.attempt("an outcome", () -> Patience.resolve(unknown).ifPresent(ifCommitted)));
   }
 
   void awaitSamples() {

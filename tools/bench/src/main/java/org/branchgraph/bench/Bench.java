@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,7 +18,6 @@ import org.branchgraph.client.Database;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.pump.Pump;
-import org.branchgraph.pump.Moved;
 
 /** One run of a workload: load, fork, mix, collect, sync, and the checks of each. */
 public final class Bench {
@@ -36,8 +34,7 @@ public final class Bench {
   private final Findings findings = new Findings();
   private final Result result = new Result();
 
-  private Bench(
-      Workload workload, Venue venue, Database database, Team team, Progress progress) {
+  private Bench(Workload workload, Venue venue, Database database, Team team, Progress progress) {
     this.workload = workload;
     this.venue = venue;
     this.database = database;
@@ -60,7 +57,10 @@ public final class Bench {
 
   /** Writes the workload's basin to a branch. */
   public static void load(Workload.Graph graph, long seed, Database database, Branch branch) {
-    LongRetention.during(database, branch, () -> Loader.loadThroughManyNodes(graph, seed, branch, Team.alone(database), line -> {}));
+    LongRetention.during(
+        database,
+        branch,
+        () -> Loader.loadThroughManyNodes(graph, seed, branch, Team.alone(database), line -> {}));
   }
 
   private Result run() {
@@ -68,7 +68,8 @@ public final class Bench {
     result.put("client_tls", !venue.config().ca().isEmpty());
     requireBasinAsStated(main);
     Config partner = workload.sync() && team.isFirst() ? venue.partner() : null;
-    SyncPhase sync = partner == null ? null : new SyncPhase(database, partner, venue.run(), result, progress);
+    SyncPhase sync =
+        partner == null ? null : new SyncPhase(database, partner, venue.run(), result, progress);
     Workload.Batch size = workload.sync() ? workload.syncBatch() : null;
     SyncBatch batch = size == null ? null : new SyncBatch(workload, size, database, venue.run());
     if (sync != null && batch != null) {
@@ -112,7 +113,10 @@ public final class Bench {
             .stream()
             .flatMap(lines -> lines.toStringUtf8().lines())
             .toList());
-    progress.accept(result.problems().isEmpty() ? "The checks so far have passed" : "A check has failed: " + result.problems().getFirst());
+    progress.accept(
+        result.problems().isEmpty()
+            ? "The checks so far have passed"
+            : "A check has failed: " + result.problems().getFirst());
     progress.phaseEnded(result);
   }
 
@@ -200,10 +204,22 @@ public final class Bench {
     checkCacheShare(metrics, main, List.of(base));
     try (Database observer = Database.connect(venue.config().withStreams(1));
         Passes passes =
-            workload.gc() && team.isFirst() ? new Passes(database, workload.gcPeriod(), workload.fineTimeline() ? progress : line -> {}) : null) {
+            workload.gc() && team.isFirst()
+                ? new Passes(
+                    database, workload.gcPeriod(), workload.fineTimeline() ? progress : line -> {})
+                : null) {
       Measurement.Outcome outcome =
           new Measurement(
-                  workload, !venue.loaded(), database, observer, team, servers, metrics, findings, result, progress)
+                  workload,
+                  !venue.loaded(),
+                  database,
+                  observer,
+                  team,
+                  servers,
+                  metrics,
+                  findings,
+                  result,
+                  progress)
               .run(forks);
       if (passes != null) {
         passes.stop();
@@ -269,7 +285,8 @@ public final class Bench {
       awaitGarbageGone(main, local);
     } else {
       List<String> garbage = sampleOfGarbage();
-      result.put("gc_garbage_left_share", countPresent(main, garbage) / Math.max(1.0, garbage.size()));
+      result.put(
+          "gc_garbage_left_share", countPresent(main, garbage) / Math.max(1.0, garbage.size()));
     }
   }
 
@@ -277,8 +294,8 @@ public final class Bench {
     int garbage = basin.size() - basin.live();
     int sample = Math.min(garbage, GARBAGE_SAMPLE);
     return LongStream.range(0, sample)
-            .mapToObj(i -> Basin.id(basin.live() + (int) (i * garbage / sample)))
-            .toList();
+        .mapToObj(i -> Basin.id(basin.live() + (int) (i * garbage / sample)))
+        .toList();
   }
 
   private void awaitGarbageGone(Branch main, LocalCluster local) {
@@ -303,5 +320,4 @@ public final class Bench {
           }
         });
   }
-
 }

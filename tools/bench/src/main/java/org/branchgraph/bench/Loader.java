@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,8 +17,6 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.LoadOrder;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicLong;
 import org.branchgraph.client.Transaction;
 
 /**
@@ -73,7 +73,13 @@ final class Loader {
     this(graph, seed, List.of(fork), 1, Team.alone(fork.database()), line -> {});
   }
 
-  private Loader(Workload.Graph graph, long seed, List<Branch> branches, long shards, Team team, Consumer<String> progress) {
+  private Loader(
+      Workload.Graph graph,
+      long seed,
+      List<Branch> branches,
+      long shards,
+      Team team,
+      Consumer<String> progress) {
     this.progress = progress;
     this.graph = graph;
     this.basin = new Basin(graph, seed);
@@ -85,7 +91,8 @@ final class Loader {
   }
 
   /** With several clients, since one would send all commits to one node, which has to plan them. */
-  static void loadThroughManyNodes(Workload.Graph graph, long seed, Branch branch, Team team, Consumer<String> progress) {
+  static void loadThroughManyNodes(
+      Workload.Graph graph, long seed, Branch branch, Team team, Consumer<String> progress) {
     ClusterStatus status = Patience.status(branch.database());
     int nodes = Math.ceilDiv(status.getNodesCount(), NODES_PER_COMMIT * team.size());
     Config anyNode = withAllNodes(branch.database().config(), status).withStreams(1);

@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.branchgraph.bench.Tally.Sum;
@@ -158,7 +157,10 @@ final class Measurement {
             load,
             workload.warmupSeconds(),
             workload.seconds(),
-            counted -> Tasks.together(List.of(() -> watch(traffic, counted, spending), () -> narrate(traffic, counted))));
+            counted ->
+                Tasks.together(
+                    List.of(
+                        () -> watch(traffic, counted, spending), () -> narrate(traffic, counted))));
     progress.accept("Measured " + verdict(tally.perSecond(Sum.ANSWERED), tally));
     if (tally.count(Tally.Kind.FORK) == 0 && team.isFirst()) {
       findings.attempt("forks", () -> timeQuietForks(scenarios, tally));
@@ -203,13 +205,20 @@ final class Measurement {
   /** Tells of this process's share of one second in ten, once most of its answers are in. */
   private void narrate(Traffic traffic, Tally tally) {
     List<Tally> seconds = workload.fineTimeline() ? tally.slices() : List.of();
-    for (int i = 0; i + NARRATED_ONE_IN / 2 < seconds.size() && !traffic.isStopped(); i += NARRATED_ONE_IN) {
+    for (int i = 0;
+        i + NARRATED_ONE_IN / 2 < seconds.size() && !traffic.isStopped();
+        i += NARRATED_ONE_IN) {
       traffic.awaitStop(seconds.get(i + NARRATED_ONE_IN / 2).to());
       Tally second = seconds.get(i);
       progress.accept(
           "  Second %s, in this process: %s commits, %s refused, p99s of %s ms"
-              .formatted(i, second.get(Sum.COMMITS), second.get(Sum.REFUSED),
-                  Tally.LIMITED.stream().map(kind -> Math.round(second.millis(kind, 99))).toList()));
+              .formatted(
+                  i,
+                  second.get(Sum.COMMITS),
+                  second.get(Sum.REFUSED),
+                  Tally.LIMITED.stream()
+                      .map(kind -> Math.round(second.millis(kind, 99)))
+                      .toList()));
     }
   }
 
@@ -248,7 +257,8 @@ final class Measurement {
     progress.accept("Checking the answers");
     result.add("edits_read_back", team.sum("edits", findings.count("the samples", audit::finish)));
     progress.accept("Checking the amounts");
-    long amounts = findings.count("the amounts", () -> Amounts.check(scenarios, isFresh, team, findings));
+    long amounts =
+        findings.count("the amounts", () -> Amounts.check(scenarios, isFresh, team, findings));
     result.add("amounts_checked", team.sum("amounts", amounts));
   }
 

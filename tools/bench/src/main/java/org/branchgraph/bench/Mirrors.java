@@ -6,10 +6,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
-import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Workers;
 
 /** Syncs a cluster's branches to a partner, and compares the two. */
@@ -65,7 +65,8 @@ public final class Mirrors {
 
   /** The branches whose mirrors lack the digest that they had at that sync. */
   List<String> differing(Pump.Result sent) {
-    int calls = Math.clamp(Patience.status(source).getNodesCount(), CALLS_AT_ONCE, DIGEST_CALLS_MAX);
+    int calls =
+        Math.clamp(Patience.status(source).getNodesCount(), CALLS_AT_ONCE, DIGEST_CALLS_MAX);
     return new Mirroring(source::call, Workers.threads(calls))
         .differing(sent.branches(), new Partner(partner::call, origin));
   }

@@ -3,16 +3,16 @@ package org.branchgraph.bench;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.branchgraph.api.CollectorGrpc;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.RunPassRequest;
-import java.util.Locale;
-import java.util.function.Consumer;
 import org.branchgraph.client.Database;
 
 /** Runs one collection pass after the other, until it is closed. */
@@ -99,8 +99,14 @@ public final class Passes implements AutoCloseable {
       Pass pass = run(database, dry, () -> closed.getCount() > 0 || System.nanoTime() < giveUpAt);
       pause = AFTER_FAILURE;
       progress.accept(
-          String.format(Locale.ROOT, "  A pass took %.1f s on %d workers, and collected %,d. %s",
-              pass.getSeconds(), pass.getWorkers(), pass.getCollected(), pass.getProblem()).stripTrailing());
+          String.format(
+                  Locale.ROOT,
+                  "  A pass took %.1f s on %d workers, and collected %,d. %s",
+                  pass.getSeconds(),
+                  pass.getWorkers(),
+                  pass.getCollected(),
+                  pass.getProblem())
+              .stripTrailing());
       if (pass.getPhase() == Pass.Phase.DONE && pass.getProblem().isEmpty()) {
         finished.add(new Finished(pass, System.nanoTime()));
         pause = period.minusNanos(System.nanoTime() - began);

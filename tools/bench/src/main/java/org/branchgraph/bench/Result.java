@@ -1,5 +1,6 @@
 package org.branchgraph.bench;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,6 @@ import java.util.Objects;
 import org.branchgraph.api.Pass;
 import org.branchgraph.bench.Tally.Kind;
 import org.branchgraph.bench.Tally.Max;
-import com.google.common.collect.ImmutableMap;
 import org.branchgraph.bench.Tally.Sum;
 
 /** The figures of a run, by the names that docs/reference/benchmark.md explains. */
@@ -80,7 +80,11 @@ public final class Result {
     put(
         "client_micros_per_commit",
         ratio(tally.get(Sum.CLIENT_CPU_NANOS) / 1e3, tally.get(Sum.COMMITS)));
-    put("timeline", tally.slices().stream().map(slice -> moment(slice, tally.from(), workload.fineTimeline())).toList());
+    put(
+        "timeline",
+        tally.slices().stream()
+            .map(slice -> moment(slice, tally.from(), workload.fineTimeline()))
+            .toList());
   }
 
   private static Map<String, Object> moment(Tally slice, long start, boolean isFine) {

@@ -4,33 +4,33 @@ import static java.lang.Integer.parseInt;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.branchgraph.api.DiffPage;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.LinkChange;
 import org.branchgraph.api.Prop;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.bench.Acknowledged.Kind;
 import org.branchgraph.bench.Scenario.CrossLink;
-import io.grpc.MethodDescriptor;
-import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import org.branchgraph.api.Snapshot;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Inspector;
 import org.branchgraph.pump.Remote;
 import org.branchgraph.pump.Workers;
-import org.branchgraph.client.Branch;
 
 /** Counts the edits that each branch holds, by its diff, against those that were acknowledged. */
 final class StoredEdits {
@@ -86,7 +86,8 @@ final class StoredEdits {
               Patience.get(
                   () -> {
                     var fresh = new StoredEdits(basin, each.getValue());
-                    inspector.diff(latest(inspector, base), latest(inspector, branch), fresh::count);
+                    inspector.diff(
+                        latest(inspector, base), latest(inspector, branch), fresh::count);
                     return fresh;
                   });
           found.add(count.judge(branch, findings));

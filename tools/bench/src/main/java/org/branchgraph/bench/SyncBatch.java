@@ -1,18 +1,17 @@
 package org.branchgraph.bench;
 
 import com.google.common.collect.Lists;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 
 /**
- * Changes of a set size for a sync, on branches that inherit nothing. To mirror the mix's own forks,
- * the partner would first have to take all of {@code main}, which may be many times as much.
+ * Changes of a set size for a sync, on branches that inherit nothing. To mirror the mix's own
+ * forks, the partner would first have to take all of {@code main}, which may be many times as much.
  */
 final class SyncBatch {
   private static final int FORKS_PER_CALL = 3_000;

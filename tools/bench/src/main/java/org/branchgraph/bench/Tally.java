@@ -1,11 +1,17 @@
 package org.branchgraph.bench;
 
 import com.google.protobuf.ByteString;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -15,12 +21,6 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
-import java.util.Collections;
-import java.util.Map;
-import java.util.TreeMap;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** What happened in one period. May be shared between threads, and merged across processes. */
@@ -197,8 +197,12 @@ final class Tally {
     Histogram histogram = micros[kind.ordinal()];
     Map<Long, Long> counts = new TreeMap<>();
     for (var bucket : histogram.recordedValues()) {
-      long millis = Math.ceilDiv(histogram.medianEquivalentValue(bucket.getValueIteratedTo()), 1_000);
-      counts.merge(new BigDecimal(millis, twoDigits).longValue(), bucket.getCountAtValueIteratedTo(), Long::sum);
+      long millis =
+          Math.ceilDiv(histogram.medianEquivalentValue(bucket.getValueIteratedTo()), 1_000);
+      counts.merge(
+          new BigDecimal(millis, twoDigits).longValue(),
+          bucket.getCountAtValueIteratedTo(),
+          Long::sum);
     }
     return counts;
   }

@@ -2,6 +2,7 @@ package org.branchgraph.bench;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,7 +12,6 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Transaction;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,14 @@ final class Team implements AutoCloseable {
       return messages;
     }
     // The message to itself is often by far the largest, and need not travel.
-    Tasks.forEach(parts, 8, to -> post(board, meeting + to + "/" + part, to == part ? ByteString.EMPTY : messages.get(to)));
+    Tasks.forEach(
+        parts,
+        8,
+        to ->
+            post(
+                board,
+                meeting + to + "/" + part,
+                to == part ? ByteString.EMPTY : messages.get(to)));
     List<ByteString> received = new ArrayList<>(collect(board, meeting + part + "/"));
     received.set(part, messages.get(part));
     return received;

@@ -96,7 +96,10 @@ final class Traffic {
     stopped = false;
     long from = System.nanoTime() + (long) (warmupSeconds * 1e9);
     long to = from + (long) (seconds * 1e9);
-    var tally = workload.fineTimeline() ? new Tally(from, to, TimeUnit.SECONDS.toNanos(1)) : new Tally(from, to);
+    var tally =
+        workload.fineTimeline()
+            ? new Tally(from, to, TimeUnit.SECONDS.toNanos(1))
+            : new Tally(from, to);
     List<Runnable> tasks = new ArrayList<>();
     switch (load) {
       case Open open -> addDrivers(tasks, open, tally);

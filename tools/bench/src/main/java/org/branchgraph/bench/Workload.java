@@ -123,7 +123,8 @@ public record Workload(
 
     /** One of the same shape, without hubs and garbage. */
     Graph smaller(int size) {
-      return new Graph(size, linksPerEntity, propsPerEntity, contentBytes, 0, 0, (int) Math.sqrt(size), 0);
+      return new Graph(
+          size, linksPerEntity, propsPerEntity, contentBytes, 0, 0, (int) Math.sqrt(size), 0);
     }
 
     /** How many entities {@code root} reaches. */

@@ -1,6 +1,8 @@
 package org.branchgraph.cli;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.branchgraph.bench.Bench;
+import org.branchgraph.bench.Progress;
 import org.branchgraph.bench.Result;
 import org.branchgraph.bench.Scratch;
 import org.branchgraph.bench.Tools;
@@ -24,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import org.branchgraph.bench.Progress;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -101,7 +101,10 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--run", paramLabel = "NAME", description = "A new name, the same for all parts.")
   private @Nullable String run;
 
-  @Option(names = "--out", paramLabel = "FILE", description = "Keep the figures so far in this file, as JSON.")
+  @Option(
+      names = "--out",
+      paramLabel = "FILE",
+      description = "Keep the figures so far in this file, as JSON.")
   private @Nullable Path out;
 
   private final class Reporter implements Progress {

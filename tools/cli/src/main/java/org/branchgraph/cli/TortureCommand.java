@@ -141,7 +141,7 @@ final class TortureCommand implements Callable<Integer> {
                 Duration.ofSeconds(seconds),
                 scale,
                 seed,
- shared,
+                shared,
                 TortureCommand::runCommand,
                 output::progress);
         verdict =

@@ -40,8 +40,8 @@ public enum Scenario {
             case HUB -> atLeast(new HubStorm(stage, recorder).run());
           };
       if (!stage.shared()) {
-      verifyStoredState(stage.source(), stage, recorder);
-}
+        verifyStoredState(stage.source(), stage, recorder);
+      }
       if (stage.partner() != null) {
         verifyStoredState(stage.partner(), stage, recorder);
       }

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
-import org.branchgraph.api.ShardStatus;
 import org.branchgraph.api.StatusQuery;
 import org.branchgraph.bench.Mirrors;
 import org.branchgraph.bench.Passes;

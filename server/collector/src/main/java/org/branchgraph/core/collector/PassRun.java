@@ -184,7 +184,7 @@ final class PassRun {
       pass.setPhase(Pass.Phase.PRUNING);
       lane.start(() -> times.run(Step.HORIZON, prune)).settle();
     }
-    pass.setSeconds(secondsSince(beganNanos)).setPhase(Pass.Phase.DONE);
+    pass.setSeconds(secondsSince(beganNanos)).setPhase(Pass.Phase.DONE).clearMarkingNodes();
   }
 
   private static boolean isWorthRepeating(@Nullable Failure failure) {
@@ -247,14 +247,15 @@ final class PassRun {
     try (Mark mark =
         new Mark(rpc, catalog, clock, router, heap, staffing, times, scope.setDryRun(isDryRun()))) {
       long began = lane.nanos();
-      mark.run(progress -> noteProgress(progress, report.setWorkers(mark.workerCount())));
-      report.setMarkSeconds(secondsSince(began));
+      mark.run(progress -> noteProgress(progress, mark.workerAddresses(), report));
+      report.setMarkSeconds(secondsSince(began)).clearMarkingNodes();
       visitAll(mark, report, visitor);
       allClear = isDryRun() ? allClear : mark.allClear();
     }
   }
 
-  private static void noteProgress(WorkerState state, Pass.Builder report) {
+  private static void noteProgress(WorkerState state, List<String> workers, Pass.Builder report) {
+    report.setWorkers(workers.size()).clearMarkingNodes().addAllMarkingNodes(workers);
     report.setPhase(state.getLoaded() ? Pass.Phase.MARKING : Pass.Phase.SCANNING);
     report.setEntities(state.getEntities()).setLinks(state.getLinks());
   }

@@ -136,7 +136,12 @@ public final class Mark implements AutoCloseable {
     keepAlive();
   }
 
-  public int workerCount() {
+  /** Their peer addresses. */
+  public List<String> workerAddresses() {
+    return plan.getWorkersList();
+  }
+
+  private int workerCount() {
     return plan.getWorkersCount();
   }
 
