@@ -16,7 +16,8 @@ A replica needs about 2 µs to scan and decode one reach, so sending the filter 
 | When is a patch still good? | The fork's shard says since when the layer has been the same, from a watch that exists only while queries ask | The shard's own time of the last write is not exact after a restart, and misses rewrites |
 | Where are tables kept? | At the image's holders, and at the shards until there is an image | The image's rows alone would have to be decoded by each query. Tables at each gateway would not scale past one node's heap |
 | When does a walk use one? | It starts in the ordinary way, and switches once such walks have cost about as much as the table | Always: a three-hop walk would wait seconds for a table. By an estimate: nothing knows the size of a basin |
-| How are reaches numbered? | Breadth first from the outlets | Depth first makes a basin one range, and a prototype summed it in 1 ms. But each braid and each changed link needs further ranges, and that serves only one direction and type. Not built; it is the way to 100 times the peer |
+| How are reaches numbered? | Depth first from the outlets, so that a basin is one range | Breadth first came first, since braids and changed links seemed to need lists of ranges. They need only one bit set of exceptions, at which a range stops. Breadth first is still about a third faster for a walk that must visit every reach in turn |
+| How are links counted after a scan? | As a column, which the table's own scan fills | The topology could count them too, but it needs the whole graph on one node |
 | Keys and props of a path's links? | Read by the gateway when they are first looked at | Keeping them would double the topology, and `length(p)` and `nodes(p)` need neither |
 
 ## What each change gained
@@ -35,11 +36,29 @@ A fork with 1% changed among a million reaches, three nodes and Python on four c
 
 The last two hardly moved the times. A fifth of a walk's time goes to allocating its arrays. The manual has the figures from a quiet machine.
 
+A second pass had a machine with a load of 100 to 250, so these are the fastest of each run's queries, in ms.
+
+| Change | Question | Before | After |
+| --- | --- | --- | --- |
+| Every aggregate merges; percentiles by quickselect | Median; deviation in 100 groups | 2,360; 1,740 | 290; 24 |
+| `collect` merges, and Python reads a datum without asking for its kind | Path to the outlet; of that, Python | 13.7; 2.9 | 9.0; 1.8 |
+| Depth-first numbers, and ids fetched in batches | Path to the outlet | 9.0 | 6.9 |
+| A breadth-first loop without calls. Deleted again | Sum upstream | 60 | 34 |
+| Ranges in its place | Sum upstream; shortest path | 34; 110 | 18; 151 |
+| Searches skip dead ends | Shortest path | 151 | 5.6 |
+| One search for many ends | Shortest paths to 10,000 reaches | over 30,000 | 4,400 |
+| A path knows its weight without listing its links | The same | 4,400 | 1,900 |
+| A large walk tests its condition on the whole table | `ANY SHORTEST` to a filtered end; a condition on each step | 590; 320 | 165; 150 |
+| Degrees as columns | Headwaters; count of all links | 8,700; 8,400 | 8; 8 |
+
+The path to the outlet looked like a cost for each row, but a quarter of it was cache misses: numbered breadth first, each step downstream lay in another line of every array.
+An undirected walk with a condition was declined in any braided river, only because the table could not tell whether the start lay on a cycle. The shortest such cycle follows from the depths at the two ends of each shortcut.
+
 ## What it costs
 
 - A first query is still a scan, and a first walk two, besides the image's build. A further prop makes the table anew.
 - A query that needs whole entities after a weak filter pays for a table and is then declined: 6 s for a million, and 12 to 16 s in a process that had just started. Such scans took 4 to 6 s before.
-- Aggregates that cannot be merged, such as percentiles, still bring each value to the gateway: 3 s for a million.
+- A percentile's state is all its values, so those still travel to the gateway.
 - Four threads of scans and walks beside one writer, which committed 500 times a second, left its p99 at 6 to 7.5 ms, as without them. They got through 8 and 16 queries in 6 s, so giving way costs them a factor of ten or more.
 - With each of three nodes frozen in turn, all answers stayed right, and the next scan or walk took up to 8 s.
 
@@ -49,7 +68,8 @@ The last two hardly moved the times. A fifth of a walk's time goes to allocating
 `TablesTest` checks that tables really answer. Its tests fail if pruning is ignored, if flags are not passed on, or if the answer does not count as read.
 
 One wrong answer was found by reading, before any release: after `WITH` had dropped a walk's end, a subquery could reuse the name, and its pattern was then tested on the walk's end.
+Another showed on a real cluster before it was committed: every reach counted as a headwater, because the image has no incoming links. The random test's graphs were mostly too small for an image. Such columns now come from the shards, and `TablesTest` asks for one once the image stands.
 
 ## Left
 
-A walk needs all entities in one node's heap, so a graph of billions is still walked entity by entity. A test such as `NOT (r)-->()` after a scan reads each entity's links, 9 s for a million, although the topology could answer it.
+A walk needs all entities in one node's heap, so a graph of billions is still walked entity by entity. A scan that needs each entity whole takes 8 s for a million, and one that looks at both ends of each link 18 s. Their profiles are flat, with nothing above 8%.

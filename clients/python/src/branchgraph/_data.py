@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any
 
 from google.protobuf.internal.containers import RepeatedCompositeFieldContainer
@@ -57,25 +58,26 @@ def encode(
         raise _values.refusal(f"a value in the parameter {name!r}", value, wanted)
 
 
-def decode(data: Iterator[Datum]) -> Any:
-    """Takes the data of one value."""
-    datum = next(data)
-    kind = datum.WhichOneof("kind")
-    if kind == "text":
-        return datum.text
-    if kind == "real":
-        return datum.real
-    if kind == "integer":
-        return datum.integer
+def decode(data: Iterator[Datum], count: int) -> list[Any]:
+    """Takes the data of so many values."""
+    # A field is empty unless it is the datum's kind. Asking for the kind takes twice as long.
+    return [
+        head.text or head.real or head.integer or _decode_by_kind(head, data)
+        for head in islice(data, count)
+    ]
+
+
+def _decode_by_kind(head: Datum, rest: Iterator[Datum]) -> Any:
+    kind = head.WhichOneof("kind")
     if kind == "list":
-        return [decode(data) for _ in range(datum.list)]
+        return decode(rest, head.list)
     if kind == "map":
-        return {key: decode(data) for key in datum.map.keys}
+        return dict(zip(head.map.keys, decode(rest, len(head.map.keys)), strict=True))
     if kind == "entity":
-        return _values.decode_entity(datum.entity, content=False)
+        return _values.decode_entity(head.entity, content=False)
     if kind == "link":
-        return _values.decode_link(datum.link)
+        return _values.decode_link(head.link)
     if kind == "path":
-        parts = [decode(data) for _ in range(2 * datum.path + 1)]
+        parts = decode(rest, 2 * head.path + 1)
         return Path(parts[0::2], parts[1::2])
-    return getattr(datum, kind) if kind else None
+    return getattr(head, kind) if kind else None

@@ -68,9 +68,9 @@ class Result:
                 return
             front, rows = page
             data = iter(list(rows.values))
-            width = range(len(self.columns) - len(front))
+            width = len(self.columns) - len(front)
             while length_hint(data):
-                yield (*front, *[_data.decode(data) for _ in width])
+                yield (*front, *_data.decode(data, width))
 
     @property
     def stamp(self) -> int | None:

@@ -39,6 +39,7 @@ class PushdownTest {
       ModelGraph model = new ModelGraph(world, entities);
       SimTransaction tx = first.weak();
       model.fill(tx);
+      model.edit(tx, world.pick(List.of(0, 200)));
       lines.add(new Line(first, new TreeMap<>(Map.of(tx.commit(), model))));
     }
 
@@ -46,6 +47,10 @@ class PushdownTest {
       Line line = world.pick(lines);
       long last = line.states().lastKey();
       ModelGraph model = line.states().lastEntry().getValue().copy();
+      // Tables give degrees only to those who cannot write.
+      SimTransaction reader = line.branch().at(line.branch().latestStamp());
+      new Questions(world, reader, model).askOfDegrees();
+      reader.rollback();
       if (world.chance(0.1)) {
         SimBranch fork = line.branch().fork("fork" + world.millis());
         lines.add(new Line(fork, new TreeMap<>(Map.of(fork.latestStamp(), model))));
@@ -77,6 +82,7 @@ class PushdownTest {
 
     private void ask(SimTransaction tx, ModelGraph model) {
       Questions questions = new Questions(world, tx, model);
+      questions.askOfDegrees();
       for (int i = 0; i < 3; i++) {
         questions.askOfAScan();
         new RandomWalk(questions).ask();

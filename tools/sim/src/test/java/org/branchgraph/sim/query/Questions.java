@@ -9,6 +9,7 @@ import com.google.common.collect.TreeMultiset;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.ErrorCode;
@@ -74,6 +75,9 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
               "RETURN <TERM> AS a, <PROP> AS b, <TOTAL> AS c",
               "RETURN <PROP> AS a, count(DISTINCT <TERM>), max(<PROP>)",
               "RETURN percentileDisc(n.flow, 0.5), size(collect(<PROP>))",
+              "RETURN <PROP> AS a, percentileCont(n.flow, 0.25), round(stDev(n.flow) + 0.001)",
+              "WITH collect([n.`~id`, <TERM>]) AS both UNWIND both AS a RETURN a",
+              "WITH collect(n.`~id`) AS ids UNWIND ids AS a RETURN a",
               "RETURN DISTINCT <TERM> AS a, <PROP> AS b",
               "RETURN n.`~id` AS id, <TERM> AS a ORDER BY a DESC, id LIMIT 5",
               "RETURN n.`~id` AS id ORDER BY <PROP>, id SKIP 2 LIMIT 3",
@@ -92,6 +96,36 @@ record Questions(World world, SimTransaction tx, ModelGraph model) {
         model.entities.values().stream()
             .filter(entity -> type.isEmpty() || type.equals(entity.get("~type")))
             .toList());
+  }
+
+  void askOfDegrees() {
+    String type = world.pick(List.of(":flows", ":pumps", ":flows|pumps", ""));
+    String arrow = world.pick(List.of("-[%s]->", "<-[%s]-", "-[%s]-")).formatted(type);
+    Multiset<String> degrees = TreeMultiset.create();
+    for (ModelGraph.Edge edge : model.edges) {
+      List<String> ends = List.of(edge.source(), edge.target());
+      if (type.isEmpty() || type.contains(edge.type())) {
+        degrees.addAll(
+            Set.copyOf(ends.subList(arrow.contains("<") ? 1 : 0, arrow.contains(">") ? 1 : 2)));
+      }
+    }
+    int bound = world.random().nextInt(3);
+    String asked =
+        world
+            .pick(
+                List.of(
+                    "MATCH (n) WITH n, COUNT { (n)LINK() } AS d",
+                    "MATCH (n) WHERE (n)LINK() WITH n, COUNT { (n)LINK() } AS d",
+                    "MATCH (m)LINK() WITH {`~id`: m.`~id`} AS n, count(*) AS d"))
+            .replace("LINK", arrow)
+            .concat(" WHERE d > " + bound + " RETURN n.`~id`, sum(d) ORDER BY n.`~id`");
+    assertThat(tx.query(asked))
+        .as(asked)
+        .isEqualTo(
+            degrees.entrySet().stream()
+                .filter(each -> each.getCount() > bound)
+                .map(each -> List.<Object>of(each.getElement(), (long) each.getCount()))
+                .toList());
   }
 
   /** The clause must give {@code n} just these values. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.sim.query.ModelGraph.Edge;
 import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
@@ -122,10 +123,11 @@ final class RandomWalk {
 
   void ask() {
     List<Map<String, Object>> nodes = ends.keySet().stream().map(this::entity).toList();
-    switch (world.random().nextInt(5)) {
+    switch (world.random().nextInt(6)) {
       case 0 -> askForAShortestPath();
       case 1 -> askForOutlets();
-      case 2 ->
+      case 2 -> askForManyEnds();
+      case 3 ->
           questions.compare(
               "", "UNWIND [1, 2] AS k MATCH " + pattern("n") + " WITH DISTINCT n ", nodes);
       default ->
@@ -145,6 +147,21 @@ final class RandomWalk {
             ends.entrySet().stream()
                 .filter(end -> !sources.contains(end.getKey()))
                 .map(end -> List.<Object>of(end.getKey(), (long) end.getValue()))
+                .toList());
+  }
+
+  private void askForManyEnds() {
+    List<String> ids = Stream.generate(model::anyId).limit(8).collect(Collectors.toList());
+    ids.add(world.random().nextInt(2), start);
+    String query =
+        "UNWIND ['%s'] AS id MATCH (n {`~id`: id}) MATCH p = ANY SHORTEST %s RETURN id(last(nodes(p))), length(p)"
+            .formatted(String.join("', '", ids), pattern("n"));
+    assertThat(questions.tx().query(query))
+        .as(query)
+        .isEqualTo(
+            ids.stream()
+                .filter(ends::containsKey)
+                .map(id -> List.<Object>of(id, (long) ends.getOrDefault(id, -1)))
                 .toList());
   }
 

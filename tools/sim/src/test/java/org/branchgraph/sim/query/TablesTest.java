@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.QueryPage;
@@ -20,6 +23,7 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large scans and walks are answered from tables, and keep their transactions' promises. */
@@ -35,11 +39,18 @@ class TablesTest {
   private record Scene(World world, SimCluster cluster, SimBranch main) {}
 
   private static void play(int shards, Consumer<Scene> script) {
+    play(shards, _ -> {}, script);
+  }
+
+  private static void play(int shards, Consumer<SimCluster> setUp, Consumer<Scene> script) {
     Seeds.run(
         1,
         world -> {
           SimSpec spec = SimSpec.of(3).withShards(shards, 1).withRetention(RETENTION_MILLIS);
-          SimCluster cluster = SimCluster.start(world, spec);
+          SimCluster cluster = SimCluster.empty(world, spec);
+          setUp.accept(cluster);
+          IntStream.range(0, spec.nodes()).forEach(_ -> cluster.addNode());
+          cluster.awaitHealthy();
           SimBranch main = cluster.client(cluster.node(0)).withTimeout(600_000).branch("main");
           SimTransaction tx = main.weak();
           for (long i = 0; i < REACHES; i++) {
@@ -71,6 +82,8 @@ class TablesTest {
         "MATCH (r:Reach) WHERE r.area > 1 RETURN r",
         "MATCH (r {area: 2}) RETURN r",
         "MATCH (r:Reach) RETURN DISTINCT r.area",
+        "MATCH (r:Reach) RETURN percentileCont(r.area, 0.5), stDev(r.area), collect(r.area)",
+        "MATCH ({`~id`: 'r4999'})-[*]->(r) WITH DISTINCT r RETURN collect(elementId(r))",
         "MATCH (r:Reach) WITH r, 2 * r.area AS a RETURN r ORDER BY a DESC LIMIT 3",
         "MATCH ({`~id`: 'r0'})<-[*]-(r) RETURN r.area, count(r)",
         "MATCH ({`~id`: 'r0'}) (()<--(x) WHERE x.area > 0)+ (r) RETURN count(DISTINCT r)",
@@ -89,6 +102,42 @@ class TablesTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "MATCH (r:Reach) WHERE (r)<-[:flows_to]-() RETURN count(*); 4999",
+        "MATCH (r:Reach) RETURN max(COUNT { (r)-[:flows_to]-() }); 3",
+        "MATCH ()-[l:flows_to]->() RETURN count(l); 5000",
+        "MATCH ({`~id`: 'r9'}) (()--(x) WHERE x.area > 0)+ (r) RETURN count(DISTINCT r); 5000",
+        "MATCH p = ANY SHORTEST ({`~id`: 'r9'})--+(r WHERE r.area > 1) RETURN length(p); 4001"
+      })
+  void tablesAnswerForLinksAndAroundBraids(String query, long expected) {
+    play(
+        3,
+        scene -> {
+          SimBranch fork = scene.main.fork("fork");
+          fork.write(tx -> tx.link("r10", "flows_to", "r8"));
+          fork.write(tx -> tx.set("r4010", Map.of("area", 2)));
+          SimTransaction tx = fork.at(fork.latestStamp());
+          assertThat(tx.query(query)).containsExactly(List.of(expected));
+          assertThat(tx.query("PROFILE " + query)).allMatch(step -> (Long) step.getLast() < 20);
+        });
+  }
+
+  @Test
+  void aCollectedWalkKeepsItsOrderAcrossAForksChanges() {
+    play(
+        1,
+        scene -> {
+          SimBranch fork = scene.main.fork("fork");
+          fork.write(tx -> tx.put("r7", "Lake", Map.of(), ByteString.EMPTY));
+          String query = "MATCH ({`~id`: 'r0'})<-[:flows_to*0..]-(r) RETURN collect(elementId(r))";
+          List<String> ids = LongStream.range(0, REACHES).mapToObj(i -> "r" + i).toList();
+          assertThat(fork.strong().query(query)).containsExactly(List.of(ids));
+        });
+  }
+
   @Test
   void aNameThatHasLeftItsScopeIsNotTakenForTheWalksEnd() {
     play(
@@ -104,6 +153,8 @@ class TablesTest {
   void scansHaveAnImageBuiltAndOutlastItsHolder() {
     play(
         3,
+        // Some seeds give the nodes caches in which no image fits.
+        cluster -> cluster.limitInheritedBytes(16 << 20),
         scene -> {
           SimBranch fork = scene.main.fork("fork");
           assertSum(fork, SCAN, REACHES);
@@ -114,6 +165,9 @@ class TablesTest {
           SimNode other = Iterables.find(nodes, it -> !it.equals(holder));
           SimBranch there = scene.cluster.client(other).withTimeout(600_000).branch("fork");
           assertSum(there, WALK, REACHES);
+          String confluent = "MATCH (r:Reach) WHERE (r)<-[:flows_to]-() RETURN count(*)";
+          assertThat(fork.at(fork.latestStamp()).query(confluent))
+              .containsExactly(List.of(REACHES - 1));
           holder.pause();
           assertSum(there, SCAN, REACHES);
           assertSum(there, WALK, REACHES);
@@ -213,7 +267,7 @@ class TablesTest {
         3,
         scene -> {
           SimTransaction tx = scene.cluster.client().withTimeout(300).branch("main").weak();
-          assertThatThrownBy(() -> tx.query("MATCH p = ()-[*]->() RETURN count(DISTINCT p)"))
+          assertThatThrownBy(() -> tx.query("MATCH p = ()-[*]->() RETURN count(p)"))
               .hasMessageContaining("the query did not finish within its timeout");
         });
   }

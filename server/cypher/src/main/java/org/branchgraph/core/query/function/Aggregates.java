@@ -4,8 +4,11 @@ import static org.branchgraph.core.query.function.Signature.ANY;
 import static org.branchgraph.core.query.function.Signature.NUMBER;
 import static org.branchgraph.core.query.value.Null.NULL;
 
+import com.google.common.math.Stats;
 import com.google.common.math.StatsAccumulator;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,11 +33,9 @@ public final class Aggregates {
     void add(List<Object> arguments, QueryMemory memory, Meter meter);
 
     Object result(Meter meter);
-  }
 
-  /** One that can begin on other nodes. */
-  public interface Mergeable extends Accumulator {
-    List<Object> state();
+    /** For a run that has begun on another node. */
+    List<?> state();
 
     /** Takes in the state of another of its kind. */
     void merge(List<?> state, QueryMemory memory, Meter meter);
@@ -83,8 +84,9 @@ public final class Aggregates {
     return Invariants.present(ALL.get(call.name()), "an aggregate");
   }
 
-  public static boolean merges(Expr.Call call) {
-    return !call.distinct() && of(call).start().get() instanceof Mergeable;
+  /** Whether its result shows the order of its rows. */
+  public static boolean showsOrder(Expr.Call call) {
+    return call.name().equals("collect");
   }
 
   public static boolean ignoresRepeats(Expr.Call call) {
@@ -101,7 +103,7 @@ public final class Aggregates {
   }
 
   /** {@code count}. */
-  public static final class Count implements Mergeable {
+  public static final class Count implements Accumulator {
     private long count;
 
     @Override
@@ -133,7 +135,7 @@ public final class Aggregates {
    * {@code sum} and {@code avg}. It is exact for integers. For floats it keeps what rounding has
    * lost, so that the result hardly ever depends on their order.
    */
-  public static final class Sum implements Mergeable {
+  public static final class Sum implements Accumulator {
     private final boolean averages;
     private long integers;
     private long whole;
@@ -168,6 +170,19 @@ public final class Aggregates {
       floats++;
     }
 
+    /** {@link #addFloat} for the first so many. */
+    public void addFloats(double[] values, int count) {
+      double sum = real;
+      double errors = lost;
+      for (int i = 0; i < count; i++) {
+        errors += roundingError(sum, values[i]);
+        sum += values[i];
+      }
+      real = sum;
+      lost = errors;
+      floats += count;
+    }
+
     /** Knuth's two-sum. */
     private static double roundingError(double one, double other) {
       double sum = one + other;
@@ -175,15 +190,16 @@ public final class Aggregates {
       return (one - (sum - taken)) + (other - taken);
     }
 
+    /** The sum of the integers comes first, so that a {@link Count} can take in a sum of counts. */
     @Override
     public List<Object> state() {
-      return List.of(integers, whole, overflows, floats, real, lost);
+      return List.of(whole, integers, overflows, floats, real, lost);
     }
 
     @Override
     public void merge(List<?> state, QueryMemory memory, Meter meter) {
-      integers += (Long) state.get(0) - 1;
-      addInteger((Long) state.get(1));
+      addInteger((Long) state.get(0));
+      integers += (Long) state.get(1) - 1;
       overflows += (Long) state.get(2);
       floats += (Long) state.get(3) - 1;
       addFloat((Double) state.get(4));
@@ -218,6 +234,16 @@ public final class Aggregates {
     }
 
     @Override
+    public List<Object> state() {
+      return List.of(ByteString.copyFrom(statistics.snapshot().toByteArray()));
+    }
+
+    @Override
+    public void merge(List<?> state, QueryMemory memory, Meter meter) {
+      statistics.addAll(Stats.fromByteArray(((ByteString) state.getFirst()).toByteArray()));
+    }
+
+    @Override
     public Object result(Meter meter) {
       return statistics.count() < 2
           ? 0.0
@@ -228,7 +254,7 @@ public final class Aggregates {
   }
 
   /** {@code min} and {@code max}. */
-  public static final class Extreme implements Mergeable {
+  public static final class Extreme implements Accumulator {
     private final int sign;
     private Object best = NULL;
     private long bytes;
@@ -271,13 +297,25 @@ public final class Aggregates {
     }
   }
 
-  private static final class Collect implements Accumulator {
+  /** {@code collect}. Its state is its items. */
+  public static final class Collect implements Accumulator {
     private final List<Object> items = new ArrayList<>();
 
     @Override
     public void add(List<Object> arguments, QueryMemory memory, Meter meter) {
       memory.add(meter.weigh(arguments));
       items.add(arguments.getFirst());
+    }
+
+    @Override
+    public List<Object> state() {
+      return items;
+    }
+
+    @Override
+    public void merge(List<?> state, QueryMemory memory, Meter meter) {
+      memory.add(meter.weigh(state));
+      items.addAll(state);
     }
 
     @Override
@@ -306,18 +344,54 @@ public final class Aggregates {
     }
 
     @Override
+    public List<Object> state() {
+      return List.of(share, values);
+    }
+
+    @Override
+    public void merge(List<?> state, QueryMemory memory, Meter meter) {
+      List<?> more = (List<?>) state.getLast();
+      share = more.isEmpty() ? share : (Double) state.getFirst();
+      memory.add((long) Meter.OBJECT_BYTES * more.size());
+      more.forEach(value -> values.add((Number) value));
+    }
+
+    @Override
     public Object result(Meter meter) {
       if (values.isEmpty()) {
         return NULL;
-      }
-      values.sort((left, right) -> Comparisons.order(left, right, meter));
-      if (!interpolates) {
-        return values.get(Math.max(0, (int) Math.ceil(share * values.size()) - 1));
+      } else if (!interpolates) {
+        return select(Math.max(0, (int) Math.ceil(share * values.size()) - 1), meter);
       }
       double position = share * (values.size() - 1);
-      double below = values.get((int) position).doubleValue();
-      double above = values.get((int) Math.ceil(position)).doubleValue();
+      double below = select((int) position, meter).doubleValue();
+      double above = select((int) Math.ceil(position), meter).doubleValue();
       return below == above ? below : below + (above - below) * (position - Math.floor(position));
+    }
+
+    /** Quickselect: the value that sorting would put at this index. */
+    private Number select(int index, Meter meter) {
+      int low = 0;
+      int high = values.size() - 1;
+      while (low < high) {
+        Number pivot = values.get((low + high) >>> 1);
+        int left = low;
+        int right = high;
+        while (left <= right) {
+          while (Comparisons.order(values.get(left), pivot, meter) < 0) {
+            left++;
+          }
+          while (Comparisons.order(values.get(right), pivot, meter) > 0) {
+            right--;
+          }
+          if (left <= right) {
+            Collections.swap(values, left++, right--);
+          }
+        }
+        low = right < index ? left : low;
+        high = index < left ? right : high;
+      }
+      return values.get(index);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.value.Elements;
+import org.branchgraph.core.query.value.LinkList;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Path;
@@ -100,6 +101,9 @@ public final class GraphFunctions {
   }
 
   private static Object path(Arguments it) {
+    if (it.all().size() == 2 && it.get(1) instanceof LinkList whole) {
+      return new Path((NodeValue) it.get(0), whole);
+    }
     List<Relationship> links = new ArrayList<>();
     for (Object connection : it.all().subList(1, it.all().size())) {
       List<?> part = connection instanceof List<?> list ? list : List.of(connection);

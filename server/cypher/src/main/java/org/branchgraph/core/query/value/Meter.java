@@ -25,7 +25,7 @@ public final class Meter {
 
   private final Runnable giveWay;
   private final LongConsumer draw;
-  private final QueryMemory memory = new QueryMemory(this::use);
+  private final QueryMemory memory = new QueryMemory(this::use, null);
   private final QueryMemory scratch = memory.part();
   private long ticks;
   private long used;
@@ -94,6 +94,7 @@ public final class Meter {
       case Relationship link -> bytes += link.bytes();
       case Path path -> bytes += weigh(path.links(), 0);
       case IntegerRange _ -> {}
+      case LinkList links -> bytes += links.bytes();
       case List<?> list -> {
         for (Object item : list) {
           bytes += weigh(item, depth + 1);

@@ -1,25 +1,30 @@
 package org.branchgraph.core.query.value;
 
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a part of a query holds of the heap. It counts toward the part that contains it. */
 public final class QueryMemory {
-  private final LongConsumer whole;
+  private final LongConsumer meter;
+  private final @Nullable QueryMemory container;
   private long bytes;
 
-  QueryMemory(LongConsumer whole) {
-    this.whole = whole;
+  QueryMemory(LongConsumer meter, @Nullable QueryMemory container) {
+    this.meter = meter;
+    this.container = container;
   }
 
   /** A part of this one. It must not be used once this one has been cleared. */
   public QueryMemory part() {
-    return new QueryMemory(this::add);
+    return new QueryMemory(meter, this);
   }
 
   /** Throws if the node has no room. A negative number gives bytes back. */
   public void add(long more) {
-    bytes += more;
-    whole.accept(more);
+    for (QueryMemory each = this; each != null; each = each.container) {
+      each.bytes += more;
+    }
+    meter.accept(more);
   }
 
   public long bytes() {

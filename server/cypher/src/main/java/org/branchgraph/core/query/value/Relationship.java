@@ -87,7 +87,7 @@ public final class Relationship {
   }
 
   /** One of its ends is nearly always shared with what it was reached from. */
-  long bytes() {
+  public long bytes() {
     long chars =
         Math.max(source.id().length(), target.id().length()) + type.length() + key.length();
     return 5 * Meter.OBJECT_BYTES + Character.BYTES * chars + storedProps.size();

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
 
@@ -17,7 +18,14 @@ public record Fragment(List<Expr> leaves, List<Expr> conditions, Ending ending) 
   static final Fragment EMPTY = new Fragment(List.of(), List.of(), new Each());
 
   /** What is sent back of the nodes that pass the conditions. */
-  public sealed interface Ending {}
+  public sealed interface Ending {
+    /** Whether the result shows the order in which the nodes were met. */
+    default boolean showsOrder() {
+      return this instanceof Each
+          || (this instanceof Totals totals
+              && totals.aggregates().stream().anyMatch(Aggregates::showsOrder));
+    }
+  }
 
   /** All of them. */
   public record Each() implements Ending {}

@@ -52,7 +52,16 @@ public final class Leaves {
 
   /** Whether its value follows from the node's leaves and from these other variables. */
   static boolean determine(Expr expr, String node, Set<String> others) {
-    if (node.equals(subjectOf(expr))) {
+    return determine(expr, node, others, false);
+  }
+
+  /**
+   * @param withDegrees whether the node's {@linkplain Degree degrees} count as leaves
+   */
+  static boolean determine(Expr expr, String node, Set<String> others, boolean withDegrees) {
+    if (node.equals(subjectOf(expr))
+        || (withDegrees
+            && Degree.Question.in(expr).filter(it -> it.node().equals(node)).isPresent())) {
       return true;
     } else if (expr instanceof Expr.Variable variable) {
       return others.contains(variable.name());
@@ -69,7 +78,7 @@ public final class Leaves {
     Set<String> inside = own.isEmpty() ? others : Sets.union(own, others);
     List<Expr> children = expr.children();
     for (int i = 0; i < children.size(); i++) {
-      if (!determine(children.get(i), node, i < outside ? others : inside)) {
+      if (!determine(children.get(i), node, i < outside ? others : inside, withDegrees)) {
         return false;
       }
     }

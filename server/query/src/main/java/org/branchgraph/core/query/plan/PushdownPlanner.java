@@ -3,10 +3,12 @@ package org.branchgraph.core.query.plan;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.syntax.Clause;
@@ -22,6 +24,8 @@ final class PushdownPlanner {
   private final String node;
   private final Expr subject;
   private final QueryPlan rest;
+  private final boolean withDegrees;
+  private final List<Expr> degrees = new ArrayList<>();
   private final List<Expr> conditions = new ArrayList<>();
   private final List<Expr> otherConditions = new ArrayList<>();
 
@@ -35,8 +39,9 @@ final class PushdownPlanner {
   /** Once the node is not, a subquery may give its name to another. */
   private boolean inScope = true;
 
-  PushdownPlanner(String node, @Nullable String type, QueryPlan rest) {
+  PushdownPlanner(String node, @Nullable String type, QueryPlan rest, boolean withDegrees) {
     this.node = node;
+    this.withDegrees = withDegrees;
     this.rest = rest;
     subject = new Expr.Variable(node, Position.START);
     if (type != null) {
@@ -45,17 +50,25 @@ final class PushdownPlanner {
   }
 
   Pushdown plan() {
-    for (Step step : rest.steps()) {
-      if (!take(step)) {
-        break;
-      }
+    int taken = 0;
+    while (taken < rest.steps().size() && take(rest.steps().get(taken))) {
+      taken++;
+    }
+    if (withDegrees
+        && inScope
+        && otherConditions.isEmpty()
+        && taken + 1 < rest.steps().size()
+        && rest.steps().get(taken) instanceof Step.Expand expand
+        && rest.steps().get(taken + 1) instanceof Step.Aggregate aggregate) {
+      Degree.listedBy(expand, node).ifPresent(it -> endWithLinkCounts(it, expand, aggregate));
     }
     List<Expr> read = new ArrayList<>(conditions);
     boolean needsNodes = !gatherUntilDropped(read) || read.stream().anyMatch(this::usesWholeNode);
+    read.addAll(degrees);
     return new Pushdown(
         new Fragment(Leaves.of(node, read), conditions.stream().distinct().toList(), ending),
         totals,
-        totals != null && countsOnce,
+        totals != null && (countsOnce || ending.showsOrder()),
         needsNodes,
         stopsEarly(),
         otherConditions);
@@ -96,7 +109,7 @@ final class PushdownPlanner {
 
   private void define(Clause.Item item) {
     definitions.remove(item.name());
-    if (Leaves.determine(item.value(), node, Set.of())) {
+    if (Leaves.determine(item.value(), node, Set.of(), withDegrees && inScope)) {
       definitions.put(item.name(), item.value());
     }
   }
@@ -133,7 +146,7 @@ final class PushdownPlanner {
             .map(call -> countsNodes(call) ? Expr.call("count", call.at(), Expr.TRUE) : call)
             .toList();
     if (areKnown(step.keys())
-        && calls.stream().allMatch(call -> Aggregates.merges(call) && areKnown(call.arguments()))) {
+        && calls.stream().allMatch(call -> !call.distinct() && areKnown(call.arguments()))) {
       totals = step;
       countsOnce |= step.aggregates().stream().anyMatch(Expr.Call::distinct);
       ending =
@@ -149,6 +162,25 @@ final class PushdownPlanner {
     }
   }
 
+  /** Counts of a node's links are sums of its degree. */
+  private void endWithLinkCounts(Degree degree, Step.Expand expand, Step.Aggregate step) {
+    List<Expr> neverNull = Lists.newArrayList(Expr.TRUE, subject);
+    neverNull.addAll(QueryPlanner.variables(List.of(expand.hop().link(), expand.to())));
+    Predicate<Expr.Call> countsRows =
+        call ->
+            call.name().equals("count")
+                && !call.distinct()
+                && neverNull.containsAll(call.arguments());
+    if (areKnown(step.keys()) && step.aggregates().stream().allMatch(countsRows)) {
+      conditions.add(degree.isPositiveFor(node));
+      totals = step;
+      Expr.Call sum = Expr.call("sum", Position.START, degree.of(node));
+      ending =
+          new Fragment.Totals(
+              standalone(step.keys()), Collections.nCopies(step.aggregates().size(), sum));
+    }
+  }
+
   private boolean countsNodes(Expr expr) {
     return expr instanceof Expr.Call call
         && call.name().equals("count")
@@ -156,7 +188,7 @@ final class PushdownPlanner {
   }
 
   private boolean isKnown(Expr expr) {
-    return Leaves.determine(expr, node, definitions.keySet());
+    return Leaves.determine(expr, node, definitions.keySet(), withDegrees && inScope);
   }
 
   private boolean areKnown(List<Expr> exprs) {
@@ -175,7 +207,13 @@ final class PushdownPlanner {
         whole = expr instanceof Expr.Variable ? value : new Expr.Let(name, value, whole, expr.at());
       }
     }
+    noteDegrees(whole);
     return whole;
+  }
+
+  private void noteDegrees(Expr expr) {
+    Degree.Question.in(expr).ifPresent(it -> degrees.add(it.degree().of(node)));
+    expr.children().forEach(this::noteDegrees);
   }
 
   /** Adds the expressions of the steps that see the node, and says whether those were all. */

@@ -1,14 +1,11 @@
 package org.branchgraph.core.query.plan;
 
-import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
-import org.branchgraph.core.query.syntax.VariableNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,17 +90,9 @@ public record Route(
     if (condition instanceof Expr.Call call && call.name().equals("not")) {
       return linkTest(call.arguments().getFirst(), !wanted, end);
     }
-    return condition instanceof Expr.Subquery pattern
-            && (pattern.use() == Expr.Use.PATTERN || pattern.use() == Expr.Use.EXISTS)
-            && Iterables.all(
-                VariableNames.in(pattern), name -> name.equals(end) || VariableNames.isHidden(name))
-            && QueryPlanner.plan(pattern, Set.of(end), Indexes.NONE).steps()
-                instanceof List<Step> steps
-            && steps.size() == 1
-            && steps.getFirst() instanceof Step.Expand expand
-            && !expand.toIsBound()
-        ? Optional.of(new LinkTest(expand.hop().direction(), expand.hop().types(), wanted))
-        : Optional.empty();
+    return Degree.Question.in(condition)
+        .filter(it -> it.node().equals(end) && !it.wantsCount())
+        .map(it -> new LinkTest(it.degree().direction(), it.degree().types(), wanted));
   }
 
   public boolean hasConditionsOnSteps() {

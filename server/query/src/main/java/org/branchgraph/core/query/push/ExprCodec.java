@@ -5,11 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.plan.Degree;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
 import org.branchgraph.core.runtime.Invariants;
 
-/** Turns an expression without subqueries into nested lists, and back. */
+/** Turns an expression into nested lists, and back. Its subqueries may ask only for degrees. */
 record ExprCodec(Map<String, Object> parameters) {
   List<Object> pack(List<? extends Expr> exprs) {
     List<Object> packed = new ArrayList<>();
@@ -39,7 +40,7 @@ record ExprCodec(Map<String, Object> parameters) {
       case Expr.Quantified it ->
           List.of(children, "quantified", it.quantifier().name(), it.variable());
       case Expr.Reduce it -> List.of(children, "reduce", it.accumulator(), it.variable());
-      case Expr.Subquery _ -> throw new IllegalArgumentException("a subquery cannot be sent");
+      case Expr.Subquery _ -> pack(Degree.Question.in(expr).orElseThrow().asked());
     };
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -65,7 +66,9 @@ final class Patches {
       return OverlayOutcome.of(old.patch());
     }
     int most = Math.max(ROWS_MIN, table.rows.size() / ROWS_PER_READ);
-    ChangedKeys.Subject entities = record -> entityOf(record, need.props());
+    Predicate<PageCursor> matters = EntityTableWriter.recordsFor(need.props());
+    ChangedKeys.Subject entities =
+        record -> matters.test(record) ? Keys.header(Keys.entity(record.key())) : null;
     try (Account memory = need.deadline().account().forRequest()) {
       if (old != null && old.source() instanceof Source source) {
         ChangedKeys since = new ChangedKeys(entities, most - source.headers().size(), memory);
@@ -92,24 +95,15 @@ final class Patches {
     return OverlayOutcome.of(made.patch());
   }
 
-  private static @Nullable ByteString entityOf(PageCursor record, Set<String> props) {
-    boolean shows =
-        switch (record.part()) {
-          case HEADER, CONDEMNED -> true;
-          case PROP -> props.contains(Keys.rest(record.key()).getFirst());
-          default -> false;
-        };
-    return shows ? Keys.header(Keys.entity(record.key())) : null;
-  }
-
   /** These entities at the view, and the others from the source. */
   private Kept read(
       KeptTable table, List<ByteString> headers, Source others, Account memory, Need need) {
     PageWriter fresh = new PageWriter();
+    Part last = EntityTableWriter.lastPartFor(need.props());
     long before = memory.covered() + 2 * others.bytes();
     scanner.readWhole(
         need,
-        Lists.transform(headers, key -> Spans.upTo(key, Part.CONDEMNED)),
+        Lists.transform(headers, key -> Spans.upTo(key, last)),
         pages -> {
           workers.run(
               () ->

@@ -11,7 +11,6 @@ import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.run.Remote;
 import org.branchgraph.core.query.value.Meter;
-import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -66,6 +65,14 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
     return new RemoteScan(sites, request.build(), scan.stopsEarly(), this::deadline, memory, meter);
   }
 
+  /**
+   * A table cannot tell whose links the transaction has edited, or whose sources it must rescue.
+   */
+  @Override
+  public boolean hasDegrees() {
+    return !transaction.holdsWhatItReads() && transaction.editsOnlyProps();
+  }
+
   /** Of the client's latest request. */
   Deadline deadline() {
     Deadline latest = transaction.deadline();
@@ -106,9 +113,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
     }
     WalkTerms.Builder terms =
         request.getWalkBuilder().setRoute(encoded).setStart(walk.start().id());
-    if (walk.target() instanceof NodeValue target) {
-      terms.setTarget(target.id());
-    }
+    walk.targets().get().forEach(target -> terms.addTargets(target.id()));
     return request.build();
   }
 

@@ -95,7 +95,7 @@ final class TableScan {
     }
 
     void addBelow(long hash) {
-      for (int end = table.firstFrom(hash); row < end; ) {
+      for (int end = table.firstFrom(hash, row + batch.length); row < end; ) {
         int first = row;
         row = Math.min(end, first + batch.length);
         rowsSeen += row - first;

@@ -1,8 +1,11 @@
 package org.branchgraph.core.query.push;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -13,6 +16,8 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.run.TableRun;
+import org.branchgraph.core.query.table.Catchment;
+import org.branchgraph.core.query.table.DeadEnds;
 import org.branchgraph.core.query.table.EntityTable;
 import org.branchgraph.core.query.table.Flood;
 import org.branchgraph.core.query.table.Patch;
@@ -30,6 +35,10 @@ final class TableWalk {
   private final Route route;
   private final EntityTable base;
   private final Patch patch;
+
+  /** The hidden rows, and those that {@link Wiring#rowOf} gives for what the table lacks. */
+  private final BitSet replaced = new BitSet();
+
   private final Wiring wiring;
   private final Meter meter;
   private final FragmentReply.Builder reply = FragmentReply.newBuilder();
@@ -42,37 +51,102 @@ final class TableWalk {
     this.meter = meter;
     base = source.table().rows;
     patch = source.patch();
+    meter.memory().add(wiring.size() / Byte.SIZE);
+    replaced.or(patch.hidden());
+    replaced.set(base.size(), wiring.size());
   }
 
   FragmentReply answer(Fragment fragment) {
-    WalkTerms terms = request.getWalk();
-    int start = wiring.numberOf(terms.getStart());
-    int target = terms.hasTarget() ? wiring.numberOf(terms.getTarget()) : -1;
-    Flood flood = new Flood(wiring, route, test(route.leaving()), test(route.entering()), meter);
-    if (start < 0
-        || (terms.hasTarget() && target < 0)
-        || !flood.run(start, target)
-        || meetsDoubtfulNode(flood)) {
+    int start = wiring.numberOf(request.getWalk().getStart());
+    boolean takesBasins =
+        !fragment.ending().showsOrder()
+            && request.getWalk().getTargetsCount() == 0
+            && Catchment.canFollow(route, wiring);
+    ReachedRows rows = start < 0 ? null : takesBasins ? catchment(start) : flood(start, fragment);
+    if (rows == null) {
       return FragmentService.DECLINED;
     }
-    IntPredicate wanted = terms.hasTarget() ? number -> number == target : null;
-    for (Route.LinkTest test : route.atTheEnd()) {
-      IntPredicate has = wiring.hasLink(test.direction(), test.types());
-      wanted = both(wanted, test.wanted() ? has : has.negate());
-    }
-    if (route.needsPaths()) {
-      wanted = both(wanted, test(fragment));
-      reply.setSteps(counted(ValueCodec.encode(stepsTo(wanted, flood), meter)));
-    }
-    int[] rows = rowsAmong(wanted, flood);
-    boolean keepsOrder = fragment.ending() instanceof Fragment.Each;
-    if (!keepsOrder && rows.length > base.size() / Long.SIZE) {
-      sortDistinct(rows);
-    }
-    for (int done = 0; done < rows.length; ) {
-      done = harvest(fragment, keepsOrder, rows, done);
+    for (boolean more = true; more; ) {
+      more = harvest(fragment, rows);
     }
     return reply.build();
+  }
+
+  /** Null if the gateway has to walk. */
+  private @Nullable ReachedRows catchment(int start) {
+    BitSet reached = new Catchment(wiring, route, meter).of(start);
+    return reached == null || meetsAny(doubtfulNodes(), start, reached::get)
+        ? null
+        : sorted(reached);
+  }
+
+  /** Null if the gateway has to walk. */
+  private @Nullable ReachedRows flood(int start, Fragment fragment) {
+    List<String> named = request.getWalk().getTargetsList();
+    BitSet targets = named.isEmpty() ? null : setOf(named.stream());
+    // A target without a number has no links, unless the transaction has given it some.
+    boolean mayMissATarget =
+        request.getEditedLinks() && targets != null && targets.cardinality() < named.size();
+    BitSet doubtful = doubtfulNodes();
+    IntPredicate mayEnter = test(route.entering());
+    if (targets != null && wiring.followsBasins(route.types())) {
+      BitSet mattering =
+          setOf(Streams.concat(IntStream.of(start), targets.stream(), doubtful.stream()));
+      mayEnter = both(new DeadEnds(wiring, route.types(), mattering, meter).negate(), mayEnter);
+    }
+    Flood flood = new Flood(wiring, route, test(route.leaving()), mayEnter, meter);
+    if (mayMissATarget || !flood.run(start, targets) || meetsAny(doubtful, start, flood::hasMet)) {
+      return null;
+    }
+    IntPredicate wanted = both(targets == null ? null : targets::get, linkTests());
+    if (!route.needsPaths()) {
+      boolean isLarge = targets == null && flood.places() > base.size() / Long.SIZE;
+      return isLarge && !fragment.ending().showsOrder()
+          ? sorted(flood.results())
+          : rowsAt(placesOf(wanted, flood), flood);
+    }
+    int[] ends = placesOf(both(wanted, test(fragment)), flood);
+    if (flood.closedACycle() && Ints.contains(ends, flood.places() - 1)) {
+      return null;
+    }
+    reply.setSteps(stepsTo(ends, flood));
+    count(reply.getSteps().getSerializedSize());
+    return rowsAt(ends, flood);
+  }
+
+  private ReachedRows rowsAt(int[] places, Flood flood) {
+    return ReachedRows.inOrder(places.length, i -> locate(wiring.rowOf(flood.numberAt(places[i]))));
+  }
+
+  private ReachedRows sorted(BitSet numbers) {
+    meter.memory().add(4L * wiring.size() / Byte.SIZE);
+    IntPredicate wanted = linkTests();
+    return ReachedRows.sorted(
+        wanted == null ? numbers : setOf(numbers.stream().filter(wanted)),
+        wiring,
+        replaced,
+        this::locate);
+  }
+
+  private int[] placesOf(@Nullable IntPredicate wanted, Flood flood) {
+    meter.memory().add(2L * Integer.BYTES * flood.places());
+    IntArrayList places = new IntArrayList();
+    for (int place = flood.firstResult(); place < flood.places(); place++) {
+      if (wanted == null || wanted.test(flood.numberAt(place))) {
+        places.add(place);
+      }
+    }
+    return places.toIntArray();
+  }
+
+  /** Null if the route has none. */
+  private @Nullable IntPredicate linkTests() {
+    IntPredicate all = null;
+    for (Route.LinkTest test : route.atTheEnd()) {
+      IntPredicate has = wiring.hasLink(test.direction(), test.types());
+      all = both(all, test.wanted() ? has : has.negate());
+    }
+    return all;
   }
 
   private static @Nullable IntPredicate both(
@@ -80,68 +154,36 @@ final class TableWalk {
     return one == null ? other : other == null ? one : one.and(other);
   }
 
-  /** Those of the table. An entity that it lacks stands as its number, which is beyond all rows. */
-  private int[] rowsAmong(@Nullable IntPredicate wanted, Flood flood) {
-    meter.memory().add(2L * Integer.BYTES * flood.places());
-    int[] rows = new int[flood.places() - flood.firstResult()];
-    int count = 0;
-    for (int place = flood.firstResult(); place < flood.places(); place++) {
-      if (wanted == null || wanted.test(flood.numberAt(place))) {
-        rows[count++] = wiring.rowOf(flood.numberAt(place));
-      }
-    }
-    return count == rows.length ? rows : Arrays.copyOf(rows, count);
-  }
-
-  /** Columns are read several times faster from front to back. */
-  private static void sortDistinct(int[] rows) {
-    long[] words = new long[Ints.max(rows) / Long.SIZE + 1];
-    for (int row : rows) {
-      words[row / Long.SIZE] |= 1L << row;
-    }
-    for (int word = 0, count = 0; word < words.length; word++) {
-      for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-        rows[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-      }
-    }
-  }
-
-  /** One that the transaction must rescue, or whose links it may have edited. */
-  private boolean meetsDoubtfulNode(Flood flood) {
+  /** Those that the transaction must rescue, or whose links it may have edited. */
+  private BitSet doubtfulNodes() {
     Stream<String> flagged =
         Stream.of(base, patch.rows())
             .filter(_ -> request.getRescues())
             .flatMap(table -> table.flagged().mapToObj(row -> table.id(row).toStringUtf8()));
-    BitSet doubtful = new BitSet();
-    numbersOf(flagged).forEach(doubtful::set);
+    BitSet doubtful = setOf(flagged);
     List<String> edited = request.getEditedLinks() ? request.getEditedList() : List.of();
     numbersOf(edited.stream()).forEach(doubtful::set);
     if (!route.atTheEnd().isEmpty()) {
       // These tests see links that the walk does not follow, and a deletion names only one end.
       numbersOf(edited.stream()).forEach(number -> wiring.forEachNeighbour(number, doubtful::set));
     }
-    return !doubtful.isEmpty()
-        && IntStream.range(0, flood.places()).map(flood::numberAt).anyMatch(doubtful::get);
+    return doubtful;
+  }
+
+  private static boolean meetsAny(BitSet numbers, int start, IntPredicate isMet) {
+    return numbers.get(start) || numbers.stream().anyMatch(isMet);
   }
 
   private IntStream numbersOf(Stream<String> ids) {
     return ids.mapToInt(wiring::numberOf).filter(number -> number >= 0);
   }
 
-  /** The same row if the view has it, and else the complement of the entity's row in the patch. */
-  private int locate(int row) {
-    return row < base.size() && !patch.hidden().get(row) ? row : ~rowInPatch(row);
+  private BitSet setOf(Stream<String> ids) {
+    return setOf(numbersOf(ids));
   }
 
-  private int rowInPatch(int replaced) {
-    int row =
-        replaced < base.size()
-            ? patch.rows().rowOf(base.id(replaced), base.hash(replaced))
-            : patch.rows().rowOf(wiring.idOf(replaced));
-    if (row < 0) {
-      throw new QueryError("a link leads to no entity");
-    }
-    return row;
+  private static BitSet setOf(IntStream numbers) {
+    return numbers.collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** Tests a fragment's conditions on single entities. Null if it has none. */
@@ -149,112 +191,138 @@ final class TableWalk {
     if (fragment.conditions().isEmpty()) {
       return null;
     }
-    TableRun run = new TableRun(fragment, meter);
-    TableRun.Input ofBase = run.new Input(base, new BitSet());
-    TableRun.Input ofPatch = run.new Input(patch.rows(), new BitSet());
-    int[] one = new int[1];
+    RowFilter ofBase = new RowFilter(fragment, base, meter);
+    RowFilter ofPatch = new RowFilter(fragment, patch.rows(), meter);
     return number -> {
       int row = locate(wiring.rowOf(number));
-      one[0] = row < 0 ? ~row : row;
-      boolean passes = (row < 0 ? ofPatch : ofBase).narrow(one, 1) == 1;
-      if (run.hasUndecided()) {
-        throw new QueryError("a condition reads a value that the table has left out");
-      }
-      return passes;
+      return row >= 0 ? ofBase.passes(row) : ofPatch.passes(~row);
     };
   }
 
-  /** See {@link Remote.Walked#steps}. */
-  private List<List<?>> stepsTo(@Nullable IntPredicate wanted, Flood flood) {
-    BitSet passed = new BitSet();
-    for (int end = flood.firstResult(); end < flood.places(); end++) {
-      if (wanted == null || wanted.test(flood.numberAt(end))) {
-        for (int at = end; at > 0 && !passed.get(at); at = flood.placeBefore(at)) {
-          passed.set(at);
-        }
-      }
+  /** The same row if the view has it, and else the complement of the entity's row in the patch. */
+  private int locate(int row) {
+    if (!replaced.get(row)) {
+      return row;
     }
-    List<List<?>> steps = new ArrayList<>();
-    int[] places = IntStream.concat(IntStream.of(0), passed.stream()).toArray();
-    for (int i = 1; i < places.length; i++) {
-      int at = places[i];
-      steps.add(
-          List.of(
-              (long) Arrays.binarySearch(places, flood.placeBefore(at)),
-              wiring.idOf(flood.numberAt(at)).toStringUtf8(),
-              flood.typeOfLinkTo(at),
-              flood.cameByIncomingLink(at)));
-      meter.memory().add(meter.weigh(steps.getLast()));
+    int inPatch =
+        row < base.size() ? patch.replacements().get(row) : patch.rows().rowOf(wiring.idOf(row));
+    if (inPatch < 0) {
+      throw new QueryError("a link leads to no entity");
     }
-    return steps;
+    return ~inPatch;
   }
 
-  /** Adds one piece of findings, and returns how many rows are done then. */
-  private int harvest(Fragment fragment, boolean keepsOrder, int[] rows, int first) {
+  private PathSteps stepsTo(int[] ends, Flood flood) {
+    BitSet passed = new BitSet();
+    for (int end : ends) {
+      for (int at = end; at > 0 && !passed.get(at); at = flood.placeBefore(at)) {
+        passed.set(at);
+      }
+    }
+    int[] places = passed.stream().toArray();
+    int[] numbers = new int[places.length];
+    PathSteps.Builder steps = PathSteps.newBuilder();
+    Int2IntMap types = new Int2IntLinkedOpenHashMap();
+    for (int i = 0, previous = 0; i < places.length; i++) {
+      int at = places[i];
+      // Breadth first, later nodes come from later places.
+      while (places[previous] <= flood.placeBefore(at)) {
+        previous++;
+      }
+      numbers[i] = flood.numberAt(at);
+      types.putIfAbsent(flood.typeOfLinkTo(at), types.size());
+      steps
+          .addPrevious(previous)
+          .addTypes(types.get(flood.typeOfLinkTo(at)))
+          .addIncoming(flood.cameByIncomingLink(at));
+    }
+    types.keySet().forEach(code -> steps.addTypeNames(wiring.typeOf(code)));
+    for (int first = 0; first < numbers.length; first += TableRun.BATCH_ROWS) {
+      int last = Math.min(numbers.length, first + TableRun.BATCH_ROWS);
+      List<String> ids = wiring.idsOf(Arrays.copyOfRange(numbers, first, last));
+      meter.memory().add(meter.weigh(ids));
+      steps.addAllEnds(ids);
+    }
+    return steps.build();
+  }
+
+  /** Adds one piece of findings, and says whether rows may be left. */
+  private boolean harvest(Fragment fragment, ReachedRows rows) {
+    boolean keepsOrder = fragment.ending().showsOrder();
     long before = meter.memory().bytes();
     TableRun run = new TableRun(fragment, meter);
-    Batch ofBase = new Batch(run, base);
-    Batch ofPatch = new Batch(run, patch.rows());
-    int done = first;
+    Side ofBase = new Side(run, base);
+    Side ofPatch = new Side(run, patch.rows());
+    long bytesMax = meter.memory().bytes() + request.getRoom();
+    int count;
     do {
-      for (int end = Math.min(rows.length, done + TableRun.BATCH_ROWS); done < end; done++) {
-        int row = locate(rows[done]);
-        if (keepsOrder) {
-          (row < 0 ? ofBase : ofPatch).flush();
+      count = rows.next(ofBase.batch);
+      int shown = 0;
+      int patched = 0;
+      for (int i = 0; i < count; i++) {
+        int row = ofBase.batch[i];
+        if (row >= 0) {
+          ofBase.batch[shown++] = row;
+        } else if (keepsOrder) {
+          ofBase.add(shown);
+          shown = 0;
+          ofPatch.batch[0] = ~row;
+          ofPatch.add(1);
+        } else {
+          ofPatch.batch[patched++] = ~row;
         }
-        (row < 0 ? ofPatch : ofBase).add(row < 0 ? ~row : row);
       }
-      ofBase.flush();
-      ofPatch.flush();
-    } while (done < rows.length && meter.memory().bytes() - before < request.getRoom());
+      ofBase.add(shown);
+      ofPatch.add(patched);
+    } while (count > 0 && meter.memory().bytes() < bytesMax);
     ByteString findings = FragmentCodec.encode(run.finish(false), meter);
     meter.memory().shrinkTo(before);
-    reply.addFindings(counted(findings));
-    return done;
+    count(findings.size());
+    reply.addFindings(findings);
+    return count > 0;
   }
 
-  private ByteString counted(ByteString part) {
-    meter.memory().add(part.size());
-    replyBytes += part.size();
+  private void count(int bytes) {
+    meter.memory().add(bytes);
+    replyBytes += bytes;
     if (replyBytes > ROOMS_MAX * request.getRoom()) {
       throw new QueryError("the walk has found too much for one reply");
     }
-    return part;
   }
 
-  /** Rows of one table on their way into a run. */
-  private final class Batch {
+  /** The way into a run for the table's rows, or for the patch's. */
+  private final class Side {
+    final int[] batch = new int[TableRun.BATCH_ROWS];
     private final TableRun run;
     private final EntityTable table;
     private final TableRun.Input input;
     private final BitSet edited = new BitSet();
-    private final int[] rows = new int[TableRun.BATCH_ROWS];
-    private int count;
 
-    Batch(TableRun run, EntityTable table) {
+    Side(TableRun run, EntityTable table) {
       this.run = run;
       this.table = table;
       input = run.new Input(table, new BitSet());
       table.rowsOf(request.getEditedList()).forEach(edited::set);
     }
 
-    void add(int row) {
-      if (edited.get(row)) {
-        leaveUndecided(row);
-      } else {
-        rows[count++] = row;
+    /** Takes so many rows of the batch, and leaves those after them as they are. */
+    void add(int count) {
+      int left = edited.isEmpty() ? count : setEditedAside(count);
+      if (left > 0) {
+        input.add(batch, left);
       }
     }
 
-    private void leaveUndecided(int row) {
-      run.leaveUndecided(table.id(row).toStringUtf8());
-    }
-
-    void flush() {
-      if (count > 0) {
-        input.add(rows, count);
-        count = 0;
+    private int setEditedAside(int count) {
+      int left = 0;
+      for (int i = 0; i < count; i++) {
+        if (edited.get(batch[i])) {
+          run.leaveUndecided(table.id(batch[i]).toStringUtf8());
+        } else {
+          batch[left++] = batch[i];
+        }
       }
+      return left;
     }
   }
 }

@@ -131,11 +131,12 @@ final class Tables {
       ViewName view, HashRange range, Set<String> props, TableKey key, Need need) {
     EntityTableWriter writer = new EntityTableWriter(props);
     long to = range.to();
+    Part last = EntityTableWriter.lastPartFor(props);
     try (Account memory = need.deadline().account().forRequest()) {
       Promise<Done> writing = Promise.of(Done.DONE);
       for (Span rest = range.span(); rest != null; ) {
-        Page page = scanner.firstPage(view, rest, need);
-        rest = ViewScanner.restAfter(rest, page, Part.CONDEMNED);
+        Page page = scanner.firstPage(view, rest, last, need);
+        rest = ViewScanner.restAfter(rest, page, last);
         writing.await();
         memory.cover(2 * writer.bytes() + page.bytes(), need.deadline());
         if (need.whole() && writer.bytes() > cache.entryBytesMax()) {

@@ -42,10 +42,14 @@ final class ViewScanner {
     this.catalog = catalog;
   }
 
-  /** From the image, as far as that has the view and the span. */
-  Page firstPage(ViewName view, Span span, Need need) {
+  /**
+   * From the image, as far as that has the view, the span, and the records up to the last part. It
+   * has no incoming links.
+   */
+  Page firstPage(ViewName view, Span span, Part last, Need need) {
     Span unimaged = span;
     if (need.image() instanceof HeldImage image
+        && last != Part.IN
         && image.view().equals(view)
         && span.hash() < image.to()) {
       need.deadline().giveWay("reading an image");

@@ -2,9 +2,11 @@ package org.branchgraph.core.query.push;
 
 import com.google.common.collect.Iterators;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.query.run.Remote;
 import org.branchgraph.core.query.value.Meter;
+import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
@@ -102,11 +104,24 @@ final class WalkRace implements Remote.Race {
     return started;
   }
 
+  private Remote.PathStep step(PathSteps steps, int index) {
+    meter.tick(1);
+    return new Remote.PathStep(
+        steps.getPrevious(index),
+        new NodeValue(steps.getEnds(index)),
+        steps.getTypeNames(steps.getTypes(index)),
+        steps.getIncoming(index));
+  }
+
   private Remote.Walked decode(FragmentReply last) {
-    memory.add(last.getSerializedSize() + (long) Pages.DECODED_GROWTH * last.getSteps().size());
+    memory.add(
+        last.getSerializedSize()
+            + (long) Pages.DECODED_GROWTH * last.getSteps().getSerializedSize());
     QueryMemory current = memory.part();
     return new Remote.Walked(
-        last.getSteps().isEmpty() ? List.of() : (List<?>) ValueCodec.decode(last.getSteps(), meter),
+        IntStream.range(0, last.getSteps().getEndsCount())
+            .mapToObj(i -> step(last.getSteps(), i))
+            .toList(),
         Iterators.transform(
             last.getFindingsList().iterator(),
             encoded -> {

@@ -108,7 +108,7 @@ final class Wirings {
     try (Account memory = need.deadline().account().forRequest()) {
       Promise<Done> writing = Promise.of(Done.DONE);
       for (Span rest = table.range.span(); rest != null; ) {
-        Page page = scanner.firstPage(table.view, rest, need);
+        Page page = scanner.firstPage(table.view, rest, Part.OUT, need);
         writing.await();
         if (writer.bytes() > 2 * cache.entryBytesMax()) {
           throw cache.infeasible(key);

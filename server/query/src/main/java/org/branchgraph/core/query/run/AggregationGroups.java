@@ -75,7 +75,7 @@ final class AggregationGroups {
     for (Group group : groups.values()) {
       List<Object> state = Lists.newArrayList(group.values);
       for (Aggregates.Accumulator each : group.accumulators) {
-        state.add(((Aggregates.Mergeable) each).state());
+        state.add(each.state());
       }
       states.add(state);
     }
@@ -85,8 +85,7 @@ final class AggregationGroups {
   void merge(List<?> state) {
     Group group = withKeys(state.subList(0, keys.size()).toArray());
     for (int i = 0; i < aggregates.size(); i++) {
-      ((Aggregates.Mergeable) group.accumulators[i])
-          .merge((List<?>) state.get(keys.size() + i), memory, meter);
+      group.accumulators[i].merge((List<?>) state.get(keys.size() + i), memory, meter);
     }
   }
 

@@ -22,23 +22,23 @@ final class FoundTrails {
   private final Meter meter;
   private final List<Graph.Side> sides = new ArrayList<>();
   private final BitSet batchesFetched = new BitSet();
-  private final Map<NodeValue, PartialPath> byEnd = new HashMap<>();
+  private final Map<NodeValue, PartialPath> byEnd;
 
   /**
    * @param graph without the query's own writes
-   * @param steps see {@link Remote.Walked}
    */
-  FoundTrails(NodeValue start, List<?> steps, Graph graph, QueryMemory memory, Meter meter) {
+  FoundTrails(
+      NodeValue start, List<Remote.PathStep> steps, Graph graph, QueryMemory memory, Meter meter) {
     this.graph = graph;
     this.memory = meter.memory();
     this.meter = meter;
     List<PartialPath> trails = Lists.newArrayList(new PartialPath(start));
-    for (Object each : steps) {
-      List<?> step = (List<?>) each;
-      PartialPath before = trails.get(Math.toIntExact((Long) step.get(0)));
-      NodeValue end = new NodeValue((String) step.get(1));
-      String type = (String) step.get(2);
-      boolean incoming = (Boolean) step.get(3);
+    byEnd = HashMap.newHashMap(steps.size() + 1);
+    for (Remote.PathStep step : steps) {
+      PartialPath before = trails.get(step.previous());
+      NodeValue end = step.end();
+      String type = step.type();
+      boolean incoming = step.incoming();
       int index = sides.size();
       sides.add(new Graph.Side(before.end, incoming, type, end));
       trails.add(

@@ -2,16 +2,13 @@ package org.branchgraph.core.query.run;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
@@ -24,7 +21,6 @@ import org.branchgraph.core.query.value.Meter;
  * needless.
  */
 final class Harvest {
-  private static final int COMBINED_CODES_MAX = 1 << 14;
 
   /** Takes a batch of one table's rows. */
   interface Sink {
@@ -67,11 +63,16 @@ final class Harvest {
       }
       case Fragment.Firsts(List<Expr> keys) -> {
         AggregationGroups groups = grouping.apply(keys, List.of());
-        sinks = table -> new Grouper(table, groups, keys, row -> keep(table, row))::assign;
+        sinks =
+            table ->
+                new TableGrouping(table, groups, keys, List.of(), row -> keep(table, row), meter);
       }
       case Fragment.Totals totals -> {
         AggregationGroups groups = grouping.apply(totals.keys(), totals.aggregates());
-        sinks = table -> totalling(table, groups, totals);
+        sinks =
+            table ->
+                new TableGrouping(
+                    table, groups, totals.keys(), totals.aggregates(), _ -> {}, meter);
         states = groups::states;
       }
     }
@@ -122,151 +123,5 @@ final class Harvest {
             && table.numbersOf(first.value()) instanceof PropColumn numbers
         ? new Shortlist(numbers, first.descending(), (int) wanted, rank)
         : rowByRow(rank);
-  }
-
-  /** Finds each row's group. Rows whose columns have the same codes have the same keys. */
-  private final class Grouper {
-    /** The groups of the last batch. One may be listed several times. */
-    final List<AggregationGroups.Group> met = new ArrayList<>();
-
-    /** For each row of that batch, its group's place in that list. */
-    final int[] places = new int[TableRun.BATCH_ROWS];
-
-    /** How many rows have each place. */
-    final int[] sizes = new int[TableRun.BATCH_ROWS];
-
-    private final AggregationGroups groups;
-    private final IntFunction<Object[]> reader;
-    private final IntConsumer onFirstRow;
-    private final List<PropColumn> coded;
-
-    /** Empty if there are no codes, or too many. */
-    private final AggregationGroups.Group[] byCode;
-
-    /** Counted from 1, while a batch is being assigned. */
-    private final char[] placeOfCode;
-
-    private final IntArrayList codesMet = new IntArrayList();
-
-    Grouper(TableRows table, AggregationGroups groups, List<Expr> keys, IntConsumer onFirstRow) {
-      this.groups = groups;
-      this.onFirstRow = onFirstRow;
-      reader = table.readerFor(keys);
-      List<PropColumn> columns = table.codedColumnsOf(keys);
-      coded = columns == null ? List.of() : columns;
-      long combinations = columns == null ? 0 : 1;
-      for (PropColumn column : coded) {
-        combinations = LongMath.saturatedMultiply(combinations, column.codeCount());
-      }
-      byCode =
-          new AggregationGroups.Group[combinations > COMBINED_CODES_MAX ? 0 : (int) combinations];
-      placeOfCode = new char[byCode.length];
-    }
-
-    void assign(int[] rows, int count) {
-      met.clear();
-      Arrays.fill(sizes, 0, count, byCode.length == 0 ? 1 : 0);
-      if (byCode.length > 0) {
-        assignByCode(rows, count);
-        return;
-      }
-      for (int i = 0; i < count; i++) {
-        places[i] = i;
-        met.add(find(rows[i]));
-      }
-    }
-
-    private void assignByCode(int[] rows, int count) {
-      int[] codes = places;
-      Arrays.fill(codes, 0, count, 0);
-      coded.forEach(column -> column.appendCodes(rows, count, codes));
-      for (int i = 0; i < count; i++) {
-        int code = codes[i];
-        if (placeOfCode[code] == 0) {
-          meet(code, rows[i]);
-        }
-        places[i] = placeOfCode[code] - 1;
-        sizes[places[i]]++;
-      }
-      codesMet.forEach(code -> placeOfCode[code] = 0);
-      codesMet.clear();
-    }
-
-    private void meet(int code, int row) {
-      if (byCode[code] == null) {
-        byCode[code] = find(row);
-      }
-      met.add(byCode[code]);
-      codesMet.add(code);
-      placeOfCode[code] = (char) met.size();
-    }
-
-    private AggregationGroups.Group find(int row) {
-      meter.tick(1);
-      int known = groups.size();
-      AggregationGroups.Group group = groups.of(reader.apply(row));
-      if (groups.size() > known) {
-        onFirstRow.accept(row);
-      }
-      return group;
-    }
-  }
-
-  private Sink totalling(TableRows table, AggregationGroups groups, Fragment.Totals totals) {
-    Grouper grouper = new Grouper(table, groups, totals.keys(), _ -> {});
-    List<Sink> all = Lists.newArrayList((Sink) grouper::assign);
-    for (int i = 0; i < totals.aggregates().size(); i++) {
-      all.add(accumulating(table, grouper, i, totals.aggregates().get(i)));
-    }
-    return (rows, count) -> all.forEach(each -> each.add(rows, count));
-  }
-
-  private static Sink summing(PropColumn numbers, Grouper groups, int index) {
-    double[] values = new double[TableRun.BATCH_ROWS];
-    boolean onlyFloats = numbers.hasOnlyFloats();
-    return (rows, count) -> {
-      numbers.numbers(rows, count, values);
-      Aggregates.Sum[] sums = new Aggregates.Sum[groups.met.size()];
-      Arrays.setAll(sums, place -> (Aggregates.Sum) groups.met.get(place).accumulators[index]);
-      for (int i = 0; i < count; i++) {
-        Aggregates.Sum sum = sums[groups.places[i]];
-        if (onlyFloats || !(numbers.isInteger(rows[i]) || numbers.isMissing(rows[i]))) {
-          sum.addFloat(values[i]);
-        } else if (numbers.isInteger(rows[i])) {
-          sum.addInteger((long) values[i]);
-        }
-      }
-    };
-  }
-
-  private static Sink accumulating(TableRows table, Grouper groups, int index, Expr.Call call) {
-    Expr argument = call.arguments().getFirst();
-    PropColumn column = table.columnOf(argument);
-    PropColumn numbers = table.numbersOf(argument);
-    Aggregates.Accumulator kind = Aggregates.of(call).start().get();
-    if (kind instanceof Aggregates.Count && (column != null || argument.equals(Expr.TRUE))) {
-      return (rows, count) -> {
-        int[] sizes = Arrays.copyOf(groups.sizes, groups.met.size());
-        for (int i = 0; column != null && i < count; i++) {
-          sizes[groups.places[i]] -= column.isMissing(rows[i]) ? 1 : 0;
-        }
-        for (int place = 0; place < sizes.length; place++) {
-          ((Aggregates.Count) groups.met.get(place).accumulators[index]).addRows(sizes[place]);
-        }
-      };
-    } else if (kind instanceof Aggregates.Sum && numbers != null) {
-      return summing(numbers, groups, index);
-    }
-    IntFunction<Object[]> reader = table.readerFor(call.arguments());
-    return (rows, count) -> {
-      for (int i = 0; i < count; i++) {
-        AggregationGroups.Group group = groups.met.get(groups.places[i]);
-        if (numbers == null
-            || !(group.accumulators[index] instanceof Aggregates.Extreme extreme
-                && extreme.beats(numbers.number(rows[i])))) {
-          group.add(index, reader.apply(rows[i]));
-        }
-      }
-    };
   }
 }

@@ -15,11 +15,15 @@ final class PartialPath {
   final NodeValue end;
   final int length;
 
+  /** What all its links take. */
+  final long linkBytes;
+
   PartialPath(NodeValue start) {
     previous = null;
     link = null;
     end = start;
     length = 0;
+    linkBytes = 0;
   }
 
   private PartialPath(PartialPath previous, Relationship link) {
@@ -27,6 +31,7 @@ final class PartialPath {
     this.link = link;
     end = link.otherEnd(previous.end);
     length = previous.length + 1;
+    linkBytes = previous.linkBytes + 2 * Meter.OBJECT_BYTES + link.bytes();
   }
 
   PartialPath then(Relationship next) {

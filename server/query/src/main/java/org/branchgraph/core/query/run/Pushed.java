@@ -1,8 +1,10 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Pushdown;
 import org.branchgraph.core.query.plan.QueryPlan;
@@ -14,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** The gateway's side of one fragment: it turns what was found elsewhere into rows and totals. */
 final class Pushed {
   private final String node;
-  private final Pushdown plan;
+  private final Pushdown plain;
+
+  /** It is chosen at the first run, when it is known whether the transaction may write. */
+  private final Supplier<Pushdown> plan;
+
   private final Context context;
 
   /** None in a query that writes, where their values could become outdated. */
@@ -22,16 +28,27 @@ final class Pushed {
 
   private final List<Formula> formulas;
 
-  Pushed(String node, @Nullable String type, QueryPlan rest, Context context) {
+  Pushed(
+      String node, @Nullable String type, QueryPlan rest, boolean mayUseDegrees, Context context) {
     this.node = node;
     this.context = context;
-    plan = Pushdown.of(node, type, rest);
-    carried = context.writes() ? List.of() : plan.fragment().leaves();
+    plain = Pushdown.of(node, type, rest);
+    plan =
+        Suppliers.memoize(
+            () ->
+                mayUseDegrees && context.remote().hasDegrees()
+                    ? plain.withDegrees(node, type, rest)
+                    : plain);
+    carried = context.writes() ? List.of() : plain.fragment().leaves();
     formulas = context.compile(carried, RowLayout.EMPTY.with(node));
   }
 
-  Pushdown plan() {
-    return plan;
+  boolean needsNodes() {
+    return plain.needsNodes();
+  }
+
+  boolean stopsEarly() {
+    return plain.stopsEarly();
   }
 
   /** What becomes of one row, given the fragment to run for it. */
@@ -52,14 +69,14 @@ final class Pushed {
           Lookahead rows = new Lookahead(input);
           Rows found =
               new FlatMap(
-                  plan.needsSoleRun() ? rows : input,
+                  plan.get().needsSoleRun() ? rows : input,
                   prefetch,
                   (row, whileListed, batch) ->
                       expansion.of(
                           row,
-                          plan.needsSoleRun() && rows.seen > 1
-                              ? plan.fragment().endingWith(new Fragment.Each())
-                              : plan.fragment(),
+                          plan.get().needsSoleRun() && rows.seen > 1
+                              ? plan.get().fragment().endingWith(new Fragment.Each())
+                              : plan.get().fragment(),
                           whileListed,
                           batch),
                   memory,
@@ -109,9 +126,9 @@ final class Pushed {
   }
 
   void mergeTotals(FragmentResult findings) {
-    if (plan.totals() != null) {
+    if (plan.get().totals() != null) {
       AggregationGroups groups =
-          Invariants.present(context.openGroups.get(plan.totals()), "an aggregation");
+          Invariants.present(context.openGroups.get(plan.get().totals()), "an aggregation");
       findings.groups().forEach(groups::merge);
     }
   }

@@ -3,6 +3,8 @@ package org.branchgraph.core.query.run;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.Route;
@@ -41,10 +43,17 @@ public interface Remote {
    */
   @Nullable Iterator<Piece> scan(Scan scan, QueryMemory memory);
 
-  /** A walk, and the fragment for the nodes that it reaches. */
+  /** Whether a scan's fragment may ask for degrees. */
+  boolean hasDegrees();
+
+  /**
+   * A walk, and the fragment for the nodes that it reaches.
+   *
+   * @param targets if there are any, only these are wanted
+   */
   record Walk(
       NodeValue start,
-      @Nullable NodeValue target,
+      Supplier<Set<NodeValue>> targets,
       Route route,
       Fragment fragment,
       Map<String, Object> parameters) {}
@@ -52,11 +61,16 @@ public interface Remote {
   /**
    * The answer to a walk.
    *
-   * @param steps those of the paths to the nodes found, if the route needs them. Each is a list:
-   *     the number of the step before it, counted from 1, the id of its end, its link's type, and
-   *     whether that is an incoming one.
+   * @param steps those of the paths to the nodes found, if the route needs them
    */
-  record Walked(List<?> steps, Iterator<FragmentResult> findings) {}
+  record Walked(List<PathStep> steps, Iterator<FragmentResult> findings) {}
+
+  /**
+   * One link of a path.
+   *
+   * @param previous the step before it, counted from 1. The start is 0.
+   */
+  record PathStep(int previous, NodeValue end, String type, boolean incoming) {}
 
   /** Between the caller's own walk, and a table's answer to it. */
   interface Race {

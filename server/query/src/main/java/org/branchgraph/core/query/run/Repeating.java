@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.LinkList;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.QueryMemory;
@@ -40,6 +42,9 @@ final class Repeating {
 
   /** Absent if only the gateway can walk it. */
   private final @Nullable Route route;
+
+  /** Present if each row asks for one path between two nodes. */
+  private final @Nullable SharedSearch shared;
 
   /**
    * @param rest the steps that follow
@@ -65,14 +70,16 @@ final class Repeating {
             ? null
             : Route.of(repeat, after.otherConditions());
     QueryPlan pushable = route != null && to < 0 ? rest : new QueryPlan(List.of(), List.of());
-    pushed = new Pushed(repeat.to(), null, pushable, context);
+    pushed = new Pushed(repeat.to(), null, pushable, /* mayUseDegrees= */ false, context);
+    shared = givesOneRow && route != null ? new SharedSearch(from, to, meter) : null;
   }
 
   Operator operator() {
     RowLayout layout = (to < 0 ? input.with(repeat.to()) : input).with(repeat.lists());
+    Prefetch firstLinks = MatchOperators.prefetchLinks(hops.getFirst(), from, -1);
     return pushed.operator(
         repeat.links() == null ? layout : layout.with(repeat.links()),
-        MatchOperators.prefetchLinks(hops.getFirst(), from, -1),
+        shared == null ? firstLinks : Prefetch.all(List.of(firstLinks, shared::expect)),
         this::rows);
   }
 
@@ -83,12 +90,18 @@ final class Repeating {
     if (start == null || (to >= 0 && end == null)) {
       return Collections.emptyIterator();
     }
+    if (shared != null && shared.answers(row) && context.graph().isUnchanged()) {
+      return rows(row, shared.trailsFor(row), batch);
+    }
     Stepper stepper = new Stepper(hops, condition, row, Hops.linksAt(row, taken, meter));
     QueryMemory own = memory.part();
     Iterator<PartialPath> trails = trails(start, end, stepper, own);
     List<PartialPath> keptBack = new ArrayList<>();
     if (route != null && context.graph().isUnchanged()) {
-      var walk = new Remote.Walk(start, end, route, fragment, context.parameters());
+      Set<NodeValue> ends = end == null ? Set.of() : Set.of(end);
+      Supplier<Set<NodeValue>> targets =
+          Suppliers.memoize(() -> shared == null ? ends : shared.targetsWith(row));
+      var walk = new Remote.Walk(start, targets, route, fragment, context.parameters());
       Remote.Race race = context.remote().race(walk, memory);
       stepper.race = race;
       while (race.isOpen() && trails.hasNext()) {
@@ -97,14 +110,20 @@ final class Repeating {
       }
       if (race.answer() instanceof Remote.Walked walked) {
         own.clear();
+        if (shared != null && targets.get().size() > 1) {
+          shared.keep(walk, walked, context.graph().stored());
+          return rows(row, shared.trailsFor(row), batch);
+        }
         var found = new FoundTrails(start, walked.steps(), context.graph().stored(), memory, meter);
         return Iterators.concat(
             Iterators.transform(walked.findings(), it -> rows(row, it, found, batch)));
       }
     }
-    return Iterators.transform(
-        Iterators.concat(keptBack.iterator(), trails),
-        trail -> Rows.append(row, values(trail, batch)));
+    return rows(row, Iterators.concat(keptBack.iterator(), trails), batch);
+  }
+
+  private Iterator<Object[]> rows(Object[] row, Iterator<PartialPath> trails, QueryMemory batch) {
+    return Iterators.transform(trails, trail -> Rows.append(row, values(trail, batch)));
   }
 
   private Iterator<Object[]> rows(
@@ -163,7 +182,11 @@ final class Repeating {
               i -> node >= 0 ? steps.get()[i + node].end : steps.get()[i + link + 1].link()));
     }
     if (repeat.links() != null) {
-      values.add(list(trail.length, 1, i -> steps.get()[i + 1].link()));
+      values.add(
+          new LinkList(
+              trail.length,
+              trail.linkBytes,
+              i -> steps.get()[repeat.backwards() ? trail.length - i : i + 1].link()));
     }
     return values.toArray();
   }

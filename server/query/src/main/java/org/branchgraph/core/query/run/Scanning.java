@@ -45,8 +45,8 @@ final class Scanning {
     this.input = input;
     this.node = node;
     this.type = type;
-    pushed = new Pushed(node, type, rest, context);
-    stopsEarly = pushed.plan().stopsEarly() || context.wantsOneRow;
+    pushed = new Pushed(node, type, rest, /* mayUseDegrees= */ true, context);
+    stopsEarly = pushed.stopsEarly() || context.wantsOneRow;
   }
 
   Operator scan() {
@@ -154,8 +154,7 @@ final class Scanning {
     private @Nullable Iterator<Object[]> push(Fragment work) {
       // Reading many nodes one by one costs more than a scan that brings them along.
       boolean onlyIfFew =
-          work.ending() instanceof Fragment.Each
-              && (pushed.plan().needsNodes() || context.writes());
+          work.ending() instanceof Fragment.Each && (pushed.needsNodes() || context.writes());
       boolean takesAll =
           work.ending() instanceof Fragment.Each
               && work.conditions().size() == (type == null ? 0 : 1);

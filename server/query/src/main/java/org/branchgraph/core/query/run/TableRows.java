@@ -99,6 +99,11 @@ final class TableRows {
     return value;
   }
 
+  /** Whether the expression is the id and nothing more. */
+  boolean isId(Expr expr) {
+    return leaves.contains(expr) && columns.get(leaves.indexOf(expr)) == null;
+  }
+
   /** The column, if the expression is a prop and nothing more. */
   @Nullable PropColumn columnOf(Expr expr) {
     int slot = expr instanceof Expr.Property ? leaves.indexOf(expr) : -1;

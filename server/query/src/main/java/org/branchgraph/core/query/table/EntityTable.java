@@ -3,6 +3,7 @@ package org.branchgraph.core.query.table;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
@@ -44,6 +45,11 @@ public final class EntityTable {
     return ids.get(row);
   }
 
+  /** Of the first so many rows. */
+  public List<String> ids(int[] rows, int count) {
+    return ids.strings(rows, count);
+  }
+
   public PropColumn types() {
     return types;
   }
@@ -66,9 +72,18 @@ public final class EntityTable {
     return firstFrom(hash, hashes.length, this::hash);
   }
 
+  /** The same, given a row that is near it. */
+  public int firstFrom(long hash, int guess) {
+    return firstFrom(hash, Math.min(guess, hashes.length), hashes.length, this::hash);
+  }
+
   /** The same among any ascending hashes. They are spread evenly, so it starts from a guess. */
   public static int firstFrom(long hash, int count, IntToLongFunction hashAt) {
-    int low = (int) (hash * count / Spans.HASHES);
+    return firstFrom(hash, (int) (hash * count / Spans.HASHES), count, hashAt);
+  }
+
+  private static int firstFrom(long hash, int guess, int count, IntToLongFunction hashAt) {
+    int low = guess;
     int high = low;
     for (int step = 16; low > 0 && hashAt.applyAsLong(low - 1) >= hash; step *= 4) {
       high = low;

@@ -2,6 +2,7 @@ package org.branchgraph.core.query.table;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.branchgraph.core.query.plan.Route;
 import org.branchgraph.core.query.syntax.Direction;
@@ -23,6 +24,7 @@ public final class Flood {
   private final Meter meter;
   private final long[] met;
   private final boolean bothWays;
+  private final Wiring.LinkVisitor follow = this::follow;
 
   /** The nodes as they were met. A <em>place</em> is an index of these arrays; the start's is 0. */
   private int[] numbers = new int[0];
@@ -43,6 +45,8 @@ public final class Flood {
   private final IntArrayList shortcuts = new IntArrayList();
 
   private boolean metTwice;
+  private boolean closedACycle;
+  private int firstUnmetTarget;
 
   public Flood(
       Wiring wiring,
@@ -64,32 +68,46 @@ public final class Flood {
   /**
    * Call it once. False if a walk cannot tell the answer.
    *
-   * @param target negative if all nodes are wanted
+   * @param targets it may stop once it has met these. Absent if all nodes are wanted.
    */
-  public boolean run(int start, int target) {
+  public boolean run(int start, @Nullable BitSet targets) {
     append(start, 0);
     // One way, it comes back to the start as to any other node.
     if (route.min() == 0 || bothWays || route.onlyInATree()) {
       met[start >> 6] |= 1L << start;
     }
-    Wiring.LinkVisitor follow = this::follow;
+    BitSet enough = targets == null || targets.get(start) ? null : targets;
     for (int depth = 0; place < count && depth < route.max(); depth++) {
       firstResult = depth < route.min() ? count : firstResult;
-      if (route.onlyInATree() ? metTwice : target >= 0 && target != start && hasMet(target)) {
+      if (route.onlyInATree() ? metTwice : enough != null && hasMetAll(enough)) {
         break;
       }
-      descend(follow);
+      descend();
     }
     firstResult = route.max() < route.min() ? count : firstResult;
     if (route.onlyInATree()) {
       return !metTwice;
     }
-    boolean mayComeBack = bothWays && route.min() > 0 && (target < 0 || target == start);
-    return !(mayComeBack && metTwice) || addStartIfOnACycle();
+    closedACycle =
+        bothWays && route.min() > 0 && enough == null && metTwice && shortestCycle() <= route.max();
+    if (closedACycle) {
+      append(start, 0);
+    }
+    return true;
   }
 
-  private void descend(Wiring.LinkVisitor follow) {
+  private boolean hasMetAll(BitSet targets) {
+    int target = targets.nextSetBit(firstUnmetTarget);
+    while (target >= 0 && hasMet(target)) {
+      target = targets.nextSetBit(target + 1);
+    }
+    firstUnmetTarget = target;
+    return target < 0;
+  }
+
+  private void descend() {
     for (int end = count; place < end; place++) {
+
       if (mayLeave == null || mayLeave.test(numbers[place])) {
         mayTurnBack = bothWays && place > 0;
         wiring.forEachLink(numbers[place], route.direction(), follow);
@@ -111,7 +129,19 @@ public final class Flood {
     }
   }
 
-  private boolean hasMet(int number) {
+  /** The same nodes as the places from {@link #firstResult} on. */
+  public BitSet results() {
+    meter.memory().add(wiring.size() / Byte.SIZE);
+    BitSet results = BitSet.valueOf(met);
+    // One way, the start counts as met only if the walk has come back to it.
+    boolean startIsResult = closedACycle || !(bothWays || route.onlyInATree());
+    for (int at = startIsResult ? 1 : 0; at < firstResult; at++) {
+      results.clear(numbers[at]);
+    }
+    return results;
+  }
+
+  public boolean hasMet(int number) {
     return (met[number >> 6] & 1L << number) != 0;
   }
 
@@ -149,24 +179,37 @@ public final class Flood {
     arrivals = Arrays.copyOf(arrivals, linked);
   }
 
-  /** It is if a shortcut joins the trees of two of its links. That tells nothing of the length. */
-  private boolean addStartIfOnACycle() {
-    if (route.max() < 2L * count || route.needsPaths() || route.hasConditionsOnSteps()) {
-      return false;
+  /**
+   * The length of the shortest cycle through the start. Each of the start's links has a tree of
+   * nodes, and a cycle has a shortcut that joins two of those, or one and the start.
+   */
+  private long shortestCycle() {
+    long shortest = Long.MAX_VALUE;
+    if (mayEnter != null && !mayEnter.test(numbers[0])) {
+      return shortest;
     }
-    meter.memory().add((long) Integer.BYTES * wiring.size());
+    meter.memory().add(2L * Integer.BYTES * wiring.size());
     int[] trees = new int[wiring.size()];
+    int[] depths = new int[wiring.size()];
     for (int each = 1; each < count; each++) {
-      trees[numbers[each]] = previous[each] == 0 ? each : trees[numbers[previous[each]]];
+      int before = numbers[previous[each]];
+      trees[numbers[each]] = previous[each] == 0 ? each : trees[before];
+      depths[numbers[each]] = depths[before] + 1;
     }
     for (int i = 0; i < shortcuts.size(); i += 2) {
-      int tree = trees[shortcuts.getInt(i)];
-      if (tree == 0 || tree != trees[shortcuts.getInt(i + 1)]) {
-        append(numbers[0], 0);
-        break;
+      int near = shortcuts.getInt(i);
+      int far = shortcuts.getInt(i + 1);
+      if ((trees[near] == 0 || trees[near] != trees[far])
+          && (mayLeave == null || mayLeave.test(far))) {
+        shortest = Math.min(shortest, depths[near] + 1L + depths[far]);
       }
     }
-    return true;
+    return shortest;
+  }
+
+  /** Whether the last place is the start again, to which it has kept no path. */
+  public boolean closedACycle() {
+    return closedACycle;
   }
 
   /** The places from this one on are those of the nodes that are far enough from the start. */
@@ -190,7 +233,8 @@ public final class Flood {
     return arrivals[at] < 0;
   }
 
-  public String typeOfLinkTo(int at) {
-    return wiring.typeOf(arrivals[at] < 0 ? ~arrivals[at] : arrivals[at]);
+  /** See {@link Wiring#typeOf}. */
+  public int typeOfLinkTo(int at) {
+    return arrivals[at] < 0 ? ~arrivals[at] : arrivals[at];
   }
 }

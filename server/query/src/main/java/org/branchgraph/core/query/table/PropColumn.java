@@ -80,9 +80,17 @@ public final class PropColumn {
     }
   }
 
-  /** Whether every row has a float. */
-  public boolean hasOnlyFloats() {
-    return kindsPresent == 1 << FLOAT;
+  /** Whether these values of {@link #numbers} are certain to be floats. */
+  public boolean areFloats(double[] values, int count) {
+    if (has(INTEGER) || !has(MISSING)) {
+      return !has(INTEGER);
+    }
+    for (int i = 0; i < count; i++) {
+      if (Double.isNaN(values[i])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean has(byte kind) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.table;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -9,9 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.branchgraph.core.graph.FrameWriter;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -19,8 +18,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.runtime.Invariants;
 
 /**
- * The links between the entities of a table, without keys or props. Entities are numbered in the
- * order in which walks from the outlets meet them, so a walk upstream reads memory front to back.
+ * The links between the entities of a table, without keys or props. {@link Basins} numbers them.
  */
 public final class Topology {
   final int[] rowOfNumber;
@@ -29,49 +27,53 @@ public final class Topology {
   final Adjacency outgoing;
   final Adjacency incoming;
 
+  /** The commonest type, of whose links the basins are made. */
+  final int mainType;
+
+  /** See {@link Basins#ends}. */
+  final int[] basinEnds;
+
+  /** The entities with a link of the main type that no basin shows, as at a braid. */
+  final BitSet withSideLinks = new BitSet();
+
+  /** Those with a link of another type. */
+  final BitSet withOtherTypes = new BitSet();
+
   /** It renumbers the sources and targets, which are given as rows. */
   private Topology(
       int entities, IntList sources, IntList targets, IntList codes, List<String> types) {
     this.types = types;
-    rowOfNumber =
-        upstreamOrder(entities, sources, new Adjacency(entities, targets, sources, codes));
-    numberOfRow = new int[entities];
-    for (int number = 0; number < entities; number++) {
-      numberOfRow[rowOfNumber[number]] = number;
+    int[] linksOfType = new int[types.size() + 1];
+    codes.forEach(code -> linksOfType[code]++);
+    mainType = Ints.indexOf(linksOfType, Ints.max(linksOfType));
+    Basins basins = new Basins(new Adjacency(entities, targets, sources, codes), mainType);
+    numberOfRow = basins.numberOfRow;
+    basinEnds = basins.ends;
+    rowOfNumber = new int[entities];
+    for (int row = 0; row < entities; row++) {
+      rowOfNumber[numberOfRow[row]] = row;
     }
     IntUnaryOperator renumber = row -> numberOfRow[row];
     sources.replaceAll(renumber);
     targets.replaceAll(renumber);
     outgoing = new Adjacency(entities, sources, targets, codes);
     incoming = new Adjacency(entities, targets, sources, codes);
+    for (int number = 0, outlet = 0; number < entities; number++) {
+      outlet = number == basinEnds[outlet] ? number : outlet;
+      noteFurtherLinks(number, incoming, basins.childCount(number));
+      noteFurtherLinks(number, outgoing, number == outlet ? 0 : 1);
+    }
   }
 
-  /** What flows only into cycles comes last. */
-  private static int[] upstreamOrder(int entities, IntList sources, Adjacency upstream) {
-    BitSet outlets = new BitSet();
-    outlets.set(0, entities);
-    sources.forEach(outlets::clear);
-    IntArrayList order = new IntArrayList(entities);
-    BitSet met = new BitSet(entities);
-    IntConsumer meet =
-        row -> {
-          if (!met.get(row)) {
-            met.set(row);
-            order.add(row);
-          }
-        };
-    IntStream.concat(outlets.stream(), IntStream.range(0, entities))
-        .forEach(
-            start -> {
-              int next = order.size();
-              for (meet.accept(start); next < order.size(); next++) {
-                int row = order.getInt(next);
-                for (int link = upstream.starts[row]; link < upstream.starts[row + 1]; link++) {
-                  meet.accept(upstream.farEnds[link]);
-                }
-              }
-            });
-    return order.elements();
+  private void noteFurtherLinks(int number, Adjacency side, int linksOfBasins) {
+    int ofMainType = 0;
+    for (int link = side.starts[number]; link < side.starts[number + 1]; link++) {
+      if (side.types[link] != mainType) {
+        withOtherTypes.set(number);
+      } else if (++ofMainType > linksOfBasins) {
+        withSideLinks.set(number);
+      }
+    }
   }
 
   public int linkCount() {
@@ -79,13 +81,13 @@ public final class Topology {
   }
 
   public long bytes() {
-    return 2L * Integer.BYTES * rowOfNumber.length + outgoing.bytes() + incoming.bytes();
+    return (3L * Integer.BYTES + 1) * rowOfNumber.length + outgoing.bytes() + incoming.bytes();
   }
 
   /** Takes the records from which the table was made. One thread uses it at a time. */
   public static final class Writer {
     private static final int BYTES_PER_LINK = 36;
-    private static final int BYTES_PER_ENTITY = 24;
+    private static final int BYTES_PER_ENTITY = 32;
 
     private final EntityTable table;
     private final Object2IntMap<ByteString> codeOfType = new Object2IntOpenHashMap<>();

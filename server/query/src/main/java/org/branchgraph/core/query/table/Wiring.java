@@ -2,16 +2,19 @@ package org.branchgraph.core.query.table;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.runtime.Invariants;
 
@@ -92,7 +95,7 @@ public final class Wiring {
     this.own = own;
   }
 
-  int size() {
+  public int size() {
     return table.size() + own.newcomers.size();
   }
 
@@ -107,13 +110,35 @@ public final class Wiring {
     return number < topology.rowOfNumber.length ? topology.rowOfNumber[number] : number;
   }
 
+  /** {@link #rowOf} for a set. It returns the words of a bit set. */
+  public long[] rowsOf(BitSet numbers) {
+    long[] rows = new long[size() / Long.SIZE + 1];
+    for (int from = numbers.nextSetBit(0); from >= 0; ) {
+      int to = numbers.nextClearBit(from);
+      for (int number = from; number < to; number++) {
+        int row = rowOf(number);
+        rows[row >> 6] |= 1L << row;
+      }
+      from = numbers.nextSetBit(to);
+    }
+    return rows;
+  }
+
   public ByteString idOf(int number) {
     return number < table.size()
         ? table.id(rowOf(number))
         : ByteString.copyFromUtf8(own.newcomers.inverse().get(number));
   }
 
-  String typeOf(int code) {
+  public List<String> idsOf(int[] numbers) {
+    int[] rows = new int[numbers.length];
+    Arrays.setAll(rows, i -> rowOf(numbers[i]));
+    return Ints.max(rows) < table.size()
+        ? table.ids(rows, rows.length)
+        : IntStream.of(numbers).mapToObj(number -> idOf(number).toStringUtf8()).toList();
+  }
+
+  public String typeOf(int code) {
     return Invariants.present(own.types.inverse().get(code), "a type");
   }
 
@@ -122,6 +147,28 @@ public final class Wiring {
     boolean[] wanted = new boolean[own.types.size()];
     own.types.forEach((name, code) -> wanted[code] = names.isEmpty() || names.contains(name));
     return wanted;
+  }
+
+  /** The first number after the entity's basin. One that the table lacks is alone in its own. */
+  int basinEnd(int number) {
+    return number < topology.basinEnds.length ? topology.basinEnds[number] : number + 1;
+  }
+
+  /** Whether these types include the one of which the basins are made. */
+  public boolean followsBasins(List<String> names) {
+    return !topology.types.isEmpty() && typesAmong(names)[topology.mainType];
+  }
+
+  /** At least the entities whose links of such types are not just those of the basins. */
+  BitSet exceptionsToBasins(List<String> names) {
+    BitSet exceptions = new BitSet();
+    exceptions.or(topology.withSideLinks);
+    exceptions.or(own.incoming.changed);
+    exceptions.or(own.outgoing.changed);
+    if (names.size() != 1) {
+      exceptions.or(topology.withOtherTypes);
+    }
+    return exceptions;
   }
 
   /** Tells the entities that have such a link. */
