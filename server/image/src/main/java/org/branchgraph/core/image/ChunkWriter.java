@@ -2,6 +2,7 @@ package org.branchgraph.core.image;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,6 +15,9 @@ import org.branchgraph.core.store.Scratch;
 
 /** Packs lists as {@link LinkChunk} reads them. */
 final class ChunkWriter {
+  /** What a list or an edge takes at most, apart from its words' letters. */
+  private static final int FRAMING_BYTES_MAX = 26;
+
   private final Scratch lists = new Scratch();
   private final Scratch edgeBytes = new Scratch();
   private final Scratch words = new Scratch();
@@ -40,6 +44,19 @@ final class ChunkWriter {
     lists.appendVarint(id.number());
     lists.appendVarint(edgeBytes.size());
     lists.append(edgeBytes.array(), 0, edgeBytes.size());
+  }
+
+  /** What a list adds if all of its words are new. */
+  static long bytesAtMost(SplitId id, List<Edge> edges) {
+    long bytes = FRAMING_BYTES_MAX + Utf8.encodedLength(id.stem());
+    for (Edge edge : edges) {
+      bytes += FRAMING_BYTES_MAX + Utf8.encodedLength(edge.type()) + Utf8.encodedLength(edge.far().stem());
+    }
+    return bytes;
+  }
+
+  boolean isEmpty() {
+    return count == 0;
   }
 
   int bytes() {

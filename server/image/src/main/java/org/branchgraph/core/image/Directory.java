@@ -46,6 +46,8 @@ final class Directory {
   private long uses;
   private long served;
   private long missed;
+  private long rounds;
+  private long crawls;
   private CallTimes times = new CallTimes(0, 0);
   private long outside;
   private long earliestOutside;
@@ -155,6 +157,12 @@ final class Directory {
     reportIfDue();
   }
 
+  /** Counts a round trip of a walk. */
+  void noteRound(boolean crawled) {
+    rounds++;
+    crawls += crawled ? 1 : 0;
+  }
+
   /** Counts what a reader at this stamp has wanted. */
   void note(long stamp, int moreServed, int moreMissed) {
     served += moreServed;
@@ -204,6 +212,7 @@ final class Directory {
         ImageDemand.newBuilder()
             .setServed(served)
             .setMissed(missed)
+.setRounds(rounds).setCrawls(crawls)
             .setStamp(missedAt.stamp())
             .setLead(missedAt.lead())
             .setOutside(outside)
@@ -212,6 +221,8 @@ final class Directory {
     uses = 0;
     served = 0;
     missed = 0;
+    rounds = 0;
+    crawls = 0;
     times.reportIn(demand);
     times = new CallTimes(layout.getImage(), layout.getHoldersCount());
     outside = 0;

@@ -48,6 +48,9 @@ abstract class HeldPart {
   /** Takes all chunks, in the order of their hashes. */
   abstract void open(List<ByteBuffer> chunks);
 
+  /** Sees each chunk once it has been stored. */
+  void arrive(ByteBuffer chunk) {}
+
   synchronized boolean tryReserve(long bytes) {
     if (released || (bytes > reservedBytes && !memory.tryTake(bytes - reservedBytes))) {
       return false;
@@ -56,10 +59,11 @@ abstract class HeldPart {
     return true;
   }
 
-  synchronized boolean tryUse(long bytes) {
-    boolean fits = tryReserve(usedBytes + bytes);
-    usedBytes += fits ? bytes : 0;
-    return fits;
+  synchronized void use(long bytes) {
+    if (!tryReserve(usedBytes + bytes)) {
+      throw INVALID_ARGUMENT.because("this node has no room for that part of the image");
+    }
+    usedBytes += bytes;
   }
 
   synchronized void release() {
@@ -70,11 +74,11 @@ abstract class HeldPart {
   void put(PutChunk put) {
     if (sealed || arrived.containsKey(put.getTo())) {
       return;
-    } else if (!tryUse(put.getChunk().size())) {
-      throw INVALID_ARGUMENT.because("this node has no room for that part of the image");
     }
+    use(put.getChunk().size());
     ByteBuffer copy = arena.allocate(put.getChunk().size()).asByteBuffer();
     put.getChunk().copyTo(copy);
+    arrive(copy);
     arrived.put(put.getTo(), new Stored(put.getFrom(), copy));
   }
 

@@ -61,6 +61,7 @@ final class Holder {
       serve(rpc, ImageCalls.PUT, put -> part(put.getName()).put(put));
       serve(rpc, ImageCalls.MARK, changed -> part(changed.getName()).mark(changed));
       serve(rpc, ImageCalls.SEAL, whole -> part(whole.getName()).seal(whole));
+      rpc.serve(ImageCalls.TAKE, (slot, request) -> take(request, lane));
       serve(rpc, ImageCalls.RELEASE, this::release);
     }
   }
@@ -100,14 +101,16 @@ final class Holder {
     }
   }
 
+  private TakenLists take(TakeLists request, Lane lane) {
+    IdRangePart part = readable(request.getName(), 0, IdRangePart.class);
+    return lane.offload(() -> part.take(request)).await();
+  }
+
   private void reserve(ReservePart request, Lane lane, Catalog catalog) {
     memory.setLeadsForks(leadsForks(lane, catalog.view()));
     PartName name = request.getName();
     if (!parts.containsKey(name)) {
-      HeldPart part =
-          request.getKind() == ImageKind.ENTITIES
-              ? new EntityPart(memory)
-              : new LinkPart(memory, request);
+      HeldPart part = emptyPart(request);
       if (!part.tryReserve(request.getBytes())) {
         throw UNAVAILABLE.because("this node has no room for a part of the image");
       }
@@ -115,6 +118,13 @@ final class Holder {
       lane.schedule(LEASE_MILLIS, () -> expire(name));
     }
     leases.put(name, lane.deadline(LEASE_MILLIS));
+  }
+
+  private HeldPart emptyPart(ReservePart request) {
+    if (request.getKind() == ImageKind.ENTITIES) {
+      return new EntityPart(memory);
+    }
+    return request.getLists() == 0 ? new IdRangePart(memory, request) : new DepthFirstPart(memory, request.getLists());
   }
 
   /** A node that has come to lead forks needs the memory for their cache, and gives the part up. */

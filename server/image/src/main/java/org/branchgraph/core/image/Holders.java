@@ -13,23 +13,25 @@ record Holders(Rpc rpc) {
   private static final long TRY_MILLIS = 1500;
   private static final long PATIENCE_MILLIS = 4000;
 
-  /**
-   * Tries again for a while. False if the holder stays silent, or has lost or given up its part.
-   */
+  /** False if the holder stays silent, or has lost or given up its part. */
   <Q extends MessageLite> boolean tell(String holder, Method<Q, Empty> method, Q request) {
+    return ask(holder, method, request).settle() == null;
+  }
+
+  /** Tries again for a while, and returns the last try once it has ended. */
+  <Q extends MessageLite, R extends MessageLite> Promise<R> ask(String holder, Method<Q, R> method, Q request) {
     Deadline deadline = rpc.lane().deadline(PATIENCE_MILLIS);
-    for (int tries = 0;
-        send(holder, method, request).settle() instanceof Failure failure;
-        tries++) {
-      if (!failure.isTransient() || deadline.passed()) {
-        return false;
+    for (int tries = 0; ; tries++) {
+      Promise<R> reply = send(holder, method, request);
+      Failure failure = reply.settle();
+      if (failure == null || !failure.isTransient() || deadline.passed()) {
+        return reply;
       }
       rpc.lane().sleep(deadline.pauseMillis(tries));
     }
-    return true;
   }
 
-  <Q extends MessageLite> Promise<Empty> send(String node, Method<Q, Empty> method, Q request) {
+  <Q extends MessageLite, R extends MessageLite> Promise<R> send(String node, Method<Q, R> method, Q request) {
     return rpc.call(node, ImageCalls.SLOT, method, request, rpc.lane().deadline(TRY_MILLIS));
   }
 }

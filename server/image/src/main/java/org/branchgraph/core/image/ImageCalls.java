@@ -16,6 +16,10 @@ public final class ImageCalls {
   public static final Method<WalkPart, PartLists> WALK =
       new Method<>("image.walk", WalkPart.parser(), PartLists.parser());
 
+  /** See {@link DepthFirstOrder}. */
+  public static final Method<TakeLists, TakenLists> TAKE =
+      new Method<>("image.take", TakeLists.parser(), TakenLists.parser());
+
   /** See {@link EntityCall}. */
   public static final Method<BytesValue, BytesValue> READ =
       new Method<>("image.read", BytesValue.parser(), BytesValue.parser());

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when the image of one subject is built, repaired, widened, replaced and given up. Misses
+ * Decides when the image of one subject is built, repaired, widened, reordered, replaced and given up. Misses
  * pay for all of that, so a graph that nobody reads costs nothing.
  */
 final class Keeper {
@@ -39,6 +39,8 @@ final class Keeper {
 
   /** Their packets take about half a core. At twice the rate, the image is cut into more parts. */
   private static final int CALLS_PER_SECOND_PER_PART = 8000;
+
+  private static final int CRAWLS_BEFORE_REORDERING = 1024;
 
   private static final long RETRY_MILLIS = 5000;
   private static final int RETRY_DOUBLINGS_MAX = 7;
@@ -81,6 +83,10 @@ final class Keeper {
 
   private long missedSinceWhole;
 
+  // Of walks, since the last attempt to reorder an image.
+  private long rounds;
+  private long crawls;
+
   /** What the calls of the last period needed. */
   private int partsForLoad = 1;
 
@@ -92,6 +98,7 @@ final class Keeper {
   private Deadline rested;
   private Deadline review;
   private Deadline idle;
+  private Deadline nextReordering;
 
   /** The layer fitted the gateways' caches, and is not sampled again before. */
   private Deadline tooSmallUntil;
@@ -104,6 +111,7 @@ final class Keeper {
     rested = lane.deadline(0);
     review = rested;
     idle = rested;
+    nextReordering = rested;
     tooSmallUntil = rested;
   }
 
@@ -141,6 +149,8 @@ final class Keeper {
       image.noteTimes(demand);
     }
     outside += demand.getOutside();
+    rounds += demand.getRounds();
+    crawls += demand.getCrawls();
   }
 
   private @Nullable Runnable workFor(ImageDemand demand) {
@@ -161,12 +171,55 @@ final class Keeper {
     } else if (standing.missingParts() > 0
         && (awaited
             || missedSinceWhole >= standing.missingShare() * entities / ENTITIES_PER_MISS)) {
-      if (failures < REPAIRS_BEFORE_REBUILD && isKept(standing.shape().getStamp())) {
+      // The shards do not know which lists a depth-first part had.
+      if (!standing.isDepthFirst() && failures < REPAIRS_BEFORE_REBUILD && isKept(standing.shape().getStamp())) {
         return () -> repair(standing, awaited);
       }
       rebuildAt = demand.getStamp();
     }
-    return standing.hasLaggards() ? standing::moveLaggards : wideningFor(demand, standing);
+    if (standing.isDepthFirst()) {
+      rebuildAt = standing.hasSlowHolder() ? demand.getStamp() : rebuildAt;
+    } else if (standing.hasLaggards()) {
+      return standing::moveLaggards;
+    } else if (isReorderingEarned(standing)) {
+      return () -> reorder(standing);
+    }
+    return wideningFor(demand, standing);
+  }
+
+  /** Where most links join random entities, no order helps, and ids tell the part for free. */
+  private boolean isReorderingEarned(KeptImage standing) {
+    return crawls >= Math.max(CRAWLS_BEFORE_REORDERING, entities / ENTITIES_PER_MISS)
+        && 2 * crawls > rounds
+        && nextReordering.passed()
+        && standing.parts() > 1
+        && standing.missingParts() == 0;
+  }
+
+  /** The standing image serves meanwhile, and stays if this fails. Walks then earn another try. */
+  private void reorder(KeptImage standing) {
+    long beganNanos = lane.nanos();
+    Sample.Cut cut = standing.cut().depthFirst(entities, memory.capacity(false));
+    KeptImage copy = new KeptImage(base, holders, standing.shape().getStamp(), cut, 0);
+    try {
+      if (!copy.place()) {
+        throw UNAVAILABLE.because("fewer than " + copy.parts() + " nodes have room for a part");
+      }
+      copy.fillFrom(standing);
+      requireWhole(copy);
+      adopt(copy);
+      LOG.info(
+          "Reordered {} depth-first in {} ms, on {} holders",
+          copy,
+          (lane.nanos() - beganNanos) / 1_000_000,
+          copy.parts());
+    } catch (Failure failure) {
+      copy.release();
+      LOG.warn("Reordering {} failed, so deep walks take longer: {}", copy, failure.getMessage());
+      nextReordering = lane.deadline(1000 * REVIEW_SECONDS);
+    }
+    rounds = 0;
+    crawls = 0;
   }
 
   private @Nullable Runnable wideningFor(ImageDemand demand, KeptImage standing) {

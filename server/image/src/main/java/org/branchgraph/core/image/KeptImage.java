@@ -70,7 +70,7 @@ final class KeptImage {
       name = ImageCalls.partOf(shape, number);
     }
 
-    /** Lists are divided by their ids, so a part of them may have any hash. */
+    /** A part of lists may have any hash. */
     HashRange hashes() {
       return hasEntities() ? HashRange.ofPart(name.getPart(), parts.size()) : HashRange.ALL;
     }
@@ -124,10 +124,10 @@ final class KeptImage {
       }
     }
 
-    void seal() {
+    void seal(long from, long to) {
       IntStream.rangeClosed(1, marks.size()).forEach(this::sendMarks);
       SealPart.Builder request = SealPart.newBuilder().setName(name);
-      sealed = tell(ImageCalls.SEAL, request.setFrom(hashes().from()).setTo(hashes().to()).build());
+      sealed = tell(ImageCalls.SEAL, request.setFrom(from).setTo(to).build());
     }
 
     void renewUntilReleased() {
@@ -146,7 +146,7 @@ final class KeptImage {
   private final Lane lane;
   private final BaseLayer base;
   private final Holders holders;
-  private final long partBytes;
+  private final Sample.Cut cut;
 
   /** The layout without its holders. */
   private final ImageLayout.Builder shape;
@@ -168,15 +168,15 @@ final class KeptImage {
   KeptImage(BaseLayer base, Holders holders, long stamp, Sample.Cut cut, long rosterBytes) {
     this.base = base;
     this.holders = holders;
+    this.cut = cut;
     lane = holders.rpc().lane();
-    partBytes = cut.partBytes();
     nextMove = lane.deadline(0);
     roster = new KeptRoster(hasEntities() ? rosterBytes : 0);
     shape =
         ImageLayout.newBuilder()
             .setImage(lane.random().nextLong())
             .setStamp(stamp)
-            .addAllBounds(cut.bounds())
+            .addAllBounds(cut.bounds()).setDepthFirst(cut.listsPerPart() > 0)
             .addWindows(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp));
     parts = IntStream.range(0, cut.parts()).mapToObj(KeptPart::new).toList();
     times = new CallTimes(shape.getImage(), parts.size());
@@ -198,6 +198,18 @@ final class KeptImage {
 
   ImageLayoutOrBuilder shape() {
     return shape;
+  }
+
+  Sample.Cut cut() {
+    return cut;
+  }
+
+  boolean isDepthFirst() {
+    return shape.getDepthFirst();
+  }
+
+  boolean hasSlowHolder() {
+    return parts.stream().anyMatch(part -> part.isSlow);
   }
 
   int parts() {
@@ -234,7 +246,7 @@ final class KeptImage {
         ReservePart.newBuilder()
             .setName(part.name)
             .setKind(base.subject.getKind())
-            .setBytes(partBytes)
+            .setBytes(cut.partBytes()).setLists(cut.listsPerPart())
             .addAllBounds(shape.getBoundsList())
             .build();
     while (nodes.hasNext()) {
@@ -322,11 +334,29 @@ final class KeptImage {
     try {
       base.inParallel(pieces(), piece -> copy(piece, gently));
       base.requireKept(shape.getStamp());
-      forEach(KeptPart::isFilling, KeptPart::seal);
+      forEach(KeptPart::isFilling, part -> part.seal(part.hashes().from(), part.hashes().to()));
       roster.publish(shape, missingParts() == 0);
     } finally {
       parts.stream().filter(KeptPart::isFilling).forEach(KeptPart::release);
     }
+  }
+
+  /**
+   * Fills the parts of a depth-first image from one of the same stamp that is cut by ids, and takes
+   * over its windows.
+   */
+  void fillFrom(KeptImage source) {
+    DepthFirstCopy copy = new DepthFirstCopy(holders, source.layout().build(), layoutOf(part -> part.holder).build(), cut);
+    copy.run();
+    for (int window = 1; window < source.shape.getWindowsCount(); window++) {
+      IntArrayList changed = new IntArrayList();
+      for (KeptPart part : source.parts) {
+        changed.addAll(part.marks.get(window - 1));
+      }
+      parts.forEach(part -> part.marks.add(changed));
+      shape.addWindows(source.shape.getWindows(window));
+    }
+    forEach(KeptPart::isFilling, part -> part.seal(0, copy.chunksOf(part.name.getPart())));
   }
 
   /** Shuffled, since the shards of one node and the pieces of one part are neighbours. */
@@ -379,9 +409,13 @@ final class KeptImage {
     boolean later = target > widest.getUntil();
     long anchor = keptStamp().orElse(shape.getStamp());
     Partition partition = new Partition(shape.getBoundsList());
-    List<IntArrayList> changed = Stream.generate(IntArrayList::new).limit(parts.size()).toList();
+    // Any part of a depth-first image may have any list, so they share their marks.
+    List<IntArrayList> changed =
+        isDepthFirst()
+            ? Collections.nCopies(parts.size(), new IntArrayList())
+            : Stream.generate(IntArrayList::new).limit(parts.size()).toList();
     long[] marks = {
-      parts.stream().flatMap(part -> part.marks.stream()).mapToLong(List::size).sum()
+      parts.stream().limit(isDepthFirst() ? 1 : parts.size()).flatMap(part -> part.marks.stream()).mapToLong(List::size).sum()
     };
     IntSet hashes = new IntOpenHashSet();
     base.visitChanged(

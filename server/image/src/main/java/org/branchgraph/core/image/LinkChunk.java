@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lists of some entities, in the order of their hashes. A replica writes it, and a holder keeps
- * it as it is.
+ * The lists of some entities, which a holder keeps as they arrive. The blocks serve only in the
+ * chunks that replicas write, whose lists are in the order of their hashes.
  *
  * <pre>
  * chunk = start of words(4) start of index(4) list... word... block...
@@ -46,16 +46,23 @@ final class LinkChunk {
 
   /** Starts before the first list. */
   Reader reader() {
-    return new Reader(HEADER_BYTES, words);
+    return new Reader(HEADER_BYTES, words, 0);
   }
 
-  /** Null if it lacks the entity. */
-  @Nullable List<Edge> edgesOf(SplitId id, long hash) {
+  /** Stands on the list at this {@link Reader#offset}, and counts lists from there. */
+  Reader listAt(int offset) {
+    Reader list = new Reader(offset, words, 0);
+    list.next();
+    return list;
+  }
+
+  /** Stands on the entity's list. Null if there is none. */
+  @Nullable Reader find(SplitId id, long hash) {
     int block = blocks.blockOf(hash);
-    for (Reader list = new Reader(blocks.startOf(block), blocks.endOf(hash, block));
-        list.next(); ) {
-      if (list.number == id.number() && list.id().equals(id)) {
-        return list.edges();
+    Reader list = new Reader(blocks.startOf(block), blocks.endOf(hash, block), block * LISTS_PER_BLOCK);
+    while (list.next()) {
+      if (list.isOf(id)) {
+        return list;
       }
     }
     return null;
@@ -65,14 +72,17 @@ final class LinkChunk {
   final class Reader {
     private final int limit;
 
+    private int ordinal;
+    private int start;
     private int edgesStart;
     private int end;
     private int at;
     private int stem;
     private long number;
 
-    private Reader(int from, int limit) {
+    private Reader(int from, int limit, int firstOrdinal) {
       this.limit = limit;
+      ordinal = firstOrdinal - 1;
       end = from;
     }
 
@@ -80,13 +90,28 @@ final class LinkChunk {
       if (end >= limit) {
         return false;
       }
-      at = end;
+      ordinal++;
+      start = end;
+      at = start;
       stem = (int) varint();
       number = varint();
       int edgeBytes = (int) varint();
       edgesStart = at;
       end = at + edgeBytes;
       return true;
+    }
+
+    /** How many lists come before this one. */
+    int ordinal() {
+      return ordinal;
+    }
+
+    int offset() {
+      return start;
+    }
+
+    boolean isOf(SplitId id) {
+      return number == id.number() && word(stem).equals(id.stem());
     }
 
     SplitId id() {

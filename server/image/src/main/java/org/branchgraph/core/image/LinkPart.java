@@ -1,30 +1,28 @@
 package org.branchgraph.core.image;
 
-import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The lists of one range of ids. It gives no answer for an entity that it lacks. */
-final class LinkPart extends HeldPart {
-  private static final int REPLY_BYTES = 32 << 10;
+/** The lists of some entities. It gives no answer for an entity that it lacks. */
+abstract class LinkPart extends HeldPart {
+  private final int replyBytes;
 
-  private final Partition partition;
-  private final int number;
-  private List<LinkChunk> chunks = List.of();
-
-  LinkPart(ImageMemory memory, ReservePart request) {
+  LinkPart(ImageMemory memory, int replyBytes) {
     super(memory);
-    partition = new Partition(request.getBoundsList());
-    number = request.getName().getPart();
+    this.replyBytes = replyBytes;
   }
 
-  @Override
-  void open(List<ByteBuffer> all) {
-    chunks = all.stream().map(LinkChunk::new).toList();
-  }
+  /** Null if it lacks the entity. */
+  abstract LinkChunk.@Nullable Reader find(SplitId id, long wideHash);
+
+  /** Whether no other part has the entity's list. */
+  abstract boolean isHomeOf(SplitId id);
 
   PartLists walk(WalkPart request) {
     return new Walk(request).run();
@@ -40,6 +38,9 @@ final class LinkPart extends HeldPart {
     private final Set<SplitId> seen = new HashSet<>();
     private final Queue<Step> steps =
         new PriorityQueue<>((one, other) -> other.ahead() - one.ahead());
+    private final BitSet staying = new BitSet();
+    private int lists;
+    private int edgeCount;
 
     Walk(WalkPart request) {
       this.request = request;
@@ -49,33 +50,40 @@ final class LinkPart extends HeldPart {
       List<SplitId> asked = request.getIdsList().stream().map(SplitId::of).toList();
       seen.addAll(asked);
       int answered = 0;
-      for (; answered < asked.size() && reply.bytes() < REPLY_BYTES; answered++) {
+      for (; answered < asked.size() && reply.bytes() < replyBytes; answered++) {
         visit(new Step(asked.get(answered), request.getAhead(answered)));
       }
-      while (!steps.isEmpty()
-          && seen.size() - asked.size() < request.getEntitiesAhead()
-          && reply.bytes() < REPLY_BYTES) {
+      double seenMax = asked.size() + Math.min(request.getEntitiesAhead(), lists * request.getEntitiesAheadEach());
+      while (!steps.isEmpty() && seen.size() < seenMax && reply.bytes() < replyBytes) {
         visit(steps.remove());
       }
-      return PartLists.newBuilder().setChunk(reply.build()).setAnswered(answered).build();
+      return PartLists.newBuilder()
+          .setChunk(reply.build())
+          .setAnswered(answered)
+          .setStaying(ByteString.copyFrom(staying.toByteArray()))
+          .build();
     }
 
     private void visit(Step step) {
-      long hash = step.id().hash();
-      List<Edge> edges =
-          request.getWindow() < wrongFrom(hash)
-              ? chunks.get(chunkOf(hash)).edgesOf(step.id(), hash)
-              : null;
-      if (edges == null) {
+      long hash = step.id().wideHash();
+      LinkChunk.Reader list = request.getWindow() < wrongFrom(hash) ? find(step.id(), hash) : null;
+      if (list == null) {
         return;
-      } else if (request.hasType()) {
+      }
+      List<Edge> edges = list.edges();
+      if (request.hasType()) {
         edges.removeIf(edge -> !edge.type().equals(request.getType()));
       }
       reply.add(step.id(), edges);
+      lists++;
       for (Edge edge : edges) {
-        if (seen.add(edge.far()) && step.ahead() > 0 && partition.partOf(edge.far()) == number) {
-          steps.add(new Step(edge.far(), step.ahead() - 1));
+        if (seen.add(edge.far()) && isHomeOf(edge.far())) {
+          staying.set(edgeCount);
+          if (step.ahead() > 0) {
+            steps.add(new Step(edge.far(), step.ahead() - 1));
+          }
         }
+        edgeCount++;
       }
     }
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A fork's lists as the image's, with the links that its own layers have added. The image does not
- * tell parallel links apart, so a list from which they have removed one is read from the shards.
+ * tell parallel links apart, so if they have removed one that is like a link of the image's list,
+ * that list is read from the shards.
  */
 final class PatchedWalk {
   private static final Version LINK = Version.newBuilder().setValue(ByteString.EMPTY).build();
@@ -65,7 +67,7 @@ final class PatchedWalk {
     int missed = 0;
     for (int i = 0; i < ids.size(); i++) {
       List<Scout.Hop> list = scout.take(starts.get(i));
-      boolean usable = onlyAdds(patches.get(i));
+      boolean usable = removesNoneOf(list, patches.get(i));
       if (list != null && usable) {
         pages.add(Pages.visible(patches.get(i), pageOf(ids.get(i), list)));
         served++;
@@ -92,10 +94,22 @@ final class PatchedWalk {
     return Streams.zip(own.stream(), between.stream(), Pages::overlay).toList();
   }
 
-  private boolean onlyAdds(Page patch) {
-    return patch.isLast()
-        && Pages.retain(patch, record -> record.isLive() || record.part() != direction).getCount()
-            == patch.getCount();
+  /** Without the list, any removal may be of one of its links. */
+  private boolean removesNoneOf(@Nullable List<Scout.Hop> list, Page patch) {
+    if (!patch.isLast()) {
+      return false;
+    }
+    for (PageCursor record = PageCursor.of(patch); record.valid(); record.next()) {
+      if (!record.isLive() && record.part() == direction && (list == null || hasLinkLike(list, record.key()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasLinkLike(List<Scout.Hop> list, ByteString key) {
+    List<String> texts = Keys.rest(key);
+    return list.stream().anyMatch(hop -> hop.type().equals(texts.get(0)) && hop.far().id.equals(texts.get(1)));
   }
 
   private Page pageOf(String id, List<Scout.Hop> list) {

@@ -23,8 +23,20 @@ final class Sample {
   /** For the headers and words of chunks that have few entities. */
   private static final int PART_SLACK_BYTES = 1024;
 
-  /** How an image is divided. See {@link ImageLayout}. */
-  record Cut(int parts, List<String> bounds, long partBytes) {}
+  /**
+   * How an image is divided. See {@link ImageLayout}.
+   *
+   * @param listsPerPart 0 unless it is depth-first
+   */
+  record Cut(int parts, List<String> bounds, long partBytes, long listsPerPart) {
+    /** For the same lists, of which there are about so many, in as few parts as will fit. */
+    Cut depthFirst(long entities, long partBytesMax) {
+      long lists = (long) (entities * HEADROOM_OF_ENTITIES);
+      long bytes = parts * (partBytes - PART_SLACK_BYTES) + DepthFirstPart.tableBytes(lists);
+      int count = (int) Math.ceilDiv(bytes, Math.max(1, partBytesMax - PART_SLACK_BYTES));
+      return new Cut(count, List.of(), bytes / count + PART_SLACK_BYTES, Math.ceilDiv(lists, count));
+    }
+  }
 
   private final boolean ofEntities;
 
@@ -101,7 +113,7 @@ final class Sample {
     return new Cut(
         ofEntities ? parts : bounds.size() + 1,
         bounds,
-        bytesToReserve() / parts + PART_SLACK_BYTES);
+        bytesToReserve() / parts + PART_SLACK_BYTES, 0);
   }
 
   private long bytesToReserve() {

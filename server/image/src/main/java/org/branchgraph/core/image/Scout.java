@@ -2,11 +2,13 @@ package org.branchgraph.core.image;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.runtime.Account;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs ahead of one traversal in the image. It walks the lists that it has, as far as the traversal
- * may still go, and asks each part once for all that it lacks on the way.
+ * may still go, and asks each part once for all that it lacks on the way. Where it cannot tell
+ * the part of a depth-first image that has an entity, it asks them all.
  */
 final class Scout {
   /** A holder that takes longer is passed over. */
@@ -26,8 +29,8 @@ final class Scout {
 
   private static final int ENTITIES_AHEAD_MAX = 4096;
 
-  /** How far a holder walks ahead at first. It then grows with the depth of the traversal. */
-  private static final int LEVELS_AHEAD_MIN = 8;
+  /** Most entities lead little further within their parts, so each gets so many even shares. */
+  private static final double SHARES_AHEAD = 3;
 
   /** A fork's own links may lead to this part of the rest, in place of what was foreseen. */
   private static final int DETOURS_SHARE = 4;
@@ -36,6 +39,12 @@ final class Scout {
   private static final long HELD_BYTES_MAX = 4 << 20;
 
   private static final int OBJECT_BYTES = 160;
+  private static final int ANY_PART = -1;
+
+  /** After so many rounds, a walk <em>crawls</em> while it averages under so many levels in one. */
+  private static final int ROUNDS_BEFORE_CRAWL = 32;
+
+  private static final int LEVELS_PER_ROUND_MIN = 4;
 
   /** An entity that the traversal has come to, or probably will. */
   static final class Stop {
@@ -45,6 +54,9 @@ final class Scout {
     private @Nullable List<Hop> list;
 
     private boolean asked;
+
+    /** The part that has said that it has the list. */
+    private int part = ANY_PART;
 
     /** The traversal has reached it, so no route need lead there. */
     private boolean reached;
@@ -64,15 +76,14 @@ final class Scout {
   /** As an {@link Edge}. */
   record Hop(String type, Stop far) {}
 
-  /** Calls that are under way, each with the stops that it asks for. */
+  private record Call(int part, List<Stop> asked, Promise<PartLists> reply) {}
+
+  /** Calls that are under way. */
   final class Round {
-    private final List<List<Stop>> asked = new ArrayList<>();
-    private final List<Promise<PartLists>> replies = new ArrayList<>();
+    private final List<Call> calls = new ArrayList<>();
 
     void await() {
-      for (int i = 0; i < asked.size(); i++) {
-        receive(asked.get(i), replies.get(i));
-      }
+      calls.forEach(Scout.this::receive);
     }
   }
 
@@ -88,6 +99,7 @@ final class Scout {
 
   private long heldBytes;
   private int routes;
+  private int rounds;
 
   /** How many more entities the traversal may reach than the last route led to. */
   private int unforeseen;
@@ -166,58 +178,80 @@ final class Scout {
 
   /** Calls each part once, for the stops of the last route that it has not asked for. */
   Round ask(List<Stop> route, Deadline deadline) {
-    SortedMap<Integer, List<Stop>> byPart = new TreeMap<>();
-    for (Stop stop : route) {
-      if (!stop.asked) {
-        byPart
-            .computeIfAbsent(partition.partOf(SplitId.of(stop.id)), unused -> new ArrayList<>())
-            .add(stop);
-      }
-    }
+    List<Stop> lacking = route.stream().filter(stop -> !stop.asked).toList();
     Round round = new Round();
-    int ahead = Math.max(unforeseen, entitiesAhead() / DETOURS_SHARE) / Math.max(1, byPart.size());
+    if (lacking.isEmpty()) {
+      return round;
+    }
+    SortedMap<Integer, List<Stop>> byPart = new TreeMap<>();
+    for (Stop stop : lacking) {
+      stop.asked = true;
+      partsFor(stop).forEach(part -> byPart.computeIfAbsent(part, unused -> new ArrayList<>()).add(stop));
+    }
+    int ahead = Math.max(unforeseen, entitiesAhead() / DETOURS_SHARE);
+    WalkPart common =
+        shell.toBuilder().setEntitiesAhead(ahead).setEntitiesAheadEach(SHARES_AHEAD * ahead / lacking.size()).build();
     byPart.forEach(
-        (part, some) -> {
-          round.asked.add(some);
-          round.replies.add(call(part, some, ahead, deadline.halfWithin(CALL_MILLIS)));
-        });
+        (part, some) -> round.calls.add(call(part, some, common, deadline.halfWithin(CALL_MILLIS))));
+    rounds++;
+    directory.noteRound(isCrawling());
     return round;
+  }
+
+  private IntStream partsFor(Stop stop) {
+    if (!layout.getDepthFirst()) {
+      return IntStream.of(partition.partOf(SplitId.of(stop.id)));
+    }
+    return stop.part == ANY_PART ? IntStream.range(0, layout.getHoldersCount()) : IntStream.of(stop.part);
+  }
+
+  /** A wide and shallow walk takes many rounds too, but no order of the lists would spare them. */
+  private boolean isCrawling() {
+    long depth = progress.depth();
+    return Math.min(rounds, depth) > ROUNDS_BEFORE_CRAWL && depth < (long) LEVELS_PER_ROUND_MIN * rounds;
   }
 
   private int entitiesAhead() {
     return heldBytes > HELD_BYTES_MAX ? 0 : (int) Math.min(progress.idsLeft(), ENTITIES_AHEAD_MAX);
   }
 
-  private Promise<PartLists> call(int part, List<Stop> some, int entities, Deadline deadline) {
-    WalkPart.Builder request =
-        shell.toBuilder().setName(ImageCalls.partOf(layout, part)).setEntitiesAhead(entities);
+  private Call call(int part, List<Stop> some, WalkPart common, Deadline deadline) {
+    WalkPart.Builder request = common.toBuilder().setName(ImageCalls.partOf(layout, part));
+    int levels = Math.clamp(progress.levelsLeft(), 0, 2 * ENTITIES_AHEAD_MAX);
     for (Stop stop : some) {
-      long ahead = Math.max(LEVELS_AHEAD_MIN, progress.depth() + stop.level);
-      request.addIds(stop.id);
-      request.addAhead(
-          Math.clamp(Math.min(ahead, progress.levelsLeft() - stop.level), 0, ENTITIES_AHEAD_MAX));
+      request.addIds(stop.id).addAhead(Math.max(0, levels - stop.level));
     }
-    return directory.read(layout.getHolders(part), ImageCalls.WALK, request.build(), deadline);
+    String holder = layout.getHolders(part);
+    return new Call(part, some, directory.read(holder, ImageCalls.WALK, request.build(), deadline));
   }
 
-  private void receive(List<Stop> asked, Promise<PartLists> reply) {
-    if (reply.settle() != null) {
-      asked.forEach(stop -> stop.asked = true);
+  private void receive(Call call) {
+    if (call.reply().settle() != null) {
       return;
     }
-    asked.subList(0, reply.await().getAnswered()).forEach(stop -> stop.asked = true);
+    PartLists reply = call.reply().await();
+    call.asked().stream().skip(reply.getAnswered()).forEach(stop -> stop.asked = stop.list != null);
+    BitSet staying = BitSet.valueOf(reply.getStaying().asReadOnlyByteBuffer());
+    int passed = 0;
     // A list that was not asked for comes after one that leads to it.
-    for (LinkChunk.Reader list = LinkChunk.readOnly(reply.await().getChunk()).reader();
-        list.next(); ) {
+    for (LinkChunk.Reader list = LinkChunk.readOnly(reply.getChunk()).reader(); list.next(); ) {
+      List<Edge> edges = list.edges();
       if (stops.get(list.id().text()) instanceof Stop stop && stop.list == null) {
-        hold(stop, list.edges());
+        List<Hop> hops = hold(stop, edges);
+        for (int i = 0; i < hops.size(); i++) {
+          if (staying.get(passed + i)) {
+            hops.get(i).far().part = call.part();
+          }
+        }
       }
+      passed += edges.size();
       Fiber.countRecords(1);
     }
     Fiber.giveWayIfDue();
   }
 
-  private void hold(Stop stop, List<Edge> edges) {
+  /** Returns the stop's list, or none if there is no room for it. */
+  private List<Hop> hold(Stop stop, List<Edge> edges) {
     // Each edge will become a record, whose key has the entity's id too.
     long each = OBJECT_BYTES + (long) Pages.TEXT_GROWTH * stop.id.length();
     long bytes = each;
@@ -225,14 +259,16 @@ final class Scout {
       bytes +=
           each + (long) Pages.TEXT_GROWTH * (edge.type().length() + edge.far().stem().length());
     }
-    if (heldBytes < 2 * HELD_BYTES_MAX && memory.tryTake(bytes)) {
-      List<Hop> list = new ArrayList<>(edges.size());
-      edges.forEach(edge -> list.add(new Hop(edge.type(), stopAt(edge.far().text()))));
-      stop.list = list;
-      stop.asked = true;
-      stop.bytes = bytes;
-      heldBytes += bytes;
+    if (heldBytes >= 2 * HELD_BYTES_MAX || !memory.tryTake(bytes)) {
+      return List.of();
     }
+    List<Hop> list = new ArrayList<>(edges.size());
+    edges.forEach(edge -> list.add(new Hop(edge.type(), stopAt(edge.far().text()))));
+    stop.list = list;
+    stop.asked = true;
+    stop.bytes = bytes;
+    heldBytes += bytes;
+    return list;
   }
 
   private Stop stopAt(String id) {

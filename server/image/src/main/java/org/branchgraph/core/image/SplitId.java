@@ -34,8 +34,13 @@ record SplitId(String stem, long number) implements Comparable<SplitId> {
 
   /** As {@link Keys#hash}. */
   long hash() {
+    return Keys.hashAt(wideHash());
+  }
+
+  /** As {@link Keys#wideHash}. */
+  long wideHash() {
     byte[] bytes = text().getBytes(UTF_8);
-    return Integer.toUnsignedLong((int) Keys.wideHash(bytes, 0, bytes.length));
+    return Keys.wideHash(bytes, 0, bytes.length);
   }
 
   @Override

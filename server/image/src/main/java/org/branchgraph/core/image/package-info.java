@@ -13,6 +13,9 @@
  * passed. The gateway lays the fork's links over those ({@code PatchedWalk}), and asks again only
  * where they lead elsewhere ({@code Scout}).
  *
+ * <p>An image of links is first cut by ids. If neighbours' ids are unrelated, a deep walk then
+ * changes parts at every level, and the image is copied into {@code DepthFirstOrder}.
+ *
  * <p>The rule: <b>what a holder gives is the layer's at the reader's stamp, and all else is read
  * from the shards.</b> So a hub or a lost part costs time only. For forks at other stamps, an image
  * has ever wider <em>windows</em> of stamps around its own, and an entity is marked with the first

@@ -57,7 +57,7 @@ class LinkChunkTest {
     ChunkWriter writer = new ChunkWriter();
     ids.sorted(Comparator.comparingLong(SplitId::hash)).forEach(id -> writer.add(id, edges));
     LinkPart part =
-        new LinkPart(new ImageMemory(1 << 30, 0, bytes -> {}), ReservePart.getDefaultInstance());
+        new IdRangePart(new ImageMemory(1 << 30, 0, bytes -> {}), ReservePart.getDefaultInstance());
     part.put(PutChunk.newBuilder().setTo(Spans.HASHES).setChunk(writer.build()).build());
     part.seal(SealPart.newBuilder().setTo(Spans.HASHES).build());
     return part;

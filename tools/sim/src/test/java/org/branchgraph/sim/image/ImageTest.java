@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.api.Traverse;
 import org.branchgraph.core.catalog.Branch;
@@ -132,6 +133,23 @@ class ImageTest {
             }
             assertThat(fewest).as("round trips in %s", branch).isLessThan(20);
           }
+        });
+  }
+
+  @Test
+  void aLinkThatAForkAddsAndRemovesSendsNoWalkToTheShards() {
+    Seeds.run(
+        2,
+        world -> {
+          River river = new River(world, HOUR);
+          SimBranch fork = river.settledFork();
+          river.awaitImage(fork, true);
+          List<String> stem = IntStream.range(0, 40).mapToObj(i -> River.id(30 * i)).toList();
+          String source = River.id(1);
+          fork.write(tx -> stem.forEach(id -> tx.link(source, "feeds", id, "x", Map.of())));
+          fork.write(tx -> stem.forEach(id -> tx.unlink(source, "feeds", id, "x")));
+          assertThat(river.isServed(fork, true)).isTrue();
+          River.requireAsListed(fork.weak(), River.whole(true).setStart(stem.getLast()));
         });
   }
 
