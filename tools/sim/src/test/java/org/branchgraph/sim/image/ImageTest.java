@@ -225,6 +225,10 @@ class ImageTest {
         2,
         world -> {
           River river = new River(world, HOUR);
+          // The listings earn an image of entities too. The three need seven nodes that lead no fork.
+          river.cluster.addNode();
+          river.cluster.addNode();
+          river.cluster.awaitHealthy();
           SimBranch fork = imagedFork(river);
           for (SimNode node : river.cluster.nodes()) {
             node.crash();
