@@ -50,7 +50,10 @@ final class ChunkWriter {
   static long bytesAtMost(SplitId id, List<Edge> edges) {
     long bytes = FRAMING_BYTES_MAX + Utf8.encodedLength(id.stem());
     for (Edge edge : edges) {
-      bytes += FRAMING_BYTES_MAX + Utf8.encodedLength(edge.type()) + Utf8.encodedLength(edge.far().stem());
+      bytes +=
+          FRAMING_BYTES_MAX
+              + Utf8.encodedLength(edge.type())
+              + Utf8.encodedLength(edge.far().stem());
     }
     return bytes;
   }

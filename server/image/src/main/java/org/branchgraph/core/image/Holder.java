@@ -124,7 +124,9 @@ final class Holder {
     if (request.getKind() == ImageKind.ENTITIES) {
       return new EntityPart(memory);
     }
-    return request.getLists() == 0 ? new IdRangePart(memory, request) : new DepthFirstPart(memory, request.getLists());
+    return request.getLists() == 0
+        ? new IdRangePart(memory, request)
+        : new DepthFirstPart(memory, request.getLists());
   }
 
   /** A node that has come to lead forks needs the memory for their cache, and gives the part up. */

@@ -19,7 +19,8 @@ record Holders(Rpc rpc) {
   }
 
   /** Tries again for a while, and returns the last try once it has ended. */
-  <Q extends MessageLite, R extends MessageLite> Promise<R> ask(String holder, Method<Q, R> method, Q request) {
+  <Q extends MessageLite, R extends MessageLite> Promise<R> ask(
+      String holder, Method<Q, R> method, Q request) {
     Deadline deadline = rpc.lane().deadline(PATIENCE_MILLIS);
     for (int tries = 0; ; tries++) {
       Promise<R> reply = send(holder, method, request);
@@ -31,7 +32,8 @@ record Holders(Rpc rpc) {
     }
   }
 
-  <Q extends MessageLite, R extends MessageLite> Promise<R> send(String node, Method<Q, R> method, Q request) {
+  <Q extends MessageLite, R extends MessageLite> Promise<R> send(
+      String node, Method<Q, R> method, Q request) {
     return rpc.call(node, ImageCalls.SLOT, method, request, rpc.lane().deadline(TRY_MILLIS));
   }
 }

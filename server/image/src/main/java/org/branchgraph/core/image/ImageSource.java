@@ -113,8 +113,9 @@ final class ImageSource implements LinkSource {
     }
     List<Scout.Stop> starts = predictor.arriveAt(ids);
     List<Scout.Stop> route = predicted.wantsRoute(spans) ? predictor.route(starts) : List.of();
+    List<Scout.Stop> settled = Scout.settledPart(route);
     Scout.Round round = predictor.ask(route, transaction.deadline());
-    List<Page> pages = predicted.pages(spans, limit, route);
+    List<Page> pages = predicted.pages(spans, limit, settled);
     round.await();
     starts.forEach(predictor::take);
     return pages;

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when the image of one subject is built, repaired, widened, reordered, replaced and given up. Misses
- * pay for all of that, so a graph that nobody reads costs nothing.
+ * Decides when the image of one subject is built, repaired, widened, reordered, replaced and given
+ * up. Misses pay for all of that, so a graph that nobody reads costs nothing.
  */
 final class Keeper {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
@@ -172,7 +172,9 @@ final class Keeper {
         && (awaited
             || missedSinceWhole >= standing.missingShare() * entities / ENTITIES_PER_MISS)) {
       // The shards do not know which lists a depth-first part had.
-      if (!standing.isDepthFirst() && failures < REPAIRS_BEFORE_REBUILD && isKept(standing.shape().getStamp())) {
+      if (!standing.isDepthFirst()
+          && failures < REPAIRS_BEFORE_REBUILD
+          && isKept(standing.shape().getStamp())) {
         return () -> repair(standing, awaited);
       }
       rebuildAt = demand.getStamp();

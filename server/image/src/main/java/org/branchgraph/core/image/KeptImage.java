@@ -176,7 +176,8 @@ final class KeptImage {
         ImageLayout.newBuilder()
             .setImage(lane.random().nextLong())
             .setStamp(stamp)
-            .addAllBounds(cut.bounds()).setDepthFirst(cut.listsPerPart() > 0)
+            .addAllBounds(cut.bounds())
+            .setDepthFirst(cut.listsPerPart() > 0)
             .addWindows(StampWindow.newBuilder().setFrom(stamp).setUntil(stamp));
     parts = IntStream.range(0, cut.parts()).mapToObj(KeptPart::new).toList();
     times = new CallTimes(shape.getImage(), parts.size());
@@ -246,7 +247,8 @@ final class KeptImage {
         ReservePart.newBuilder()
             .setName(part.name)
             .setKind(base.subject.getKind())
-            .setBytes(cut.partBytes()).setLists(cut.listsPerPart())
+            .setBytes(cut.partBytes())
+            .setLists(cut.listsPerPart())
             .addAllBounds(shape.getBoundsList())
             .build();
     while (nodes.hasNext()) {
@@ -346,7 +348,9 @@ final class KeptImage {
    * over its windows.
    */
   void fillFrom(KeptImage source) {
-    DepthFirstCopy copy = new DepthFirstCopy(holders, source.layout().build(), layoutOf(part -> part.holder).build(), cut);
+    DepthFirstCopy copy =
+        new DepthFirstCopy(
+            holders, source.layout().build(), layoutOf(part -> part.holder).build(), cut);
     copy.run();
     for (int window = 1; window < source.shape.getWindowsCount(); window++) {
       IntArrayList changed = new IntArrayList();
@@ -415,7 +419,11 @@ final class KeptImage {
             ? Collections.nCopies(parts.size(), new IntArrayList())
             : Stream.generate(IntArrayList::new).limit(parts.size()).toList();
     long[] marks = {
-      parts.stream().limit(isDepthFirst() ? 1 : parts.size()).flatMap(part -> part.marks.stream()).mapToLong(List::size).sum()
+      parts.stream()
+          .limit(isDepthFirst() ? 1 : parts.size())
+          .flatMap(part -> part.marks.stream())
+          .mapToLong(List::size)
+          .sum()
     };
     IntSet hashes = new IntOpenHashSet();
     base.visitChanged(

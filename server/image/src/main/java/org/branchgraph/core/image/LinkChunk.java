@@ -59,7 +59,8 @@ final class LinkChunk {
   /** Stands on the entity's list. Null if there is none. */
   @Nullable Reader find(SplitId id, long hash) {
     int block = blocks.blockOf(hash);
-    Reader list = new Reader(blocks.startOf(block), blocks.endOf(hash, block), block * LISTS_PER_BLOCK);
+    Reader list =
+        new Reader(blocks.startOf(block), blocks.endOf(hash, block), block * LISTS_PER_BLOCK);
     while (list.next()) {
       if (list.isOf(id)) {
         return list;

@@ -53,7 +53,9 @@ abstract class LinkPart extends HeldPart {
       for (; answered < asked.size() && reply.bytes() < replyBytes; answered++) {
         visit(new Step(asked.get(answered), request.getAhead(answered)));
       }
-      double seenMax = asked.size() + Math.min(request.getEntitiesAhead(), lists * request.getEntitiesAheadEach());
+      double seenMax =
+          asked.size()
+              + Math.min(request.getEntitiesAhead(), lists * request.getEntitiesAheadEach());
       while (!steps.isEmpty() && seen.size() < seenMax && reply.bytes() < replyBytes) {
         visit(steps.remove());
       }

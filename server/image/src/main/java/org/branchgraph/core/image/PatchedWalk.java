@@ -100,7 +100,9 @@ final class PatchedWalk {
       return false;
     }
     for (PageCursor record = PageCursor.of(patch); record.valid(); record.next()) {
-      if (!record.isLive() && record.part() == direction && (list == null || hasLinkLike(list, record.key()))) {
+      if (!record.isLive()
+          && record.part() == direction
+          && (list == null || hasLinkLike(list, record.key()))) {
         return false;
       }
     }
@@ -109,7 +111,8 @@ final class PatchedWalk {
 
   private static boolean hasLinkLike(List<Scout.Hop> list, ByteString key) {
     List<String> texts = Keys.rest(key);
-    return list.stream().anyMatch(hop -> hop.type().equals(texts.get(0)) && hop.far().id.equals(texts.get(1)));
+    return list.stream()
+        .anyMatch(hop -> hop.type().equals(texts.get(0)) && hop.far().id.equals(texts.get(1)));
   }
 
   private Page pageOf(String id, List<Scout.Hop> list) {

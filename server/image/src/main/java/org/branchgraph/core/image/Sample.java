@@ -34,7 +34,8 @@ final class Sample {
       long lists = (long) (entities * HEADROOM_OF_ENTITIES);
       long bytes = parts * (partBytes - PART_SLACK_BYTES) + DepthFirstPart.tableBytes(lists);
       int count = (int) Math.ceilDiv(bytes, Math.max(1, partBytesMax - PART_SLACK_BYTES));
-      return new Cut(count, List.of(), bytes / count + PART_SLACK_BYTES, Math.ceilDiv(lists, count));
+      return new Cut(
+          count, List.of(), bytes / count + PART_SLACK_BYTES, Math.ceilDiv(lists, count));
     }
   }
 
@@ -113,7 +114,8 @@ final class Sample {
     return new Cut(
         ofEntities ? parts : bounds.size() + 1,
         bounds,
-        bytesToReserve() / parts + PART_SLACK_BYTES, 0);
+        bytesToReserve() / parts + PART_SLACK_BYTES,
+        0);
   }
 
   private long bytesToReserve() {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs ahead of one traversal in the image. It walks the lists that it has, as far as the traversal
- * may still go, and asks each part once for all that it lacks on the way. Where it cannot tell
- * the part of a depth-first image that has an entity, it asks them all.
+ * may still go, and asks each part once for all that it lacks on the way. Where it cannot tell the
+ * part of a depth-first image that has an entity, it asks them all.
  */
 final class Scout {
   /** A holder that takes longer is passed over. */
@@ -176,6 +176,20 @@ final class Scout {
     }
   }
 
+  /**
+   * The levels of a route up to the first in which a list has yet to be asked for. What that leads
+   * to may crowd the rest out of the traversal's limit.
+   */
+  static List<Stop> settledPart(List<Stop> route) {
+    int last =
+        route.stream()
+            .filter(stop -> !stop.asked)
+            .mapToInt(stop -> stop.level)
+            .findFirst()
+            .orElse(Integer.MAX_VALUE);
+    return route.stream().takeWhile(stop -> stop.level <= last).toList();
+  }
+
   /** Calls each part once, for the stops of the last route that it has not asked for. */
   Round ask(List<Stop> route, Deadline deadline) {
     List<Stop> lacking = route.stream().filter(stop -> !stop.asked).toList();
@@ -186,13 +200,18 @@ final class Scout {
     SortedMap<Integer, List<Stop>> byPart = new TreeMap<>();
     for (Stop stop : lacking) {
       stop.asked = true;
-      partsFor(stop).forEach(part -> byPart.computeIfAbsent(part, unused -> new ArrayList<>()).add(stop));
+      partsFor(stop)
+          .forEach(part -> byPart.computeIfAbsent(part, unused -> new ArrayList<>()).add(stop));
     }
     int ahead = Math.max(unforeseen, entitiesAhead() / DETOURS_SHARE);
     WalkPart common =
-        shell.toBuilder().setEntitiesAhead(ahead).setEntitiesAheadEach(SHARES_AHEAD * ahead / lacking.size()).build();
+        shell.toBuilder()
+            .setEntitiesAhead(ahead)
+            .setEntitiesAheadEach(SHARES_AHEAD * ahead / lacking.size())
+            .build();
     byPart.forEach(
-        (part, some) -> round.calls.add(call(part, some, common, deadline.halfWithin(CALL_MILLIS))));
+        (part, some) ->
+            round.calls.add(call(part, some, common, deadline.halfWithin(CALL_MILLIS))));
     rounds++;
     directory.noteRound(isCrawling());
     return round;
@@ -202,13 +221,16 @@ final class Scout {
     if (!layout.getDepthFirst()) {
       return IntStream.of(partition.partOf(SplitId.of(stop.id)));
     }
-    return stop.part == ANY_PART ? IntStream.range(0, layout.getHoldersCount()) : IntStream.of(stop.part);
+    return stop.part == ANY_PART
+        ? IntStream.range(0, layout.getHoldersCount())
+        : IntStream.of(stop.part);
   }
 
   /** A wide and shallow walk takes many rounds too, but no order of the lists would spare them. */
   private boolean isCrawling() {
     long depth = progress.depth();
-    return Math.min(rounds, depth) > ROUNDS_BEFORE_CRAWL && depth < (long) LEVELS_PER_ROUND_MIN * rounds;
+    return Math.min(rounds, depth) > ROUNDS_BEFORE_CRAWL
+        && depth < (long) LEVELS_PER_ROUND_MIN * rounds;
   }
 
   private int entitiesAhead() {

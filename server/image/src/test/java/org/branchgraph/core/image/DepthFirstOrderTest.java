@@ -36,7 +36,11 @@ class DepthFirstOrderTest {
 
   @Test
   void aPathToTheOutletSeldomChangesParts() {
-    fill(reach -> reach == 0 ? IntStream.empty() : IntStream.of(random.nextInt(Math.max(0, reach - 40), reach)));
+    fill(
+        reach ->
+            reach == 0
+                ? IntStream.empty()
+                : IntStream.of(random.nextInt(Math.max(0, reach - 40), reach)));
     List<DepthFirstPart> parts = copy();
     int levels = 0;
     int changes = 0;
@@ -60,19 +64,23 @@ class DepthFirstOrderTest {
 
   private void fill(IntFunction<IntStream> neighbours) {
     for (int entity = 0; entity < ENTITIES; entity++) {
-      lists.put(id(entity), neighbours.apply(entity).mapToObj(far -> new Edge("feeds", id(far))).toList());
+      lists.put(
+          id(entity),
+          neighbours.apply(entity).mapToObj(far -> new Edge("feeds", id(far))).toList());
     }
   }
 
   private ChunkWriter chunkOf(Stream<SplitId> ids) {
     ChunkWriter chunk = new ChunkWriter();
-    ids.sorted(Comparator.comparingLong(SplitId::hash)).forEach(id -> chunk.add(id, requireNonNull(lists.get(id))));
+    ids.sorted(Comparator.comparingLong(SplitId::hash))
+        .forEach(id -> chunk.add(id, requireNonNull(lists.get(id))));
     return chunk;
   }
 
   private IdRangePart sourcePart(ImageLayout layout, int number) {
     ReservePart.Builder request = ReservePart.newBuilder().addAllBounds(layout.getBoundsList());
-    IdRangePart part = new IdRangePart(memory, request.setName(ImageCalls.partOf(layout, number)).build());
+    IdRangePart part =
+        new IdRangePart(memory, request.setName(ImageCalls.partOf(layout, number)).build());
     ChunkWriter chunk = chunkOf(lists.keySet().stream().filter(part::isHomeOf));
     part.put(PutChunk.newBuilder().setTo(Spans.HASHES).setChunk(chunk.build()).build());
     part.seal(SealPart.newBuilder().setTo(Spans.HASHES).build());
@@ -83,10 +91,15 @@ class DepthFirstOrderTest {
   private List<DepthFirstPart> copy() {
     ImageLayout layout = ImageLayout.newBuilder().addBounds("8").build();
     List<IdRangePart> sources = List.of(sourcePart(layout, 0), sourcePart(layout, 1));
-    long bytes = lists.entrySet().stream().mapToLong(list -> ChunkWriter.bytesAtMost(list.getKey(), list.getValue())).sum();
+    long bytes =
+        lists.entrySet().stream()
+            .mapToLong(list -> ChunkWriter.bytesAtMost(list.getKey(), list.getValue()))
+            .sum();
     Sample.Cut cut = new Sample.Cut(1, List.of(), bytes, 0).depthFirst(ENTITIES, PART_BYTES);
     List<DepthFirstPart> parts =
-        Stream.generate(() -> new DepthFirstPart(memory, cut.listsPerPart())).limit(cut.parts()).toList();
+        Stream.generate(() -> new DepthFirstPart(memory, cut.listsPerPart()))
+            .limit(cut.parts())
+            .toList();
     DepthFirstOrder order = new DepthFirstOrder(layout, 1);
     DepthFirstPacker packer = new DepthFirstPacker(layout, cut);
     while (!order.isDone()) {

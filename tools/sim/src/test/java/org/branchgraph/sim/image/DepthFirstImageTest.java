@@ -1,5 +1,7 @@
 package org.branchgraph.sim.image;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,6 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A deep walk over unrelated ids comes to take few round trips, and stays right. */
 class DepthFirstImageTest {
@@ -47,7 +48,11 @@ class DepthFirstImageTest {
           basin.awaitFewRoundTrips(fork);
 
           String holder = world.pick(List.copyOf(basin.asked));
-          SimNode lost = basin.cluster.nodes().stream().filter(node -> node.address().equals(holder)).findAny().orElseThrow();
+          SimNode lost =
+              basin.cluster.nodes().stream()
+                  .filter(node -> node.address().equals(holder))
+                  .findAny()
+                  .orElseThrow();
           lost.crash();
           lost.start();
           world.await("the node", 60_000, lost::isReady);
@@ -81,7 +86,10 @@ class DepthFirstImageTest {
           basin.awaitFewRoundTrips(first);
           River.requireAsListed(second.weak(), path());
 
-          basin.main.write(tx -> IntStream.range(0, 6).forEach(i -> basin.addSpring(tx, "late" + i, 2 * TRIBUTARY * i + 1)));
+          basin.main.write(
+              tx ->
+                  IntStream.range(0, 6)
+                      .forEach(i -> basin.addSpring(tx, "late" + i, 2 * TRIBUTARY * i + 1)));
           SimBranch third = basin.main.fork("third");
           basin.awaitRoundTripsBelow(third, 2 * FEW_ROUND_TRIPS);
           for (SimBranch branch : List.of(first, second, third, basin.main)) {
@@ -149,14 +157,20 @@ class DepthFirstImageTest {
 
     Basin(World world, long retentionMillis) {
       this.world = world;
-      cluster = SimCluster.empty(world, SimSpec.of(NODES).withShards(8, 1).withRetention(retentionMillis));
+      cluster =
+          SimCluster.empty(
+              world, SimSpec.of(NODES).withShards(8, 1).withRetention(retentionMillis));
       cluster.limitInheritedBytes(River.INHERITED_BYTES);
       cluster.allowHolderBytes(24 << 10);
       IntStream.range(0, NODES).forEach(unused -> cluster.addNode());
       cluster.awaitHealthy();
+      // A node refuses a transaction during which it first learns the cluster's clock.
+      world.sleep(5000);
       main = cluster.client().branch("main");
       main.write(Basin::create);
-      world.network().tap(
+      world
+          .network()
+          .tap(
               (from, to, frame) -> {
                 steps += Frames.calls(frame, ImageCalls.TAKE) ? 1 : 0;
                 if (Frames.calls(frame, ImageCalls.WALK)) {

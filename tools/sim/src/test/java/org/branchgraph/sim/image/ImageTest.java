@@ -225,7 +225,8 @@ class ImageTest {
         2,
         world -> {
           River river = new River(world, HOUR);
-          // The listings earn an image of entities too. The three need seven nodes that lead no fork.
+          // The listings earn an image of entities too. The three need seven nodes that lead no
+          // fork.
           river.cluster.addNode();
           river.cluster.addNode();
           river.cluster.awaitHealthy();
