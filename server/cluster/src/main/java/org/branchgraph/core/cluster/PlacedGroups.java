@@ -9,6 +9,7 @@ import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -61,5 +62,9 @@ public final class PlacedGroups {
 
   private static CatalogTable<Shard> tableOf(int id) {
     return id == CatalogMachine.GROUP ? CatalogTable.CATALOG_GROUP : CatalogTable.SHARDS;
+  }
+
+  public static boolean holdsForks(Shard shard) {
+    return shard.getFrom() >= Keys.firstPosition(Charter.MAIN_ID + 1);
   }
 }

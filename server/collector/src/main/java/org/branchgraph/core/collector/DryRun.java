@@ -23,7 +23,10 @@ import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
-/** Counts and lists what marks leave unmarked, each entity for the first mark that does. */
+/**
+ * Counts and lists the garbage that a pass would remove. An entity that several marks leave
+ * unmarked counts only for the first.
+ */
 final class DryRun {
   private static final int LISTED_MAX = 10_000;
   private static final int IDS_AT_ONCE = 2000;

@@ -77,7 +77,7 @@ public final class MirrorChecks {
   /**
    * Checks the mirrors among the branch and its ancestors. False if that has put a loss on record.
    *
-   * @param everyShard otherwise those out of reach are left to {@link #beforeRead}
+   * @param everyShard otherwise those out of reach are left to {@link #checkAnswer}
    */
   boolean check(Branch branch, long stamp, boolean everyShard, Deadline deadline) {
     long began = era;

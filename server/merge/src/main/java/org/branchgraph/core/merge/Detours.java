@@ -15,7 +15,10 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 
-/** A removed link cuts nothing off if another path joins its ends, however far away the root is. */
+/**
+ * Looks for another short path between the ends of a removed link. If there is one, the removal has
+ * cut nothing off, which spares a search all the way to the root.
+ */
 final class Detours {
   private static final int LENGTH_MAX = 6;
   private static final int LINKS_PER_ENTITY = 16;

@@ -11,7 +11,8 @@ import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.view.View;
 
 /**
- * A base, the source or the target of a merge as it is stored, and which sweeps lie in its past.
+ * One snapshot of a merge, as it is stored: a base, the source or the target. It tells whether a
+ * given sweep of the collector lies in that snapshot's past.
  */
 final class Party {
   private final Ancestry ancestry;

@@ -8,7 +8,7 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 
-/** Answers the polls of a ledger. */
+/** Answers other nodes' long polls for the changes of a {@link StoredCatalog}. */
 final class Bulletin {
   private static final long WAIT_MILLIS = 2000;
 
@@ -16,15 +16,15 @@ final class Bulletin {
   static final long POLL_MILLIS = WAIT_MILLIS + 1500;
 
   private final Lane lane;
-  private final StoredCatalog ledger;
+  private final StoredCatalog stored;
   private final Set<Promise<Done>> waiters = new LinkedHashSet<>();
 
-  Bulletin(Lane lane, StoredCatalog ledger) {
+  Bulletin(Lane lane, StoredCatalog stored) {
     this.lane = lane;
-    this.ledger = ledger;
+    this.stored = stored;
   }
 
-  /** Call it whenever the ledger has changed. */
+  /** Call it whenever the catalog has changed. */
   void announce() {
     waiters.forEach(waiter -> waiter.complete(DONE));
     waiters.clear();
@@ -32,12 +32,12 @@ final class Bulletin {
 
   /** Answers when there is news, or after a while. */
   CatalogAnswer poll(CatalogQuestion question) {
-    if (question.getVersion() >= ledger.current().version()) {
+    if (question.getVersion() >= stored.current().version()) {
       Promise<Done> woken = new Promise<>();
       waiters.add(woken);
       woken.endsBy(lane.deadline(WAIT_MILLIS));
       waiters.remove(woken);
     }
-    return ledger.answer(question).build();
+    return stored.answer(question).build();
   }
 }

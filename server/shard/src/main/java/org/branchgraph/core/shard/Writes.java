@@ -9,8 +9,8 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Version;
 
 /**
- * What a commit writes, packed once. The same bytes are in the request, the footprint and the log
- * entry, and are what each replica stores from.
+ * What a commit writes, packed once. The same bytes are in the request, the read and write set and
+ * the log entry, and are what each replica stores from.
  *
  * @param records as in a page, but in any order, and their stamps mean nothing
  * @param contents the keys and contents of the records that have any, which are too large to copy

@@ -21,7 +21,7 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.placement.RangePlanner;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
@@ -125,7 +125,7 @@ class RebaseTest {
           int old = site.cluster.shardAt(position).getId();
           SimNode behind = site.cluster.node((int) (site.world.seed() % 3));
           for (Shard shard : behind.gateway().catalog().view().shards()) {
-            if (RangePlanner.holdsForks(shard)
+            if (PlacedGroups.holdsForks(shard)
                 && shard.getId() != old
                 && !site.cluster.leaderOf(shard.getId()).equals(behind)) {
               site.cluster.replication().hold(shard.getId(), behind.address());

@@ -9,7 +9,10 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
-/** Has removed replicas greet their former peers until all have answered. On the control lane. */
+/**
+ * Runs the last greeting of each removed replica to its former peers, one of which may have
+ * forgotten writes that only this replica still has. On the control lane.
+ */
 final class Farewells {
   private final Lane lane;
   private final IntFunction<Site> sites;

@@ -19,7 +19,10 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Promise;
 import org.jspecify.annotations.Nullable;
 
-/** For a large write that cannot be taken back once it has begun. */
+/**
+ * Asks a layer's nodes whether they have the disk space for a large write, which cannot be taken
+ * back once it has begun.
+ */
 public final class RoomCheck {
   static final Method<Empty, RoomNotice> ASK =
       new Method<>("cluster.ask-room", Empty.parser(), RoomNotice.parser());

@@ -1,31 +1,26 @@
 package org.branchgraph.core.cluster.placement;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.Absence;
+import org.branchgraph.core.cluster.status.AbsenceLog;
 import org.branchgraph.core.cluster.status.Census;
-import org.branchgraph.core.cluster.status.StatusReport;
 import org.branchgraph.core.cluster.status.Vitals;
 import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog's record of the nodes that stopped answering in the last day. */
-public final class NodeAbsences {
-  /** Keyed by peer address. */
-  private static final CatalogTable<Absence> TABLE =
-      new CatalogTable<>("absence", Absence.parser());
+/** Keeps the {@link AbsenceLog} up to date. */
+final class NodeAbsences {
 
   private NodeAbsences() {}
 
   static void plan(Census census, Attendance attendance, Plan plan, long now) {
     for (NodeRow node : census.nodes()) {
       String key = node.getAddress();
-      Absence last = census.view.get(TABLE, key);
+      Absence last = census.view.get(AbsenceLog.TABLE, key);
       long silentMillis = attendance.silentMillis(key);
       if (last != null && last.getUntil() == 0) {
         if (census.report(key) != null) {
@@ -38,7 +33,10 @@ public final class NodeAbsences {
         put(plan, node, "does not answer", last, next);
       }
     }
-    census.view.rows(TABLE, "").forEach((key, absence) -> expire(census, plan, key, absence, now));
+    census
+        .view
+        .rows(AbsenceLog.TABLE, "")
+        .forEach((key, absence) -> expire(census, plan, key, absence, now));
   }
 
   private static void put(
@@ -46,14 +44,14 @@ public final class NodeAbsences {
     plan.note(
         "Node " + node.getName() + " " + news,
         isStill(node.getAddress(), last),
-        update -> update.put(TABLE, node.getAddress(), next.build()));
+        update -> update.put(AbsenceLog.TABLE, node.getAddress(), next.build()));
   }
 
   /**
    * A placement controller that has just started may have planned on an old copy of the catalog.
    */
   private static Predicate<CatalogView> isStill(String key, @Nullable Absence absence) {
-    return view -> Objects.equals(view.get(TABLE, key), absence);
+    return view -> Objects.equals(view.get(AbsenceLog.TABLE, key), absence);
   }
 
   private static void expire(Census census, Plan plan, String key, Absence absence, long now) {
@@ -63,25 +61,7 @@ public final class NodeAbsences {
       plan.note(
           "Forgetting the absence of " + key,
           isStill(key, absence),
-          update -> update.remove(TABLE, key));
+          update -> update.remove(AbsenceLog.TABLE, key));
     }
-  }
-
-  public static List<String> describe(CatalogView view) {
-    List<String> lines = new ArrayList<>();
-    view.rows(TABLE, "").forEach((key, absence) -> lines.add(describe(view, key, absence)));
-    return lines;
-  }
-
-  private static String describe(CatalogView view, String key, Absence absence) {
-    NodeRow node = view.get(CatalogTable.NODES, key);
-    long seconds = Math.ceilDiv(absence.getUntil() - absence.getSince(), Stamps.SECOND);
-    return "%s (%s%s %s%s)"
-        .formatted(
-            node == null ? key : node.getName(),
-            absence.getCount() > 1 ? absence.getCount() + " times, last " : "",
-            absence.getUntil() == 0 ? "since" : "at",
-            StatusReport.time(view, absence.getSince()),
-            absence.getUntil() == 0 ? "" : " for " + seconds + " s");
   }
 }

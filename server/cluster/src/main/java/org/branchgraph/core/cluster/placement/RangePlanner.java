@@ -11,7 +11,6 @@ import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.graph.Keys;
@@ -61,13 +60,9 @@ public final class RangePlanner {
     }
   }
 
-  public static boolean holdsForks(Shard shard) {
-    return shard.getFrom() >= Keys.firstPosition(Charter.MAIN_ID + 1);
-  }
-
   /** Whether new forks may start on it. */
   static boolean isOpen(Shard shard) {
-    return holdsForks(shard) && !takesNoBranch(shard);
+    return PlacedGroups.holdsForks(shard) && !takesNoBranch(shard);
   }
 
   /** Without a whole layer it can take none, so it need not be closed first. */

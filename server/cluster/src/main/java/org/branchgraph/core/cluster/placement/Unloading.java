@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.Rules;
 import org.branchgraph.core.cluster.status.Census;
 
@@ -76,7 +77,7 @@ final class Unloading {
             // What forks inherit is read from the same replica, whoever leads.
             .filter(
                 group ->
-                    RangePlanner.holdsForks(group.row)
+                    PlacedGroups.holdsForks(group.row)
                         || BusyLane.requestsOf(group) >= SHARE_MIN * lane.requests())
             .toList();
   }

@@ -19,7 +19,6 @@ import org.branchgraph.core.cluster.NodeRoster;
 import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Rules;
-import org.branchgraph.core.cluster.placement.RangePlanner;
 import org.branchgraph.core.log.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +95,7 @@ public final class Census {
 
     /** Whether it is a shard of forks at work, which is cheapest where it has been packed. */
     public boolean isPacked() {
-      return RangePlanner.holdsForks(row) && commitsPerSecond() >= IDLE_REQUESTS;
+      return PlacedGroups.holdsForks(row) && commitsPerSecond() >= IDLE_REQUESTS;
     }
 
     public long bytes() {

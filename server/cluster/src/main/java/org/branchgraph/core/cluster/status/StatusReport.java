@@ -29,7 +29,6 @@ import org.branchgraph.core.cluster.PlacedGroups;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.cluster.Timings;
 import org.branchgraph.core.cluster.Upgrades;
-import org.branchgraph.core.cluster.placement.NodeAbsences;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.runtime.Invariants;
 import org.branchgraph.core.runtime.Stamps;
@@ -270,7 +269,7 @@ public final class StatusReport {
                     node.getName() + " (" + (report.getOverloaded() ? "now" : last) + ")");
               }
             });
-    sentence("Stopped answering", NodeAbsences.describe(census.view)).ifPresent(status::addRecent);
+    sentence("Stopped answering", AbsenceLog.describe(census.view)).ifPresent(status::addRecent);
     sentence("Refused requests as unavailable", refusing).ifPresent(status::addRecent);
     sentence("Overloaded", overloaded).ifPresent(status::addRecent);
   }

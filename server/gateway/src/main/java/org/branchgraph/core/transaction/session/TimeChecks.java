@@ -27,7 +27,8 @@ import org.branchgraph.core.runtime.Stamps;
 
 /**
  * Compares this node's clock with another's for each new client. A machine may have been suspended
- * together with its clocks. An older client tells it so, but a new one has the time only from here.
+ * together with its clocks. A client that was connected before tells it so, but a new one has the
+ * time only from here.
  */
 public final class TimeChecks {
   private static final Method<Empty, Int64Value> NOW =

@@ -46,12 +46,6 @@ public final class WeakSnapshot implements Snapshot {
   /** An idle shard's old stamp would hide what busier ones have committed since. */
   private static final long LAG_ON_MANY_SHARDS = 50 * Stamps.MILLISECOND;
 
-  /** The nodes' clocks agree only to within a round trip. */
-  private static final long CLOCK_ERROR_MILLIS = 50;
-
-  /** The least age that a stale snapshot reports, so that one comparison tells the client. */
-  private static final long STALE_AGE_MILLIS = 5001;
-
   /** After this long, a read that waits looks for an older stamp. It decides only how soon. */
   private static final long TRY_MILLIS = 3000;
 
@@ -64,6 +58,7 @@ public final class WeakSnapshot implements Snapshot {
   private final Views views;
   private final Fallbacks fallbacks;
   private final SnapshotEra era;
+  private final SnapshotAge age = new SnapshotAge();
   private final long ownLast;
   private final boolean freshOnly;
   private long takenAt;
@@ -77,9 +72,6 @@ public final class WeakSnapshot implements Snapshot {
   private boolean pinned;
   private boolean droppedBack;
   private boolean mayBeStale;
-  private boolean stale;
-  private boolean fromAnotherEra;
-  private long ageMillis;
   private boolean behindFence;
 
   WeakSnapshot(
@@ -200,8 +192,11 @@ public final class WeakSnapshot implements Snapshot {
   }
 
   private void noteRead(LayerPages reply) {
-    fromAnotherEra |= (era.lacksShard() || !isOfThisEra(reply)) && !isPresent();
-    noteAge(reply.ahead());
+    boolean fromAnotherEra = (era.lacksShard() || !isOfThisEra(reply)) && !isPresent();
+    if (fromAnotherEra || takenAt == 0) {
+      age.markUnknown();
+    }
+    age.noteRead(isPresent() ? 0 : SnapshotAge.millisOf(takenAt - stamp + reply.ahead()));
     // What was found absent may have been deleted below the horizon, and its tombstone pruned.
     long horizon = Math.max(reply.horizon(), layers.catalog().view().horizon());
     lowest = Math.max(lowest, Math.min(stamp, horizon));
@@ -256,7 +251,7 @@ public final class WeakSnapshot implements Snapshot {
   /** A recent stamp can, if their stamps ran far ahead of the clock. */
   private boolean lacksOldCommits(long readAt, LayerPages reply) {
     return readAt >= takenAt - Liveness.LEASE
-        && ageOf(readAt, reply.ahead()) >= STALE_AGE_MILLIS - 1;
+        && SnapshotAge.isTooOld(takenAt - readAt + reply.ahead());
   }
 
   /** A stamp that was dropped back to may be from before, although what was read is unchanged. */
@@ -331,7 +326,9 @@ public final class WeakSnapshot implements Snapshot {
       return false;
     }
     droppedBack = true;
-    stale |= !fresh;
+    if (!fresh) {
+      age.markStale();
+    }
     mayBeStale |= offer.cutOff() && !freshOnly;
     behindFence |= fenced;
     stamp = fallback;
@@ -344,23 +341,9 @@ public final class WeakSnapshot implements Snapshot {
     return present && !droppedBack;
   }
 
-  private long ageOf(long readAt, long ahead) {
-    return Math.max(0, takenAt - readAt + ahead) / Stamps.MILLISECOND + CLOCK_ERROR_MILLIS;
-  }
-
-  private void noteAge(long ahead) {
-    long millis = isPresent() ? 0 : ageOf(stamp, ahead);
-    ageMillis =
-        Math.max(
-            ageMillis,
-            takenAt == 0 || fromAnotherEra
-                ? Long.MAX_VALUE
-                : Math.max(millis, stale ? STALE_AGE_MILLIS : 0));
-  }
-
   /** By how much it may trail the moment at which it was taken. */
   public long ageMillis() {
-    return ageMillis;
+    return age.millis();
   }
 
   @Override

@@ -15,8 +15,9 @@ import org.branchgraph.core.shard.read.Watches;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the entities of a commit's checks are like, looked up ahead over several turns of the lane.
- * The step that admits the commit then looks again only at those that have been written since.
+ * Looks up whether the entities of a large commit's checks exist, ahead of time and over several
+ * turns of the lane. The step that admits the commit then looks again only at those that have been
+ * written since.
  */
 final class Presences implements Watches.Watcher, AutoCloseable {
   /** Writers could otherwise keep a commit looking for ever. */

@@ -9,7 +9,10 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 
-/** Every step of sync may be repeated, so an unknown outcome is only a reason to call again. */
+/**
+ * Turns an unknown outcome into a failure that the client retries, since every step of a sync may
+ * be repeated.
+ */
 public final class Retries {
   private Retries() {}
 

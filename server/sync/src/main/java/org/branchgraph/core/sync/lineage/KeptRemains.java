@@ -9,7 +9,10 @@ import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.BasePin;
 
-/** A mirror cannot see what its source's other branches may have, so the source tells it. */
+/**
+ * Says which {@code Remains} a mirror must keep for later merges. That depends on the source's
+ * other branches, which the mirror cannot see, so the source tells it.
+ */
 final class KeptRemains {
   private KeptRemains() {}
 

@@ -12,7 +12,10 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Histories.Placed;
 
-/** Writes into a plan's runs and manifest what others need to place its snapshots. */
+/**
+ * Adds this cluster's timelines to a plan's runs and manifest, so that other clusters can tell from
+ * which history each snapshot is.
+ */
 public final class Telling {
   private final CatalogView catalog;
   private final Histories histories;

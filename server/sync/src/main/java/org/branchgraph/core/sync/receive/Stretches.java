@@ -10,7 +10,10 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.sync.ChunkReceipt;
 
-/** Receipts that leave no gap between them. Every node holds them, so they are joined. */
+/**
+ * Joins the receipts of adjacent chunks into one. They lie in the catalog, which every node holds,
+ * so a large run must not leave one for each chunk.
+ */
 final class Stretches {
   private Stretches() {}
 
