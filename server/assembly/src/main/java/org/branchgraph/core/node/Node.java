@@ -117,7 +117,7 @@ public final class Node {
             cache,
             heap,
             recentUsers,
-            Cypher.factory(router, sites, heap.heapBytes()));
+            Cypher.factory(router, sites, heap.heapBytes(), clock));
     Api api = new Api();
     Services services =
         new Services(host, membership, gateway, membership.hostOn(rpc, router), api);

@@ -5,6 +5,7 @@ import static org.branchgraph.core.query.value.Null.NULL;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.Props;
 import org.branchgraph.core.query.run.Rows;
+import org.branchgraph.core.query.value.CalendarDuration;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.NodeValue;
@@ -163,6 +165,7 @@ final class ApiValues {
       case Double real -> datum.setReal(real);
       case String text -> datum.setText(text);
       case ByteString data -> datum.setData(data);
+      case Temporal _, CalendarDuration _ -> datum.setText(value.toString());
       case List<?> list -> datum.setList(list.size());
       case Map<?, ?> map ->
           datum.getMapBuilder().addAllKeys(Iterables.filter(map.keySet(), String.class));

@@ -7,6 +7,7 @@ import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.push.Sites;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.route.Router;
@@ -21,16 +22,19 @@ public final class Cypher implements QueryEngine {
   private final Sites sites;
   private final Plans plans;
   private final long heapBytes;
+  private final Clock clock;
   private final Map<Long, OpenQuery> unfinished = new HashMap<>();
   private long lastCursor;
 
   /** For all transactions of one lane. */
-  public static QueryEngine.Factory factory(Router router, Sites sites, long heapBytes) {
+  public static QueryEngine.Factory factory(
+      Router router, Sites sites, long heapBytes, Clock clock) {
     Plans plans = new Plans();
-    return host -> new Cypher(host, router, sites, plans, heapBytes);
+    return host -> new Cypher(host, router, sites, plans, heapBytes, clock);
   }
 
-  private Cypher(Host host, Router router, Sites sites, Plans plans, long heapBytes) {
+  private Cypher(Host host, Router router, Sites sites, Plans plans, long heapBytes, Clock clock) {
+    this.clock = clock;
     this.plans = plans;
     this.sites = sites;
     this.router = router;
@@ -80,7 +84,7 @@ public final class Cypher implements QueryEngine {
               + UNFINISHED_MAX
               + " unfinished results; read or close them, or add a LIMIT");
     }
-    unfinished.put(cursor, new OpenQuery(host, router, sites, plans, heapBytes, editsSeen));
+    unfinished.put(cursor, new OpenQuery(host, router, sites, plans, heapBytes, clock, editsSeen));
     return open(cursor)
         .start(
             request.getQuery(),

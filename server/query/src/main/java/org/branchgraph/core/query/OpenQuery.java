@@ -1,6 +1,9 @@
 package org.branchgraph.core.query;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -18,6 +21,7 @@ import org.branchgraph.core.query.check.QueryChecker;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.function.Regexes;
+import org.branchgraph.core.query.function.TemporalFunctions;
 import org.branchgraph.core.query.graph.EditedGraph;
 import org.branchgraph.core.query.graph.StoredGraph;
 import org.branchgraph.core.query.index.Candidates;
@@ -36,7 +40,9 @@ import org.branchgraph.core.query.syntax.Statement;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.session.QueryEngine;
@@ -58,6 +64,7 @@ final class OpenQuery {
   private final QueryEngine.Host host;
   private final Transaction transaction;
   private final Plans plans;
+  private final Clock clock;
   private final int editsSeen;
   private final Account account;
   private final Meter meter;
@@ -81,7 +88,9 @@ final class OpenQuery {
       Sites sites,
       Plans plans,
       long heapBytes,
+      Clock clock,
       int editsSeen) {
+    this.clock = clock;
     this.host = host;
     this.plans = plans;
     this.editsSeen = editsSeen;
@@ -96,8 +105,14 @@ final class OpenQuery {
     remote = new RemoteSnapshot(transaction, host.reader(), sites, meter);
     StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
     graph = new EditedGraph(stored, meter, random);
-    environment = new Environment(graph, meter, random, new Regexes());
+    environment =
+        new Environment(graph, meter, random, new Regexes(), Suppliers.memoize(() -> now(clock)));
     data = new ApiValues(graph, meter);
+  }
+
+  private static Instant now(Clock clock) {
+    clock.requireAgreed();
+    return Instant.ofEpochMilli(Stamps.toUnixMillis(clock.now()));
   }
 
   /**
@@ -152,6 +167,9 @@ final class OpenQuery {
     Map<String, Object> parameters = data.parameters(request);
     Indexes indexes = Indexes.in(transaction.layers().catalog().view());
     var key = new Plans.Key(request.getText(), Set.copyOf(parameters.keySet()), indexes);
+    if (clock.isAgreed()) {
+      parameters.put(TemporalFunctions.NOW, environment.now().get().atZone(ZoneOffset.UTC));
+    }
     Function<Plans.Checked, Compiled> build =
         checked -> build(checked, parameters, indexes, request.getReadOnly());
     Supplier<Compiled> fromText =

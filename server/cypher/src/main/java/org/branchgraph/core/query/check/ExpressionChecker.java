@@ -52,7 +52,7 @@ final class ExpressionChecker {
       case Expr.Parameter it -> parameter(it);
       case Expr.Variable it -> scope.typeOf(it.name(), it.at());
       case Expr.Property it -> {
-        require(it.subject(), Signature.WITH_PROPS, "reading a prop", scope);
+        require(it.subject(), Signature.WITH_PARTS, "reading a prop", scope);
         yield Type.ANY;
       }
       case Expr.Call it when Aggregates.isAggregate(it) ->

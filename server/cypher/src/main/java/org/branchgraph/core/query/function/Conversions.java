@@ -3,13 +3,16 @@ package org.branchgraph.core.query.function;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import java.math.BigDecimal;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.branchgraph.core.query.value.CalendarDuration;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Type;
 
@@ -28,7 +31,8 @@ final class Conversions {
 
   static void defineIn(Functions table) {
     Set<Kind> scalars = EnumSet.of(Kind.BOOLEAN, Kind.INTEGER, Kind.FLOAT, Kind.STRING);
-    define(table, "toString", Type.STRING, scalars, Conversions::text);
+    Set<Kind> printable = Signature.either(Sets.union(scalars, Signature.TEMPORAL), Kind.DURATION);
+    define(table, "toString", Type.STRING, printable, Conversions::text);
     define(table, "toInteger", Type.INTEGER, scalars, Conversions::integer);
     define(
         table,
@@ -65,7 +69,11 @@ final class Conversions {
   }
 
   static Object text(Object value) {
-    return value instanceof String || value instanceof Number || value instanceof Boolean
+    return value instanceof String
+            || value instanceof Number
+            || value instanceof Boolean
+            || value instanceof Temporal
+            || value instanceof CalendarDuration
         ? value.toString()
         : NULL;
   }

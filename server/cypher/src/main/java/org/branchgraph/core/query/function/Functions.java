@@ -28,6 +28,7 @@ public final class Functions {
     ListFunctions.defineIn(this);
     GraphFunctions.defineIn(this);
     Conversions.defineIn(this);
+    TemporalFunctions.defineIn(this);
   }
 
   public static Builtin of(Expr.Call call) {

@@ -8,10 +8,12 @@ import static org.branchgraph.core.query.function.Signature.RELATIONSHIP;
 import static org.branchgraph.core.query.function.Signature.WITH_PROPS;
 import static org.branchgraph.core.query.value.Null.NULL;
 
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.core.query.value.CalendarDuration;
 import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.LinkList;
 import org.branchgraph.core.query.value.Meter;
@@ -60,7 +62,10 @@ public final class GraphFunctions {
           case Relationship link ->
               name.equals(Elements.KEY) ? link.key() : graph.props(link).get(name);
           case Map<?, ?> map -> map.get(name);
-          default -> Signature.require(WITH_PROPS, "reading a prop", subject);
+          case Temporal time -> TemporalFunctions.checked(() -> TemporalComponents.of(time, name));
+          case CalendarDuration duration ->
+              TemporalFunctions.checked(() -> TemporalComponents.of(duration, name));
+          default -> Signature.require(Signature.WITH_PARTS, "reading a prop", subject);
         };
     return value == null ? NULL : value;
   }

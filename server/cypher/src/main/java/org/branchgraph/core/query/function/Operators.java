@@ -6,6 +6,7 @@ import static org.branchgraph.core.query.function.Signature.LIST;
 import static org.branchgraph.core.query.function.Signature.NUMBER;
 import static org.branchgraph.core.query.value.Null.NULL;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -14,12 +15,15 @@ import java.util.function.DoubleBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.LongBinaryOperator;
 import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.value.CalendarDuration;
 import org.branchgraph.core.query.value.Comparisons;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Type;
 
 /** Comparisons, logic and arithmetic. {@code AND} and {@code OR} are lazy, and so no calls. */
 final class Operators {
+  private static final Set<Kind> AMOUNT = Signature.either(NUMBER, Kind.DURATION);
+
   private Operators() {}
 
   static void defineIn(Functions table) {
@@ -55,25 +59,38 @@ final class Operators {
     Set<Kind> joinable = EnumSet.of(Kind.STRING, Kind.LIST);
     table.define("+", Type.ANY, List.of(ANY, ANY), Operators::plus);
     table.define("||", Type.ANY, List.of(joinable, joinable), Operators::plus);
-    arithmetic(table, "-", Math::subtractExact, (left, right) -> left - right);
-    arithmetic(table, "*", Math::multiplyExact, (left, right) -> left * right);
+    arithmetic(
+        table,
+        "-",
+        List.of(EnumSet.copyOf(Sets.union(AMOUNT, Signature.TEMPORAL)), AMOUNT),
+        Math::subtractExact,
+        (left, right) -> left - right);
+    arithmetic(
+        table, "*", List.of(AMOUNT, AMOUNT), Math::multiplyExact, (left, right) -> left * right);
     arithmetic(
         table,
         "/",
+        List.of(AMOUNT, NUMBER),
         (left, right) -> Math.divideExact(left, divisor(right)),
         (left, right) -> left / right);
-    arithmetic(table, "%", (left, right) -> left % divisor(right), (left, right) -> left % right);
+    arithmetic(
+        table,
+        "%",
+        List.of(NUMBER, NUMBER),
+        (left, right) -> left % divisor(right),
+        (left, right) -> left % right);
     table.define(
         "^", Type.FLOAT, List.of(NUMBER, NUMBER), it -> StrictMath.pow(it.real(0), it.real(1)));
     table.define("unary +", Type.ANY, NUMBER, it -> it.get(0));
-    table.define(
-        "unary -",
-        Type.ANY,
-        NUMBER,
-        it ->
-            it.get(0) instanceof Long whole
-                ? (Object) Math.negateExact(whole)
-                : (Object) (-it.real(0)));
+    table.define("unary -", Type.ANY, AMOUNT, it -> negated(it.get(0)));
+  }
+
+  private static Object negated(Object amount) {
+    return switch (amount) {
+      case Long whole -> Math.negateExact(whole);
+      case Double real -> -real;
+      default -> ((CalendarDuration) amount).negated();
+    };
   }
 
   private static Object equal(Arguments it) {
@@ -104,8 +121,23 @@ final class Operators {
   }
 
   private static void arithmetic(
-      Functions table, String name, LongBinaryOperator exact, DoubleBinaryOperator real) {
-    table.define(name, Type.ANY, List.of(NUMBER, NUMBER), it -> calculate(it, exact, real));
+      Functions table,
+      String name,
+      List<Set<Kind>> operands,
+      LongBinaryOperator exact,
+      DoubleBinaryOperator real) {
+    table.define(
+        name,
+        Type.ANY,
+        operands,
+        it ->
+            it.get(0) instanceof Number && it.get(1) instanceof Number
+                ? calculate(it, exact, real)
+                : withDuration(name, it));
+  }
+
+  private static Object withDuration(String operator, Arguments it) {
+    return TemporalFunctions.checked(() -> Durations.calculate(it.get(0), operator, it.get(1)));
   }
 
   private static Object calculate(
@@ -140,6 +172,8 @@ final class Operators {
         && Conversions.text(right) instanceof String second) {
       it.meter().allocateChars((long) first.length() + second.length());
       return first + second;
+    } else if (left instanceof CalendarDuration || right instanceof CalendarDuration) {
+      return withDuration("+", it);
     }
     throw new QueryError(
         Kind.of(left).noun() + " and " + Kind.of(right).noun() + " cannot be added");

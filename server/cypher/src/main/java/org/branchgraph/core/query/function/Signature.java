@@ -2,6 +2,7 @@ package org.branchgraph.core.query.function;
 
 import static org.branchgraph.core.query.value.Null.NULL;
 
+import com.google.common.collect.Sets;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,16 @@ public record Signature(String name, Type result, List<Set<Kind>> parameters, in
   public static final Set<Kind> ELEMENT = EnumSet.of(Kind.NODE, Kind.RELATIONSHIP);
   public static final Set<Kind> DELETABLE = EnumSet.of(Kind.NODE, Kind.RELATIONSHIP, Kind.PATH);
   public static final Set<Kind> WITH_PROPS = EnumSet.of(Kind.MAP, Kind.NODE, Kind.RELATIONSHIP);
+
+  public static final Set<Kind> TEMPORAL = EnumSet.copyOf(Sets.filter(ANY, Kind::isTemporal));
+
+  /** What a dot may follow. */
+  public static final Set<Kind> WITH_PARTS =
+      either(Sets.union(WITH_PROPS, TEMPORAL), Kind.DURATION);
+
+  static Set<Kind> either(Set<Kind> some, Kind... others) {
+    return EnumSet.copyOf(Sets.union(some, Set.of(others)));
+  }
 
   public Set<Kind> parameter(int index) {
     return parameters.get(Math.min(index, parameters.size() - 1));

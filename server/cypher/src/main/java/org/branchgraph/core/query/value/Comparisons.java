@@ -4,6 +4,11 @@ import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,7 +68,8 @@ public final class Comparisons {
       return test.test(Integer.compare(one.size(), other.size()));
     }
     Kind kind = Kind.of(left);
-    return kind == Kind.of(right) && (kind == Kind.STRING || kind == Kind.BOOLEAN)
+    return kind == Kind.of(right)
+            && (kind == Kind.STRING || kind == Kind.BOOLEAN || kind.isTemporal())
         ? test.test(order(left, right, meter))
         : NULL;
   }
@@ -86,6 +92,12 @@ public final class Comparisons {
         yield ByteString.unsignedLexicographicalComparator()
             .compare((ByteString) left, (ByteString) right);
       }
+      case DATETIME -> ((ZonedDateTime) left).compareTo((ZonedDateTime) right);
+      case LOCAL_DATETIME -> ((LocalDateTime) left).compareTo((LocalDateTime) right);
+      case DATE -> ((LocalDate) left).compareTo((LocalDate) right);
+      case TIME -> ((OffsetTime) left).compareTo((OffsetTime) right);
+      case LOCAL_TIME -> ((LocalTime) left).compareTo((LocalTime) right);
+      case DURATION -> ((CalendarDuration) left).compareTo((CalendarDuration) right);
       case LIST -> orderLists((List<?>) left, (List<?>) right, meter);
       case NODE -> orderTexts(((NodeValue) left).id(), ((NodeValue) right).id(), meter);
       case MAP, RELATIONSHIP, PATH -> orderLists(parts(left), parts(right), meter);

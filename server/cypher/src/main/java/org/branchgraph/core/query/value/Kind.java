@@ -1,6 +1,11 @@
 package org.branchgraph.core.query.value;
 
 import com.google.protobuf.ByteString;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +20,12 @@ public enum Kind {
   LIST("a list"),
   PATH("a path"),
   BYTES("bytes"),
+  DATETIME("a datetime"),
+  LOCAL_DATETIME("a local datetime"),
+  DATE("a date"),
+  TIME("a time"),
+  LOCAL_TIME("a local time"),
+  DURATION("a duration"),
   STRING("a string"),
   BOOLEAN("a boolean"),
   INTEGER("an integer"),
@@ -40,8 +51,19 @@ public enum Kind {
       case ByteString _ -> BYTES;
       case List<?> _ -> LIST;
       case Map<?, ?> _ -> MAP;
+      case ZonedDateTime _ -> DATETIME;
+      case LocalDateTime _ -> LOCAL_DATETIME;
+      case LocalDate _ -> DATE;
+      case OffsetTime _ -> TIME;
+      case LocalTime _ -> LOCAL_TIME;
+      case CalendarDuration _ -> DURATION;
       default -> throw new IllegalArgumentException("no value: " + value.getClass());
     };
+  }
+
+  /** Whether it is a date or a time. A duration is neither. */
+  public boolean isTemporal() {
+    return compareTo(DATETIME) >= 0 && compareTo(LOCAL_TIME) <= 0;
   }
 
   public String noun() {
@@ -50,7 +72,12 @@ public enum Kind {
 
   /** The error for a value of this kind, where the subject takes only others. */
   public QueryError refusedBy(String subject, Set<Kind> wanted) {
-    String nouns = wanted.stream().sorted().map(Kind::noun).collect(Collectors.joining(" or "));
+    String nouns =
+        wanted.stream()
+            .sorted()
+            .map(kind -> kind.isTemporal() ? "a date or time" : kind.noun)
+            .distinct()
+            .collect(Collectors.joining(" or "));
     return new QueryError(subject + " takes " + nouns + ", but got " + noun);
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.query.error.Position;
+import org.branchgraph.core.query.function.TemporalFunctions;
 import org.branchgraph.core.query.plan.Degree;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
@@ -29,6 +30,9 @@ record ExprCodec(Map<String, Object> parameters) {
           List.of(children, "literal", Invariants.present(parameters.get(it.name()), "a value"));
       case Expr.Variable it -> List.of(children, "variable", it.name());
       case Expr.Property it -> List.of(children, "property", it.key());
+      case Expr.Call it
+          when TemporalFunctions.impliesNow(it) && parameters.containsKey(TemporalFunctions.NOW) ->
+          pack(Expr.call(it.name(), it.at(), new Expr.Parameter(TemporalFunctions.NOW, it.at())));
       case Expr.Call it -> List.of(children, "call", it.name(), it.distinct());
       case Expr.Junction it -> List.of(children, "junction", it.all());
       case Expr.ListOf _ -> List.of(children, "list");

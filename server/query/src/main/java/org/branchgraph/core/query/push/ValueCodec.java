@@ -5,11 +5,19 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.time.ZonedDateTime;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.branchgraph.core.query.value.CalendarDuration;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.Null;
@@ -51,6 +59,13 @@ final class ValueCodec {
       case Double real -> output.writeDoubleNoTag(real);
       case String text -> output.writeStringNoTag(text);
       case ByteString data -> output.writeBytesNoTag(data);
+      case Temporal time -> output.writeStringNoTag(time.toString());
+      case CalendarDuration(long months, long days, Duration time) -> {
+        output.writeSInt64NoTag(months);
+        output.writeSInt64NoTag(days);
+        output.writeSInt64NoTag(time.getSeconds());
+        output.writeUInt32NoTag(time.getNano());
+      }
       case List<?> list -> {
         output.writeUInt32NoTag(list.size());
         parts = list;
@@ -88,6 +103,16 @@ final class ValueCodec {
       case FLOAT -> input.readDouble();
       case STRING -> input.readString();
       case BYTES -> input.readBytes();
+      case DATETIME -> ZonedDateTime.parse(input.readString());
+      case LOCAL_DATETIME -> LocalDateTime.parse(input.readString());
+      case DATE -> LocalDate.parse(input.readString());
+      case TIME -> OffsetTime.parse(input.readString());
+      case LOCAL_TIME -> LocalTime.parse(input.readString());
+      case DURATION ->
+          new CalendarDuration(
+              input.readSInt64(),
+              input.readSInt64(),
+              Duration.ofSeconds(input.readSInt64(), input.readUInt32()));
       case LIST -> {
         Object[] items = new Object[input.readUInt32()];
         for (int i = 0; i < items.length; i++) {

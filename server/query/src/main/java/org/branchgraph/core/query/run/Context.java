@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Environment;
 import org.branchgraph.core.query.function.Regexes;
 import org.branchgraph.core.query.graph.EditedGraph;
@@ -56,7 +57,14 @@ final class Context {
     EditedGraph graph = new EditedGraph(new NoGraph(), meter, unused);
     return new Context(
         graph,
-        new Environment(graph, meter, unused, new Regexes()),
+        new Environment(
+            graph,
+            meter,
+            unused,
+            new Regexes(),
+            () -> {
+              throw new QueryError("only the gateway knows when the query began");
+            }),
         Map.of(),
         Indexes.NONE,
         null,
