@@ -163,7 +163,7 @@ def test_a_frame_that_cannot_be_stored_is_refused(branch: Branch, frame: Any) ->
 )
 def test_a_node_refuses_a_malformed_column(branch: Branch, column: Column) -> None:
     with pytest.raises(InvalidArgument), branch.transaction() as tx:
-        tx._edit(Edit(set_frame=Frame(ids=["a"], columns=[column])))
+        tx._edit("a", Edit(set_frame=Frame(ids=["a"], columns=[column])))
 
 
 @pytest.mark.parametrize("count", [3, 20_000])

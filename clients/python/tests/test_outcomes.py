@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
@@ -98,6 +99,55 @@ def add(transaction: Transaction) -> None:
 def loses_commits(request: Request) -> Reply:
     """Resolving fails at once with an error that is not worth another try."""
     return problem(graph_pb2.OUTCOME_UNKNOWN if request.HasField("commit") else graph_pb2.EXPIRED)
+
+
+@pytest.fixture
+def long_bursts(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_conversation, "_BURST_TIME", 600)
+
+
+def add_later(transaction: Transaction, id: str) -> "Future[int]":
+    transaction.add(id, {"flow": 1})
+    return transaction.commit_async()
+
+
+@pytest.mark.usefixtures("long_bursts")
+def test_pipelined_commits_keep_their_options_and_follow_what_was_answered(
+    nodes: list[Scripted],
+) -> None:
+    node, main, sent = nodes[0], main_of(nodes[0]), threading.Event()
+    main.run(add, "weak")
+    node.script = lambda request: committed(7 * sent.wait(60))
+    begun = [main.transaction(message="x"), main.transaction(), main.transaction("weak")]
+    commits = [add_later(each, "a") for each in [*begun, main.transaction("weak")]]
+    sent.set()
+    assert [commit.result() for commit in commits] == [7] * 4
+    add_later(main.transaction("weak"), "a").result()
+    assert [
+        (each.begin.message, each.begin.strong, each.begin.own_last, each.commit.own_last)
+        for each in node.received[1:]
+    ] == [("x", True, 1, 1), ("", True, 1, 1), *[("", False, 1, 1)] * 2, ("", False, 7, 7)]
+    assert len({each.commit.id.sequence for each in node.received}) == 6
+
+
+@pytest.mark.usefixtures("long_bursts")
+def test_each_lost_commit_of_a_burst_is_asked_about_by_its_own_id_and_entity(
+    nodes: list[Scripted],
+) -> None:
+    node, main = nodes[0], main_of(nodes[0])
+    main.run(add, "weak")
+    made: dict[tuple[int, str], int] = {}
+
+    def loses_answers(request: Request) -> Reply:
+        if request.HasField("resolve"):
+            return committed(made.get((request.resolve.id.sequence, request.resolve.anchor), 0))
+        made[request.commit.id.sequence, request.edits[0].add.id] = int(request.edits[0].add.id)
+        return problem(graph_pb2.OUTCOME_UNKNOWN)
+
+    node.script = loses_answers
+    commits = [add_later(main.transaction("weak"), str(number)) for number in range(1, 41)]
+    assert [commit.result() for commit in commits] == list(range(1, 41))
+    assert len(made) == 40
 
 
 def test_a_commit_that_came_late_is_sent_again_within_its_first_timeout(

@@ -1,9 +1,11 @@
 """Many commits under way from one thread, and where the client sends them."""
 
+import asyncio
 import json
 import signal
 import subprocess
 import sys
+from concurrent import futures
 from pathlib import Path
 from textwrap import dedent
 
@@ -27,6 +29,23 @@ def test_each_of_many_commits_takes_effect_once(branch: Branch) -> None:
     assert len({commit.result() for commit in commits}) == 1499
     assert props(branch, "b") == {"count": 1499}
     assert tx.stamp == tx.commit() == tx.commit_async().result()
+
+
+def test_the_futures_work_with_the_standard_library(branch: Branch) -> None:
+    def add() -> "futures.Future[int]":
+        tx = branch.transaction("weak")
+        tx.add("b", {"count": 1})
+        return tx.commit_async()
+
+    async def awaited() -> int:
+        return await asyncio.wrap_future(add())
+
+    commits = [add() for _ in range(50)]
+    assert vars(futures.Future()).keys() <= vars(commits[0]).keys()
+    assert not any(commit.cancel() for commit in commits)
+    assert futures.wait(commits[:25], timeout=120).done == set(commits[:25])
+    assert set(futures.as_completed(commits, timeout=120)) == set(commits)
+    assert asyncio.run(awaited()) > max(commit.result() for commit in commits)
 
 
 def test_a_transaction_that_has_read_can_commit_without_waiting(branch: Branch) -> None:

@@ -101,10 +101,13 @@ class Branch:
         and never conflicts. `at` reads the past, and cannot write. `after` demands a snapshot that
         holds that stamp, such as another client's commit. `message` is for the log.
         """
-        begin = self._begin(isolation, message)
-        begin.steady = True
-        begin.at = self._stamp(at)
-        begin.after = 0 if after is None else _values.whole("after", after, 0)
+        if at is None and after is None and message is None and isolation in ("strong", "weak"):
+            begin = self._route.plain_begins[isolation]
+        else:
+            begin = self._begin(isolation, message)
+            begin.steady = True
+            begin.at = self._stamp(at)
+            begin.after = 0 if after is None else _values.whole("after", after, 0)
         return self._transaction(begin, rerunnable=False)
 
     def run(

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable
+from copy import copy
 from functools import partial
 from time import monotonic
 from typing import NamedTuple, TypeVar
@@ -18,12 +19,11 @@ from branchgraph._errors import (
     from_problem,
 )
 from branchgraph._nodes import Attempts, Node, Nodes
-from branchgraph._session import SILENT_AFTER, STAYS, Session, Waiter
+from branchgraph._session import SILENT_AFTER, STAYS, Session, Waiter, millis_for_node
 from branchgraph.v1.transactions_pb2 import (
     Begin,
     Commit,
     Committed,
-    Edit,
     Entities,
     Get,
     Reply,
@@ -38,6 +38,8 @@ _SMALL_BYTES = 256 << 10
 _SMALL_EDITS = 1000
 # More tries would only add to the load of a cluster that refuses because it is overloaded.
 _REFUSALS_MAX = 3
+_BURST_TIME = 0.002
+_COMMIT_SHARE = 3 / 4  # Of the time. The rest is for asking what became of it.
 _COMMIT = Request(commit=Commit())
 
 
@@ -50,17 +52,38 @@ class Route:
         self.generation = generation
         self.hint = ""
         self.own_last = 0
+        self.plain_begins = {
+            name: Begin(branch=branch, generation=generation, strong=name == "strong", steady=True)
+            for name in ("strong", "weak")
+        }
+        """By isolation, for the transactions that have no options."""
+        self._burst: _Burst | None = None
         self._lane = 0
         self._lock = threading.Lock()
 
     def committed(self, stamp: int) -> None:
         with self._lock:
-            self.own_last = max(self.own_last, stamp)
+            if stamp > self.own_last:
+                self.own_last = stamp
 
     def identify(self, commit: Commit, now: int) -> None:
         commit.own_last, commit.id_is_new = self.own_last, True
         id = commit.id
         id.client, id.sequence, id.sent = self.nodes.client_id, next(self.nodes.sequence), now
+
+    def burst(self, begin: Begin) -> "_Burst | None":
+        """For a commit that begins now. None if it would have to wait for a connection."""
+        burst = self._burst
+        if burst is not None and burst.is_current(begin, self.own_last):
+            return burst
+        attempts = Attempts(self.nodes)
+        node = attempts.next(self.hint)
+        session = node.session_on(self.lane_at(node))
+        if not session.greeted:
+            return None
+        session.await_greeting(attempts.deadline, attempts.patience())
+        self._burst = burst = _Burst(self, begin, attempts, node, session)
+        return burst
 
     def lane_at(self, node: Node) -> int:
         """The node's lane that leads the branch, or 0 for any."""
@@ -71,6 +94,52 @@ class Route:
             self.hint, self._lane = reply.better_node, 0
         elif reply.better_lane:
             self.hint, self._lane = address, reply.better_lane
+
+
+class _Burst:
+    """What the small, blind commits that begin within a moment on one branch have in common.
+
+    Choosing a node and its deadlines costs more than the rest of such a commit, so it is done once.
+    """
+
+    def __init__(
+        self, route: Route, begin: Begin, attempts: Attempts, node: Node, session: Session
+    ) -> None:
+        self._begin = begin
+        self._attempts, self._node, self._session = attempts, node, session
+        self._ends_at = monotonic() + _BURST_TIME
+        self._deadline = min(attempts.attempt_deadline(), attempts.share(_COMMIT_SHARE))
+        self._patience = attempts.patience()
+        common = Request(begin=begin, snapshot_unseen=True)
+        common.timeout_millis = millis_for_node(self._deadline)
+        self._sent = session.cluster_now
+        route.identify(common.commit, self._sent)
+        self._own_last = common.begin.own_last = common.commit.own_last
+        common.begin.fresh_only = attempts.wants_fresh()
+        self._common = common.SerializeToString()
+
+    def is_current(self, begin: Begin, own_last: int) -> bool:
+        """Any answer ends it, since a later commit must be stamped above what that has told."""
+        session = self._session
+        return (
+            own_last == self._own_last
+            and (begin is self._begin or begin == self._begin)
+            and session.cluster_now == self._sent
+            and session.end is None
+            and monotonic() < self._ends_at
+        )
+
+    def request(self, number: int) -> Request:
+        request = Request.FromString(self._common)
+        request.transaction = request.commit.id.sequence = number
+        return request
+
+    def send(self, request: Request, edits: list[bytes]) -> "_Attempt":
+        session = self._session
+        waiter = session.send(request, False, b"".join(edits))
+        return _Attempt(
+            self._attempts, self._node, session, request, waiter, self._deadline, self._patience
+        )
 
 
 class _Attempt(NamedTuple):
@@ -96,12 +165,18 @@ class Conversation:
     """
 
     def __init__(self, route: Route, begin: Begin, rerunnable: bool) -> None:
-        """`rerunnable` says that the caller runs it all again if the node is lost."""
+        """`rerunnable` says that the caller runs it all again if the node is lost.
+
+        `begin` is not changed, so transactions may share it.
+        """
         self.snapshot = 0
         self.snapshot_age = 0.0
         self.snapshot_seen = False
         """The user may rely on those two, so the snapshot must not drop back."""
-        self.unsent: list[Edit] = []
+        self.unsent: list[bytes] = []
+        """Edits, each encoded as a request that has nothing else. Joined, they are one request."""
+        self.first_edited: str | None = None
+        """The id of the entity that the first edit changes."""
         self.stamp: int | None = None
         self.called_at = monotonic()
         """When the last call began."""
@@ -125,18 +200,24 @@ class Conversation:
         """Sends the unsent edits and then an operation. After an error, the transaction is over."""
         return self._whole(partial(self._exchange, operation, Attempts(self._route.nodes, timeout)))
 
-    def start_commit(self) -> None:
+    def start_commit(self, edit_bytes: int) -> None:
         """Sends the commit now, if that takes no waiting. All else is left to `commit`."""
+        small = 0 < len(self.unsent) < _SMALL_EDITS and edit_bytes < _SMALL_BYTES
+        # A run changes its `begin` from one try to the next, so a burst cannot go by that.
+        blind = not (self._observed or self.is_bulk or self._rerunnable)
         try:
-            self._whole(self._start_commit)
+            self._whole(self._join_burst if small and blind else self._start_commit)
         except Error:
             return
 
-    def commits_within(self, seconds: float) -> bool:
-        """Waits for so long at most, and says whether `commit` would now return at once."""
-        begun = self._begun
-        reply = begun.waiter.reply if begun and begun.waiter.wait(seconds) else None
-        return reply is not None and reply.committed.stamp != 0
+    def commits_by(self, late_at: float) -> bool:
+        """Waits until then at most, and says whether `commit` would now return at once."""
+        if self._begun is None:
+            return False
+        waiter = self._begun.waiter
+        if waiter.reply is None:
+            waiter.wait(max(0, late_at - monotonic()))
+        return waiter.reply is not None and waiter.reply.committed.stamp != 0
 
     def commit(self) -> int:
         """Calling it again gives the same outcome."""
@@ -177,7 +258,8 @@ class Conversation:
     def _observe(self, reply: Reply) -> None:
         self._observed = True
         self.snapshot = reply.snapshot or self.snapshot
-        self.snapshot_age = max(self.snapshot_age, reply.snapshot_age_millis / 1000)
+        if age := reply.snapshot_age_millis:
+            self.snapshot_age = max(self.snapshot_age, age / 1000)
 
     def _fail(self, error: BaseException | None) -> None:
         if self._failure is None:
@@ -186,7 +268,7 @@ class Conversation:
 
     def _note_anchor(self) -> None:
         if self.unsent and self._anchor is None:
-            self._anchor = _owner(self.unsent[0])
+            self._anchor = self.first_edited
 
     def _fetch_props(self, entities: Entities, read: Request) -> None:
         """Completes the last entity, which has more props than a reply can hold."""
@@ -204,6 +286,18 @@ class Conversation:
         present = (prop for _, prop in sorted(props.items()) if prop.value.WhichOneof("kind"))
         entity.props.extend(present)
 
+    def _join_burst(self) -> None:
+        try:
+            burst = self._route.burst(self._begin)
+        except Unavailable:  # The connection has just ended, so nothing was sent.
+            return
+        if burst is not None:
+            self._note_anchor()
+            self._id = next(self._route.nodes.sequence)
+            self._sent = burst.request(self._id)
+            self._begun = burst.send(self._sent, self.unsent)
+            self._node = self._begun.node
+
     def _start_commit(self) -> None:
         if self.unsent and _are_small(self.unsent):
             self._note_anchor()
@@ -216,12 +310,15 @@ class Conversation:
                 return
 
     def _commit(self) -> int:
-        if (begun := self._begun) and (reply := begun.waiter.reply) and reply.committed.stamp:
-            self.unsent, self._begun = [], None
-            begun.node.committed_at = monotonic()
-            begun.node.retries.served()
-            self._observe(self._noted(reply, begun.session))
-            return self._committed_at(reply.committed.stamp)
+        if begun := self._begun:
+            if (reply := begun.waiter.reply) and (stamp := reply.committed.stamp):
+                self.unsent, self._begun = [], None
+                begun.node.committed_at = self.called_at
+                begun.node.retries.served()
+                self._observe(self._noted(reply, begun.session))
+                return self._committed_at(stamp)
+            # A burst shares them, and this commit's failures are its own.
+            self._begun = begun._replace(attempts=copy(begun.attempts))
         reader = self._observed and self._anchor is None and not self.unsent
         if reader and not self._begin.strong:
             self.leave()  # A weak reader has nothing to validate.
@@ -259,7 +356,7 @@ class Conversation:
             self._session = None
 
     def _persist(
-        self, edits: list[Edit], operation: Request, begun: _Attempt | None, attempts: Attempts
+        self, edits: list[bytes], operation: Request, begun: _Attempt | None, attempts: Attempts
     ) -> Reply:
         refusals = 0
         while True:
@@ -303,7 +400,7 @@ class Conversation:
         self,
         node: Node,
         session: Session,
-        edits: list[Edit],
+        edits: list[bytes],
         operation: Request,
         attempts: Attempts,
         blocking: bool = True,
@@ -319,9 +416,9 @@ class Conversation:
             self._id = next(self._route.nodes.sequence)
             if ahead or operation is not _COMMIT:
                 self._open_on(session)
-            self._begin.own_last = self._route.own_last
-            self._begin.fresh_only = attempts.wants_fresh()
-            (ahead[0] if ahead else last).begin.CopyFrom(self._begin)
+            begin = (ahead[0] if ahead else last).begin
+            begin.CopyFrom(self._begin)
+            begin.own_last, begin.fresh_only = self._route.own_last, attempts.wants_fresh()
         patience = attempts.patience() if self._rerunnable or not self._observed else STAYS
         for piece in ahead:
             piece.transaction = self._id
@@ -333,8 +430,10 @@ class Conversation:
             self.ended()
             if self._anchor is not None:
                 self._sent = last
-                deadline, patience = min(deadline, attempts.share(3 / 4)), attempts.patience()
-        waiter = session.send(last, deadline, blocking)
+                deadline = min(deadline, attempts.share(_COMMIT_SHARE))
+                patience = attempts.patience()
+        last.timeout_millis = millis_for_node(deadline)
+        waiter = session.send(last, blocking)
         return _Attempt(attempts, node, session, last, waiter, deadline, patience)
 
     def _finish(self, attempt: _Attempt) -> Reply:
@@ -438,7 +537,7 @@ def _ask_fate(session: Session, question: Resolve, attempts: Attempts) -> int:
     return reply.committed.stamp
 
 
-def _pieces(edits: list[Edit], operation: Request) -> list[Request]:
+def _pieces(edits: list[bytes], operation: Request) -> list[Request]:
     """The requests for some edits and an operation. Large edits go ahead in pieces."""
     pieces = [Request()]
     size = 0
@@ -446,26 +545,15 @@ def _pieces(edits: list[Edit], operation: Request) -> list[Request]:
         if size >= _PIECE_BYTES:
             pieces.append(Request())
             size = 0
-        pieces[-1].edits.append(edit)
-        size += edit.ByteSize()
+        pieces[-1].MergeFromString(edit)
+        size += len(edit)
     if operation is not _COMMIT:  # Whose fields are set as it is sent.
         pieces[-1].MergeFrom(operation)
     return pieces
 
 
-def _are_small(edits: list[Edit]) -> bool:
+def _are_small(edits: list[bytes]) -> bool:
     """Whether they are few, and none would go ahead of the last request."""
     return len(edits) == 1 or (
-        len(edits) < _SMALL_EDITS and sum(edit.ByteSize() for edit in edits[:-1]) < _PIECE_BYTES
+        len(edits) < _SMALL_EDITS and sum(map(len, edits[:-1])) < _PIECE_BYTES
     )
-
-
-def _owner(edit: Edit) -> str:
-    """The entity that an edit changes."""
-    kind = edit.WhichOneof("kind") or ""
-    change = getattr(edit, kind)
-    if isinstance(change, str):
-        return change
-    if kind == "set_frame":
-        return str(change.ids[0])
-    return str(change.source if kind in ("link", "unlink") else change.id)

@@ -24,7 +24,8 @@ class _Caller(threading.local):
         """Counts a call, and says whether a slower answer would hold up the next."""
         in_loop = monotonic() - self._released_at < _PAUSE_MAX
         calls = self._calls_in_loop + (1 if in_loop else -_CALLS_PER_PAUSE)
-        self._calls_in_loop = min(max(calls, 0), 2 * _LOOP_CALLS_MIN)
+        if calls <= 2 * _LOOP_CALLS_MIN:
+            self._calls_in_loop = calls if calls > 0 else 0
         return calls >= _LOOP_CALLS_MIN
 
 
@@ -41,7 +42,8 @@ class RetryBudget:
         self._credit = _CREDIT_MAX
 
     def served(self) -> None:
-        self._credit = min(self._credit + 1, _CREDIT_MAX)
+        if self._credit < _CREDIT_MAX:
+            self._credit += 1
 
     def try_retry(self) -> bool:
         allowed = self._credit >= _ANSWERS_PER_RETRY

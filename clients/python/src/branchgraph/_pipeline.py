@@ -4,9 +4,11 @@ import logging
 import os
 import threading
 import weakref
+from _thread import RLock
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
+from concurrent.futures._base import RUNNING
 from queue import SimpleQueue
 from time import monotonic
 from typing import Protocol
@@ -28,22 +30,29 @@ class AsyncCommit(Protocol):
 
     def _start_commit(self, outcome: "Future[int]") -> None: ...
 
-    def _commits_within(self, seconds: float) -> bool:
-        """Waits for so long at most, and says whether the end would now come at once."""
+    def _commits_by(self, late_at: float) -> bool:
+        """Waits until then at most, and says whether the end would now come at once."""
 
     def _end_commit(self, outcome: "Future[int]") -> int:
         """Does what a blocking commit does from there on, also if the start was interrupted."""
 
 
-class _Condition(threading.Condition):
-    """Its `with` calls the lock directly. The base's own methods can be interrupted holding it."""
+class _Condition(RLock):  # type: ignore[misc]
+    """A bare lock until somebody waits, which most futures are spared.
 
-    def __init__(self) -> None:
-        self.mutex = threading.RLock()
-        super().__init__(self.mutex)
+    Its `with` is the lock's own. That of `threading.Condition` can be interrupted holding the lock.
+    """
 
-    __enter__ = property(lambda self: self.mutex.__enter__)
-    __exit__ = property(lambda self: self.mutex.__exit__)
+    _waiting: threading.Condition | None = None
+
+    def wait(self, timeout: float | None = None) -> bool:
+        if self._waiting is None:
+            self._waiting = threading.Condition(self)
+        return self._waiting.wait(timeout)
+
+    def notify_all(self) -> None:
+        if self._waiting is not None:
+            self._waiting.notify_all()
 
 
 class _UnreadError:
@@ -75,8 +84,11 @@ class _Outcome(Future[int]):
     _stamp: int | None = None
 
     def __init__(self) -> None:
-        super().__init__()
-        self._condition = _Condition()
+        """It is running from the start. The base's own condition would be made for nothing."""
+        self._state, self._result, self._exception = RUNNING, None, None
+        self._waiters = []
+        self._done_callbacks: list[Callable[[Future[int]], object]] = []
+        self._condition = _Condition()  # type: ignore[assignment]
 
     def result(self, timeout: float | None = None) -> int:
         if self._stamp is not None:
@@ -117,14 +129,18 @@ class _Process:
         self._pipelines: weakref.WeakSet[Pipeline] = weakref.WeakSet()
         self._watched = False
         self._callers_were_main: set[bool] = set()
+        self._last_caller = 0
 
     def note_caller(self) -> None:
+        if self._last_caller == threading.get_ident():
+            return
         in_main = threading.current_thread() is threading.main_thread()
         if in_main not in self._callers_were_main:
             with self._lock:
                 if in_main not in self._callers_were_main and not self.ending:
                     call_before_termination(self._end)
                 self._callers_were_main.add(in_main)
+        self._last_caller = threading.get_ident()
 
     def note_pipeline(self, pipeline: "Pipeline") -> None:
         with self._lock:
@@ -151,6 +167,11 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_process.forget_parent)
 
 
+class _ThreadRole(threading.local):
+    in_callback = False
+    """It is one of the pipeline's own, so only a future's callback can be calling."""
+
+
 class Pipeline:
     """One thread collects the commits that simply succeed, in the order sent.
 
@@ -167,16 +188,15 @@ class Pipeline:
         self._changed = _Condition()
         self._under_way: set[_Outcome] = set()
         self._held_back_until = 0.0
-        self._thread = threading.local()
+        self._thread = _ThreadRole()
 
     def submit(self, commit: AsyncCommit) -> "Future[int]":
         """Waits for room, unless it is called by a future's callback, which holds up the rest."""
         outcome = _Outcome()
-        outcome.set_running_or_notify_cancel()
         if self._collector is None:
             _process.note_pipeline(self)
         _process.note_caller()
-        if self._in_callback():  # An answer has led to a new commit, as in a loop.
+        if self._thread.in_callback:  # An answer has led to a new commit, as in a loop.
             caller.released()
         admitted, late_at = True, 0.0
         try:
@@ -198,7 +218,7 @@ class Pipeline:
     def drain(self) -> None:
         """Waits for the commits under way, each of which ends within its timeout."""
         with self._changed:
-            while self._under_way and not self._in_callback():
+            while self._under_way and not self._thread.in_callback:
                 self._changed.wait()
 
     def close(self) -> None:
@@ -210,10 +230,10 @@ class Pipeline:
 
     def _admit(self, outcome: _Outcome) -> bool:
         """False once the process is ending, when nothing would wait for the commit."""
-        with self._changed.mutex:
-            while self._is_full() and not self._in_callback():
+        with self._changed:
+            while self._is_full() and not self._thread.in_callback:
                 self._changed.wait()
-            if _process.ending and not self._in_callback():
+            if _process.ending and not self._thread.in_callback:
                 return False
             if self._collector is None:
                 self._collector = _start_daemon(self._collect)
@@ -226,9 +246,6 @@ class Pipeline:
             count >= _UNDER_WAY_HELD_BACK and monotonic() < self._held_back_until
         )
 
-    def _in_callback(self) -> bool:
-        return hasattr(self._thread, "finishes")
-
     def _collect(self) -> None:
         while self._collect_one():  # A call of its own, so that an idle thread refers to nothing.
             pass
@@ -238,7 +255,7 @@ class Pipeline:
         if oldest is None:
             return False
         commit, outcome, late_at = oldest
-        if commit._commits_within(max(0, late_at - monotonic())):
+        if commit._commits_by(late_at):
             self._finish(commit, outcome)
             return True
         with self._changed:
@@ -263,11 +280,11 @@ class Pipeline:
             del troubled  # It may be all that keeps the database, whose closing takes the lock.
 
     def _finish(self, commit: AsyncCommit, outcome: _Outcome) -> None:
-        self._thread.finishes = True
+        self._thread.in_callback = True
         try:
             _settle(commit, outcome)
         finally:
-            with self._changed.mutex:
+            with self._changed:
                 self._under_way.discard(outcome)
                 self._changed.notify_all()
 

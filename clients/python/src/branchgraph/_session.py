@@ -36,6 +36,12 @@ _WAIT_SLICE = 0.1
 _REQUEST_BYTES_MAX = 95 << 20
 
 
+def millis_for_node(deadline: float) -> int:
+    """The node gets less time than the client, so that its answer arrives."""
+    left = deadline - monotonic()
+    return max(1, int(1000 * (left - min(left / 4, 0.25))))
+
+
 class Cluster(Protocol):
     """What a session needs of the client's other nodes."""
 
@@ -137,15 +143,16 @@ class Session:
             raise self._end_error()
 
     def ask(self, request: Request, deadline: float, patience: float) -> Reply:
-        return self.receive(self.send(request, deadline, blocking=True), deadline, patience)
+        request.timeout_millis = millis_for_node(deadline)
+        return self.receive(self.send(request, blocking=True), deadline, patience)
 
-    def send(self, request: Request, deadline: float, blocking: bool) -> Waiter:
-        """Sends a request, after the greeting. `blocking` says that `receive` follows at once."""
+    def send(self, request: Request, blocking: bool, edits: bytes = b"") -> Waiter:
+        """Sends a request, after the greeting. `blocking` says that `receive` follows at once.
+
+        `edits` are encoded already, and belong to the request.
+        """
         request.id = number = next(self._ids)
-        left = deadline - monotonic()
-        # The node gets less time than the client, so that its answer arrives.
-        request.timeout_millis = max(1, int(1000 * (left - min(left / 4, 0.25))))
-        encoded = request.SerializeToString()
+        encoded = request.SerializeToString() + edits
         size = len(encoded)
         if size > _REQUEST_BYTES_MAX:
             raise InvalidArgument("a request holds at most 95 MiB; ask for less")

@@ -8,10 +8,10 @@ from time import monotonic
 from typing import Protocol
 
 from google.protobuf.message import DecodeError
-from google.protobuf.wrappers_pb2 import BytesValue
 
 from branchgraph._errors import Error, NodeLost
 from branchgraph._socket import FrameSocket, is_from_socket
+from branchgraph._values import field_encoder
 from branchgraph.v1.transactions_pb2 import Replies, Requests
 
 IDLE_TIME = 5.0
@@ -20,15 +20,12 @@ _LINGER_TIME = 0.1
 _BATCH_BYTES = 256 << 10
 _STAMPS_PER_SECOND = 250_000 << 14
 
+_as_request = field_encoder(Requests.REQUESTS_FIELD_NUMBER)
+
 
 def _is_breakage(failure: BaseException) -> bool:
     """Anything else comes from a signal's handler, and must reach the program."""
     return is_from_socket(failure) or isinstance(failure, DecodeError)
-
-
-def _as_field(request: bytes) -> bytes:
-    """As an element of `Requests.requests`, which has the same number and form."""
-    return BytesValue(value=request).SerializeToString()
 
 
 class Owner(Protocol):
@@ -170,7 +167,7 @@ class Stream:
         now = self._clock_offset + int(monotonic() * _STAMPS_PER_SECOND)
         rest = Requests(patient=not hurried, now=now).SerializeToString()
         try:
-            return socket.write(b"".join([*map(_as_field, batch), rest]))
+            return socket.write(b"".join([*map(_as_request, batch), rest]))
         except BaseException as failure:
             self._fail(failure)
             if _is_breakage(failure):

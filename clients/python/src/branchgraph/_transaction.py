@@ -37,6 +37,8 @@ _IDS_PER_REQUEST = 1024  # A node answers no more at once.
 _IDS_PER_FRAME = 16_384
 _BULK_ROWS = 1000
 
+_as_edit = _values.field_encoder(Request.EDITS_FIELD_NUMBER)
+
 
 class Transaction:
     """Reads from one snapshot, and edits that commit together or not at all.
@@ -259,7 +261,7 @@ class Transaction:
         *,
         kept: bool = False,
     ) -> None:
-        self._edit(Edit(create=_entity(id, type, props, content, kept)))
+        self._edit(id, Edit(create=_entity(id, type, props, content, kept)))
 
     def put(
         self,
@@ -275,13 +277,13 @@ class Transaction:
         `kept=True` also keeps it. A put never releases.
         """
         entity = _entity(id, type, props, content, kept)
-        self._edit(Edit(put=entity, sets_content=content is not None and not entity.content))
+        self._edit(id, Edit(put=entity, sets_content=content is not None and not entity.content))
 
     def set(self, id: str, props: Props) -> None:
         """Sets the props given and leaves the others. None removes one."""
         edit = Edit()
         _fill(edit.set, id, props)
-        self._edit(edit)
+        self._edit(id, edit)
 
     def set_frame(self, frame: Any) -> None:
         """A `set` for each row of a pandas DataFrame that is indexed by id.
@@ -295,14 +297,15 @@ class Transaction:
     def _set_pieces(self, pieces: list[tuple[Frame, int]]) -> None:
         rows = sum(len(frame.ids) for frame, _ in pieces)
         size = sum(size for _, size in pieces) - rows * _FRAMING_BYTES
-        self._buffer([Edit(set_frame=frame) for frame, _ in pieces], rows, size)
+        encoded = [_as_edit(Edit(set_frame=frame).SerializeToString()) for frame, _ in pieces]
+        self._buffer(pieces[0][0].ids[0] if rows else None, encoded, rows, size)
         self._conversation.is_bulk |= rows >= _BULK_ROWS
 
     def add(self, id: str, amounts: Mapping[str, int | float]) -> None:
         """Adds to numeric props; a missing one counts as 0. Adds never conflict with each other."""
         edit = Edit()
         _fill(edit.add, id, amounts)
-        self._edit(edit)
+        self._edit(id, edit)
 
     def require(
         self,
@@ -330,11 +333,11 @@ class Transaction:
         ):
             if value is not None:
                 _values.encode_value(prop, value, into)
-        self._edit(edit)
+        self._edit(id, edit)
 
     def set_content(self, id: str, content: bytes) -> None:
         change = SetContent(id=text("an id", id), content=content_bytes(content))
-        self._edit(Edit(set_content=change))
+        self._edit(id, Edit(set_content=change))
 
     def link(
         self,
@@ -348,27 +351,27 @@ class Transaction:
         # The letter tells it from the hashes that imports once used for keys.
         link = _link(source, type, target, "k" + secrets.token_hex(8)[1:] if key is None else key)
         encode_props(props, link.props)
-        self._edit(Edit(link=link))
+        self._edit(source, Edit(link=link))
         return link.key
 
     def unlink(self, source: str, type: str, target: str, key: str) -> None:
         """Removes a link. One that is not there is no error."""
-        self._edit(Edit(unlink=_link(source, type, target, key)))
+        self._edit(source, Edit(unlink=_link(source, type, target, key)))
 
     def delete(self, id: str, detach: bool = False) -> None:
         """Deletes an entity with its outgoing links, and with `detach` its incoming ones too.
 
         Without `detach`, it is refused while another entity links to it.
         """
-        self._edit(Edit(delete=text("an id", id), detach=bool(detach)))
+        self._edit(id, Edit(delete=text("an id", id), detach=bool(detach)))
 
     def keep(self, id: str) -> None:
         """Makes the entity a root of its own: the collector leaves it, and all that it reaches."""
-        self._edit(Edit(keep=text("an id", id)))
+        self._edit(id, Edit(keep=text("an id", id)))
 
     def release(self, id: str) -> None:
         """Undoes `keep`. If no root reaches the entity, it is collected one retention later."""
-        self._edit(Edit(release=text("an id", id)))
+        self._edit(id, Edit(release=text("an id", id)))
 
     def commit(self) -> int:
         """Commits, and returns the stamp; for a transaction without edits, its snapshot.
@@ -410,10 +413,10 @@ class Transaction:
 
     def _start_commit(self, outcome: "Future[int]") -> None:
         self._outcome, self._state = outcome, "committing"
-        self._conversation.start_commit()
+        self._conversation.start_commit(self._edit_bytes + self._edit_count * _FRAMING_BYTES)
 
-    def _commits_within(self, seconds: float) -> bool:
-        return self._conversation.commits_within(seconds)
+    def _commits_by(self, late_at: float) -> bool:
+        return self._conversation.commits_by(late_at)
 
     def _end_commit(self, outcome: "Future[int]") -> int:
         # An interrupt before the start has left the transaction open, and that future with nobody.
@@ -427,10 +430,12 @@ class Transaction:
                 self._conversation.unsent = []
                 self._conversation.leave()
 
-    def _edit(self, edit: Edit) -> None:
-        self._buffer([edit], 1, edit.ByteSize() - _FRAMING_BYTES)
+    def _edit(self, id: str, edit: Edit) -> None:
+        """`id` is that of the entity which it changes; for a link, the source."""
+        encoded = edit.SerializeToString()
+        self._buffer(id, [_as_edit(encoded)], 1, len(encoded) - _FRAMING_BYTES)
 
-    def _buffer(self, edits: list[Edit], count: int, size: int) -> None:
+    def _buffer(self, first: str | None, edits: list[bytes], count: int, size: int) -> None:
         size = max(0, size)
         with self._lock:
             if self._state != "open":
@@ -444,6 +449,8 @@ class Transaction:
             self._edit_count += count
             self._edit_bytes += size
             self._conversation.unsent += edits
+            if self._conversation.first_edited is None:
+                self._conversation.first_edited = first
 
     def _ask(self, operation: Request, timeout: float | None = None) -> Reply:
         with self._lock:

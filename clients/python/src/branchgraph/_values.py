@@ -3,7 +3,7 @@
 import operator
 import re
 import reprlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from math import ceil, isfinite
@@ -85,6 +85,21 @@ def decode_value(value: graph_pb2.Value) -> Any:
     return getattr(value, kind) if kind else None
 
 
+def field_encoder(number: int) -> Callable[[bytes], bytes]:
+    """Makes an encoded message a field of another, which spares parsing and copying it."""
+    tag = number << 3 | 2
+
+    def encode(message: bytes) -> bytes:
+        head, size = [tag], len(message)
+        while size > 0x7F:
+            head.append(size & 0x7F | 0x80)
+            size >>= 7
+        head.append(size)
+        return bytes(head) + message
+
+    return encode
+
+
 def encode_props(
     props: Props | None, into: "RepeatedCompositeFieldContainer[graph_pb2.Prop]"
 ) -> None:
@@ -93,16 +108,13 @@ def encode_props(
     if not isinstance(props, _MAPPINGS):
         raise refusal("props", props, "a dict")
     for name, value in props.items():
-        prop = into.add(name=text("a prop's name", name))
+        prop = into.add()
+        prop.name = text("a prop's name", name)
         if value is not None:
             encode_value(name, value, prop.value)
 
 
-def encode_value(name: str, value: Any, into: graph_pb2.Value) -> None:
-    _encode(name, value, into, in_list=False)
-
-
-def _encode(name: str, value: Any, into: graph_pb2.Value, in_list: bool) -> None:
+def encode_value(name: str, value: Any, into: graph_pb2.Value, in_list: bool = False) -> None:
     if isinstance(value, bool):
         into.flag = value
     elif isinstance(value, int):
@@ -118,9 +130,9 @@ def _encode(name: str, value: Any, into: graph_pb2.Value, in_list: bool) -> None
     elif isinstance(value, list | tuple) and not in_list:
         into.list.SetInParent()
         for item in value:
-            _encode(name, item, into.list.values.add(), in_list=True)
+            encode_value(name, item, into.list.values.add(), in_list=True)
     elif _is_numpy(value) and not (in_list and value.ndim):
-        _encode(name, value.tolist(), into, in_list)
+        encode_value(name, value.tolist(), into, in_list)
     else:
         wanted = "a bool, int, float, str, bytes or a flat list of those"
         raise refusal(f"{'an item of ' if in_list else ''}prop {name!r}", value, wanted)
