@@ -31,7 +31,7 @@ final class Memtable extends Shared {
   private static final int UNSORTED_MAX = 1024;
 
   /** Sorting this many takes a few milliseconds, which a lane may have to wait. */
-  private static final int SEGMENT_CHANGES = Integer.getInteger("trial.segment", 32 << 10);
+  private static final int SEGMENT_CHANGES = 32 << 10;
 
   /** Every read looks at each of them. */
   private static final int CLEARS_MAX = 512;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TierMerger implements AutoCloseable {
   /** A tier is merged with the newer ones once they are this many times its size. */
-  private static final int GROWTH = Integer.getInteger("trial.growth", 3);
+  private static final int GROWTH = 3;
 
   /** Smaller tiers count as this large, since they cost a read as much as any. */
   private static final long TIER_BYTES_MIN = 256 << 10;

@@ -1,7 +1,6 @@
 package org.branchgraph.core.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,17 +81,6 @@ public final class ByteCache {
 
   public void put(long key, byte[] value, int from, int to) {
     stripe(key).put(key, value, from, to - from);
-  }
-
-  /** Changes a value where it lies. It runs under a lock. */
-  public interface Editor {
-    /** Returns the new length, or -1 if it has changed nothing for want of room. */
-    int edit(MemorySegment memory, int at, int length, int room);
-  }
-
-  /** Returns false if there is a value, and the editor has declined. */
-  public boolean edit(long key, Editor editor, boolean ifAbsent) {
-    return stripe(key).edit(key, editor, ifAbsent);
   }
 
   /** Goes through one of {@link #STRIPES_MAX} parts, so that a caller can spread the work. */

@@ -155,22 +155,6 @@ final class CacheStripe {
     MemorySegment.copy(value, from, block(entry), JAVA_BYTE, offset(entry) + VALUE, length);
   }
 
-  synchronized boolean edit(long key, ByteCache.Editor editor, boolean ifAbsent) {
-    int entry = find(key);
-    if (entry < 0) {
-      return ifAbsent;
-    }
-    MemorySegment block = block(entry);
-    int at = offset(entry);
-    int room =
-        Math.min(block.get(JAVA_SHORT, at + SIZE) - VALUE, blockBytes / LONGEST_VALUES_PER_BLOCK);
-    int length = editor.edit(block, at + VALUE, block.get(JAVA_SHORT, at + LENGTH), room);
-    if (length >= 0) {
-      block.set(JAVA_SHORT, at + LENGTH, (short) length);
-    }
-    return length >= 0;
-  }
-
   synchronized void remove(long key) {
     int slot = slotOf(key);
     int entry = entryIn(slot);

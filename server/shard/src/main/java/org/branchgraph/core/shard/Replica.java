@@ -391,18 +391,13 @@ public final class Replica implements StateMachine {
     if (leading == null) {
       lane.pace().noteFollowed();
     }
-    long began = System.nanoTime();
-    boolean flat = bytes.byteAt(0) == 0;
-    FlatEntry whole =
-        leading == null || flat ? FlatEntry.read(bytes) : FlatEntry.of(leading.proposer.oldest());
-    Entry entry = whole.rest();
+    Entry entry =
+        leading == null ? Protos.parseShared(Entry.parser(), bytes) : leading.proposer.oldest();
     if (Journal.isAhead(entry)) {
       leads.note(entry.getClosed(), entry.getAhead());
     }
     Batch batch = new Batch();
-    List<Shard> children = state.apply(index, whole, batch);
-    Trial step = leading == null ? Trial.APPLY_FOLLOWER : Trial.APPLY_LEADER;
-    step.note(flat, began, whole.steps().size());
+    List<Shard> children = state.apply(index, entry, batch);
     store.write(batch);
     Fiber.countRecords(batch.changes().size());
     rows.written(batch, entry);

@@ -24,7 +24,6 @@ import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Skips;
 import org.branchgraph.core.shard.StoredValues;
-import org.branchgraph.core.shard.Trial;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.ByteCache;
 import org.branchgraph.core.store.CacheMiss;
@@ -197,15 +196,8 @@ final class LayerRows {
     boolean isFirst = !filter.add(position, side);
     boolean begins = isFirst && use == ReplicaRows.Use.ROWS;
     // Pruning may have emptied a long row, which is still there.
-    boolean inPlace = Trial.isOn();
-    long began = System.nanoTime();
-    if (!inPlace
-        || begins
-        || !cache.offHeap.edit(key(position, side), new RowEdit(key, value), !hasLongRows)) {
-      Object row = begins && !hasLongRows ? null : cached(position, side, false);
-      update(row == null && begins ? CachedRow.EMPTY : row, key, value);
-    }
-    Trial.ROWS.note(inPlace, began, 1);
+    Object row = begins && !hasLongRows ? null : cached(position, side, false);
+    update(row == null && begins ? CachedRow.EMPTY : row, key, value);
     if (loading != null && loading.position() == position && loading.sides().contains(side)) {
       loading.missed().add(new Batch.Put(Column.GRAPH, key, value));
       if (loading.missed().size() > LANE_STEPS_MAX) {

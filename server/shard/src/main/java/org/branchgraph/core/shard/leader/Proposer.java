@@ -16,10 +16,7 @@ import org.branchgraph.core.runtime.Pace;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.Command;
-import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Entry;
-import org.branchgraph.core.shard.FlatEntry;
-import org.branchgraph.core.shard.Trial;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.state.Locks;
@@ -84,9 +81,6 @@ public final class Proposer {
 
   private Entry.Builder open = Entry.newBuilder();
   private Promise<Done> openApplied = new Promise<>();
-  private final FlatEntry.Writer writer = new FlatEntry.Writer();
-  boolean flat;
-  private int commands;
   private long openBytes;
   private boolean entryWanted;
 
@@ -218,35 +212,15 @@ public final class Proposer {
   void requireRoom() {
     // Stamped by a clock that stood still while the node was down, a commit would be born old.
     wall.requireAgreed();
-    if (commands >= WAITING_COMMANDS_MAX || openBytes >= WAITING_BYTES_MAX) {
+    if (open.getCommandsCount() >= WAITING_COMMANDS_MAX || openBytes >= WAITING_BYTES_MAX) {
       throw Failure.Kind.OVERLOADED.because("shard " + issuer + " is overloaded; try again later");
     }
   }
 
   /** Ends once the command is applied, or with {@code NO_REPLY} if the term ends first. */
   Promise<Done> append(Command command) {
-    add(command);
-    return added();
-  }
-
-  Promise<Done> append(CommitRequest request, long stamp) {
-    commands++;
-    writer.add(request, stamp);
-    openBytes = writer.bytes();
-    return added();
-  }
-
-  private void add(Command command) {
-    commands++;
-    if (flat) {
-      writer.add(command);
-    } else {
-      open.addCommands(command);
-    }
+    open.addCommands(command);
     openBytes += command.getSerializedSize();
-  }
-
-  private Promise<Done> added() {
 
     Promise<Done> applied = nextEntry();
     if (openBytes >= FULL_ENTRY_BYTES && !hurried) {
@@ -268,14 +242,15 @@ public final class Proposer {
     if (spreads || ahead || lockWaiters > 0 || prepare.getRequest().getStage() != 0) {
       return append(decision);
     }
-    add(decision);
+    open.addCommands(decision);
+    openBytes += decision.getSerializedSize();
     if (!rideDue) {
       rideDue = true;
       lane.onMultipleOf(
           RIDE_MILLIS,
           () -> {
             rideDue = false;
-            entryWanted |= commands > 0;
+            entryWanted |= open.getCommandsCount() > 0;
             flush();
           });
     }
@@ -373,7 +348,7 @@ public final class Proposer {
   }
 
   private boolean isIdle() {
-    return !ended && !entryWanted && inFlight.isEmpty() && commands == 0;
+    return !ended && !entryWanted && inFlight.isEmpty() && open.getCommandsCount() == 0;
   }
 
   private void tryToRest() {
@@ -434,7 +409,7 @@ public final class Proposer {
   /** Waits for what may need a decision to be applied. Returns false if the patience runs out. */
   public boolean awaitLock(Promise<Done> freed, Deadline patience) {
     lockWaiters++;
-    entryWanted |= commands > 0;
+    entryWanted |= open.getCommandsCount() > 0;
     flushSoon();
     try {
       return freed.endsBy(patience);
@@ -445,7 +420,7 @@ public final class Proposer {
 
   /** Proposes what has been appended without waiting for the beat. */
   void hurry() {
-    entryWanted |= commands > 0;
+    entryWanted |= open.getCommandsCount() > 0;
     hurried = entryWanted;
     flushSoon();
   }
@@ -486,11 +461,10 @@ public final class Proposer {
     // A stamp of its own, so that no two entries share a key in the journal.
     long closed = issue(0);
     long now = wall.now();
-    busyUntil = commands > 0 ? now + CEILING_LEAD : busyUntil;
+    busyUntil = open.getCommandsCount() > 0 ? now + CEILING_LEAD : busyUntil;
     long lead = now < busyUntil ? BUSY_CEILING_LEAD : CEILING_LEAD;
     ceiling = Math.max(ceiling, Math.max(now + lead, closed + CEILING_LEAD_MIN));
     ceilingWithdrawn |= yields > 0;
-    long began = System.nanoTime();
     Entry entry =
         open.setClosed(closed)
             .setCeiling(yields > 0 ? closed : ceiling)
@@ -504,11 +478,7 @@ public final class Proposer {
     openBytes = 0;
     entryWanted = false;
     hurried = false;
-    commands = 0;
-    byte[] bytes = flat ? writer.finish(entry) : entry.toByteArray();
-    Trial.PROPOSE.note(flat, began, 0);
-    flat = Trial.isOn();
-    log.propose(term, bytes);
+    log.propose(term, entry.toByteArray());
     if (spreads) {
       spreads = false;
       log.spread();

@@ -32,8 +32,6 @@ import org.branchgraph.core.shard.Command;
 import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.CommitRequest;
 import org.branchgraph.core.shard.Decision;
-import org.branchgraph.core.shard.FlatEntry;
-import org.branchgraph.core.shard.Trial;
 import org.branchgraph.core.shard.Fate;
 import org.branchgraph.core.shard.Headroom;
 import org.branchgraph.core.shard.Prepared;
@@ -253,13 +251,8 @@ public final class ShardLeader {
     }
     replica.load().noteCommit(footprint);
     Promise<Stamped> result = new Promise<>();
-    long began = System.nanoTime();
-    Promise<Done> logged =
-        proposer.flat && sums.isEmpty() && FlatEntry.Writer.takes(request)
-            ? proposer.append(request, stamp)
-            : proposer.append(command(request, stamp, sums));
-    Trial.PROPOSE.note(proposer.flat, began, 1);
-    logged
+    proposer
+        .append(command(request, stamp, sums))
         .onDone(
             applied -> {
               locks.release(hold);

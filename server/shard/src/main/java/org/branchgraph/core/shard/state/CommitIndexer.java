@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.shard.LoggedCommit;
+import org.branchgraph.core.shard.Commit;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
@@ -39,8 +39,8 @@ final class CommitIndexer {
   }
 
   /** Call it once for each commit of the record, in their order. */
-  void add(LoggedCommit commit, JournalWriter record, long closed, Batch batch) {
-    Scratch written = commit.stage() == 0 ? keysOf(commit) : tooManyKeys();
+  void add(Commit commit, JournalWriter record, long closed, Batch batch) {
+    Scratch written = commit.getStage() == 0 ? keysOf(commit) : tooManyKeys();
     if (written == null) {
       record.addUnlisted(commit);
       return;
@@ -50,9 +50,9 @@ final class CommitIndexer {
       period = CommitIndex.periodOf(closed);
       marked.clear();
     }
-    int stamped = CommitIndex.periodOf(commit.stamp());
-    if (stamped != period || marked.add(commit.layer())) {
-      batch.put(Column.META, keys.commitsIn(commit.layer(), stamped, period), EMPTY);
+    int stamped = CommitIndex.periodOf(commit.getStamp());
+    if (stamped != period || marked.add(commit.getLayer())) {
+      batch.put(Column.META, keys.commitsIn(commit.getLayer(), stamped, period), EMPTY);
     }
   }
 
@@ -66,11 +66,11 @@ final class CommitIndexer {
   }
 
   /** Each after its length. Null for a commit that only keeps a job's books. */
-  private static @Nullable Scratch keysOf(LoggedCommit commit) {
-    boolean counts = commit.records().isEmpty() && commit.author() != 0;
+  private static @Nullable Scratch keysOf(Commit commit) {
+    boolean counts = commit.getRecords().isEmpty() && commit.getAuthor() != 0;
     Scratch packed = new Scratch(USUAL_KEY_BYTES);
     int lastBody = -1;
-    for (PageCursor write = PageCursor.of(commit.records()); write.valid(); write.next()) {
+    for (PageCursor write = PageCursor.of(commit.getRecords()); write.valid(); write.next()) {
       Part part = write.part();
       counts |= part.isMerged();
       if (!part.isOwned() || (part.isBody() && lastBody >= 0 && write.hasEntityOf(lastBody))) {

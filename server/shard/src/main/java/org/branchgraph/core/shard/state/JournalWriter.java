@@ -7,7 +7,7 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
 import java.util.Arrays;
 import org.branchgraph.core.graph.Slice;
-import org.branchgraph.core.shard.LoggedCommit;
+import org.branchgraph.core.shard.Commit;
 import org.branchgraph.core.shard.JournalRecord;
 import org.branchgraph.core.store.Scratch;
 import org.jspecify.annotations.Nullable;
@@ -41,24 +41,24 @@ final class JournalWriter {
   }
 
   /** Adds a commit that only keeps a job's books, and is in no layer's list of commits. */
-  void addUnlisted(LoggedCommit commit) {
+  void addUnlisted(Commit commit) {
     add(commit, 0, new Scratch());
   }
 
-  void addListed(LoggedCommit commit, Scratch keys) {
-    if (!commit.message().isEmpty()) {
-      rare().putMessages(commits, commit.message());
+  void addListed(Commit commit, Scratch keys) {
+    if (!commit.getMessage().isEmpty()) {
+      rare().putMessages(commits, commit.getMessage());
     }
-    add(commit, commit.layer(), keys);
+    add(commit, commit.getLayer(), keys);
   }
 
-  private void add(LoggedCommit commit, int layer, Scratch keys) {
+  private void add(Commit commit, int layer, Scratch keys) {
     commits++;
-    fixed64(JournalRecord.CLIENTS_FIELD_NUMBER, commit.client());
-    varint(JournalRecord.SEQUENCES_FIELD_NUMBER, commit.sequence());
-    varint(JournalRecord.ATTEMPTS_FIELD_NUMBER, Integer.toUnsignedLong(commit.attempt()));
-    fixed64(JournalRecord.STAMPS_FIELD_NUMBER, commit.stamp());
-    fixed32(JournalRecord.AUTHORS_FIELD_NUMBER, commit.author());
+    fixed64(JournalRecord.CLIENTS_FIELD_NUMBER, commit.getClient());
+    varint(JournalRecord.SEQUENCES_FIELD_NUMBER, commit.getSequence());
+    varint(JournalRecord.ATTEMPTS_FIELD_NUMBER, Integer.toUnsignedLong(commit.getAttempt()));
+    fixed64(JournalRecord.STAMPS_FIELD_NUMBER, commit.getStamp());
+    fixed32(JournalRecord.AUTHORS_FIELD_NUMBER, commit.getAuthor());
     varint(JournalRecord.LAYERS_FIELD_NUMBER, Integer.toUnsignedLong(layer));
     tag(JournalRecord.KEYS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED);
     out.appendVarint(keys.size());

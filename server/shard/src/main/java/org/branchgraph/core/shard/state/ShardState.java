@@ -24,10 +24,8 @@ import org.branchgraph.core.shard.Commit;
 import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Entry;
-import org.branchgraph.core.shard.FlatEntry;
 import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.LayerState;
-import org.branchgraph.core.shard.LoggedCommit;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.Refusal;
@@ -150,20 +148,9 @@ public final class ShardState {
    * Applies an entry, leaving its writes in the batch, and returns the shards that it split off.
    */
   public List<Shard> apply(long index, Entry entry, Batch batch) {
-    return apply(index, FlatEntry.of(entry), batch);
-  }
-
-  public List<Shard> apply(long index, FlatEntry entry, Batch batch) {
-    Application application = new Application(index, entry.rest(), batch);
-    for (int i = 0; i < entry.steps().size(); i++) {
-      if (entry.steps().get(i) instanceof LoggedCommit commit) {
-        application.requireNew(commit.stamp());
-        application.noteStamp(commit.layer(), commit.stamp());
-        stages.written(commit.layer(), commit.records(), batch);
-        application.store(commit);
-      } else {
-        application.run((Command) entry.steps().get(i));
-      }
+    Application application = new Application(index, entry, batch);
+    for (int i = 0; i < entry.getCommandsCount(); i++) {
+      application.run(entry.getCommands(i));
     }
     application.finish();
     return application.children;
@@ -246,17 +233,13 @@ public final class ShardState {
     }
 
     private void store(Commit commit) {
-      store(LoggedCommit.of(commit));
-    }
-
-    private void store(LoggedCommit commit) {
-      int layer = commit.layer();
-      long stamp = commit.stamp();
+      int layer = commit.getLayer();
+      long stamp = commit.getStamp();
       indexer.add(commit, journal, next.getClosed(), batch);
       activity.committed(layer, stamp, batch);
       commitsApplied++;
       long noted = -1;
-      for (PageCursor write = PageCursor.of(commit.records()); write.valid(); write.next()) {
+      for (PageCursor write = PageCursor.of(commit.getRecords()); write.valid(); write.next()) {
         batch.put(Column.GRAPH, write.storedKey(layer, stamp), StoredValues.of(write));
         if (write.hash() != noted) {
           noted = write.hash();
@@ -266,8 +249,8 @@ public final class ShardState {
           journal.addPosition(Keys.firstPosition(layer) | noted);
         }
       }
-      for (int i = 0; i < commit.contents().size(); i++) {
-        Version content = commit.contents().get(i);
+      for (int i = 0; i < commit.getContentsCount(); i++) {
+        Version content = commit.getContents(i);
         byte[] key = Keys.stored(layer, content.getKey(), stamp);
         batch.put(Column.CONTENT, key, content.getContent().toByteArray());
       }
