@@ -10,8 +10,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.ActivitiesGrpc;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.LostNodesGrpc;
 import org.branchgraph.api.Requests;
@@ -136,6 +138,15 @@ final class Entrance implements Frontend {
   @Override
   public <Q, R> R call(MethodDescriptor<Q, R> method, String token, Q request, Deadline deadline) {
     Caller caller = authenticate(token, deadline);
+    Supplier<R> call = () -> serve(method, token, caller, request, deadline);
+    return method.equals(BranchesGrpc.getForkMethod())
+        ? sessions.shares().runFork(caller.user(), caller.token(), deadline, call)
+        : call.get();
+  }
+
+  private <Q, R> R serve(
+      MethodDescriptor<Q, R> method, String token, Caller atFirst, Q request, Deadline deadline) {
+    Caller caller = atFirst;
     if (caller.equals(Caller.NODE_KEY)) {
       if (!RESCUES.contains(method) && !method.equals(ClusterGrpc.getGetStatusMethod())) {
         throw beyondNodeKey();

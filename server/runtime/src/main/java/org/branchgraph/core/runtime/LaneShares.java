@@ -28,6 +28,17 @@ public final class LaneShares {
   /** A step counts as at least this long for each record, also where work takes no time. */
   private static final long RECORD_NANOS = 250;
 
+  /** About what an edit costs its gateway and its replicas together. */
+  private static final long EDIT_NANOS = 12_500;
+
+  /** A smaller commit holds up a replica's lane only briefly. */
+  private static final int LARGE_COMMIT_EDITS = 8192;
+
+  private static final long FORK_GAP_NANOS = 100_000_000;
+
+  /** So thousands of forks that are asked for at once are slowed, and not refused. */
+  private static final long FORK_WAIT_MILLIS_MAX = 500;
+
   private static final long MILLISECOND = 1_000_000;
 
   private final Lane lane;
@@ -66,12 +77,55 @@ public final class LaneShares {
     }
   }
 
+  /**
+   * Within {@link #run}, waits until a commit of so many edits may begin. Most of its cost falls on
+   * workers and replicas, which cannot rest within it. So the rest comes between such commits.
+   */
+  public void awaitTurnToCommit(String user, int edits, Deadline deadline) {
+    Share share = Invariants.present(shares.get(user), "the user's share");
+    long now = lane.nanos();
+    if (edits < LARGE_COMMIT_EDITS) {
+      return;
+    }
+    long turn = share.mustRest(now) ? Math.max(now, share.nextCommitNanos) : now;
+    long waitMillis = (turn - now) / MILLISECOND;
+    long patience = deadline.millisLeft() / 2;
+    if (waitMillis > patience) {
+      // Refused at once, it would be sent and parsed again at once.
+      lane.sleep(patience);
+      throw Failure.Kind.OVERLOADED.because(
+          "your large commits have used their share of this node; make fewer at a time");
+    }
+    share.nextCommitNanos = turn + (1 + REST_PER_WORK) * EDIT_NANOS * edits;
+    lane.sleep(waitMillis);
+  }
+
+  /** Runs a call that forks. It sets every shard of its parent and every node to work. */
+  public <T> T runFork(String user, long token, Deadline deadline, Supplier<T> call) {
+    return run(
+        user,
+        token,
+        () -> {
+          Share share = Invariants.present(shares.get(user), "the user's share");
+          long now = lane.nanos();
+          if (share.mustRest(now)) {
+            long latest = deadline.halfWithin(FORK_WAIT_MILLIS_MAX).nanos();
+            long turn = Math.max(now, Math.min(latest, share.nextForkNanos));
+            share.nextForkNanos = turn + FORK_GAP_NANOS;
+            lane.sleep((turn - now) / MILLISECOND);
+          }
+          return Fiber.scheduledBy(lane, call);
+        });
+  }
+
   private final class Share implements Executor {
     private final long token;
     private final Queue<Runnable> ready = new ArrayDeque<>();
     private int requests;
     private boolean queued;
     private long owedNanos;
+    private long nextForkNanos = Long.MIN_VALUE;
+    private long nextCommitNanos = Long.MIN_VALUE;
 
     Share(long token) {
       this.token = token;
@@ -86,6 +140,10 @@ public final class LaneShares {
       }
     }
 
+    boolean mustRest(long now) {
+      return requests > 1 && recentUsers.hasOtherThan(token, now);
+    }
+
     private void takeTurn() {
       Runnable step = ready.poll();
       queued = step != null;
@@ -96,7 +154,7 @@ public final class LaneShares {
       long counted = Fiber.recordsCounted();
       step.run();
       long now = lane.nanos();
-      if (requests > 1 && recentUsers.hasOtherThan(token, now)) {
+      if (mustRest(now)) {
         long worked = Math.max(now - began, (Fiber.recordsCounted() - counted) * RECORD_NANOS);
         owedNanos += REST_PER_WORK * Math.min(STEP_NANOS_MAX, worked);
       }

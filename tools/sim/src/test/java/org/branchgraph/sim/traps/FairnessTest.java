@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.TokenRole;
@@ -23,13 +24,51 @@ class FairnessTest {
   private static final long MILLIS = 1500;
 
   @Test
-  void aFloodOfWalksLeavesAnotherUserOverAThirdOfItsRate() {
+  void aFloodOfWalksLeavesAnotherUserHalfItsRate() {
     assertFair(main -> assertThat(main.weak().traverse("r0")).hasSizeGreaterThan(REACHES / 2));
   }
 
   @Test
-  void aFloodOfScansLeavesAnotherUserOverAThirdOfItsRate() {
+  void aFloodOfScansLeavesAnotherUserHalfItsRate() {
     assertFair(main -> assertThat(main.weak().scan()).hasSizeGreaterThan(REACHES));
+  }
+
+  @Test
+  void aFloodOfForksLeavesAnotherUserHalfItsRate() {
+    AtomicInteger forks = new AtomicInteger();
+    assertFair(main -> main.fork("fork-" + forks.incrementAndGet()));
+  }
+
+  @Test
+  void largeCommitsBeginApartOnlyWhileAnotherUserIsServed() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(1).withLanes(1).withShards(1, 1));
+          SimBranch main = cluster.client().branch("main");
+          SimUser greedy = SimUser.create(cluster.client(), "greedy", TokenRole.WRITER);
+          SimBranch flooded = greedy.via(cluster.nodes()).withTimeout(60_000).branch(main);
+          cluster.node(0).host().setSlowness(30);
+          world.sleep(1000);
+          assertThat(millisForSixLargeCommits(world, flooded, "alone")).isLessThan(1000);
+
+          Promise<Integer> other = repeat(world, () -> WideStage.setLevel(main, "root", 1));
+          assertThat(millisForSixLargeCommits(world, flooded, "beside")).isBetween(2000L, 3500L);
+          assertThat(other.await()).isPositive();
+        });
+  }
+
+  private static long millisForSixLargeCommits(World world, SimBranch branch, String prefix) {
+    long began = world.millis();
+    Promise.awaitAll(
+        IntStream.range(0, 6)
+            .mapToObj(commit -> world.start(() -> createMany(branch, prefix + commit + "/")))
+            .toList());
+    return world.millis() - began;
+  }
+
+  private static void createMany(SimBranch branch, String prefix) {
+    branch.write(tx -> IntStream.range(0, 10_000).forEach(i -> tx.create(prefix + i, "T", Map.of())));
   }
 
   private static void assertFair(Consumer<SimBranch> flood) {
@@ -51,7 +90,7 @@ class FairnessTest {
                   .toList();
 
           int beside = repeat(world, edit).await();
-          assertThat(beside).isGreaterThan(alone / 3);
+          assertThat(beside).isGreaterThan(alone / 2);
           assertThat(Promise.awaitAll(floods)).doesNotContain(0);
         });
   }

@@ -10,6 +10,7 @@ import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.LaneShares;
 import org.branchgraph.core.shard.Check;
 import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.transaction.commit.Resolver;
@@ -68,6 +69,10 @@ public final class Sessions {
           List.copyOf(open).forEach(Session::checkLeases);
           tabs.closePeriod();
         });
+  }
+
+  public LaneShares shares() {
+    return starts.shares();
   }
 
   public Tabs tabs() {
