@@ -403,12 +403,16 @@ final class Conversation {
       void answered(Answer answer) {
         route.learn(answer, node.address());
         if (answer.problem != null) {
+          boolean queued = hasQueued();
           ended();
           BranchgraphException error = BranchgraphException.of(answer.problem);
           ErrorCode code = error.code();
           if (answer.problem.getCutOff()) {
             attempts.cutOff(node, answer.problem.getUnreachedList());
             retryOrFail(new NodeLostException(node.address(), "it is cut off"), true);
+          } else if (answer.problem.getOverloaded() && queued) {
+            // The backlog paces the next try, so it needs no budget.
+            retryOrFail(error, attempts.postponed());
           } else if (answer.problem.getOverloaded() && !node.retries().tryRetry()) {
             fail(error);
           } else if (answer.problem.getOverloaded()
@@ -443,6 +447,11 @@ final class Conversation {
           leave();
         }
         settle(error, sent);
+      }
+
+      private boolean hasQueued() {
+        Session used = session;
+        return used != null && used.isOverloaded() && System.nanoTime() - madeAt > Attempts.SLOW;
       }
 
       private void settle(BranchgraphException error, boolean mayHaveRun) {

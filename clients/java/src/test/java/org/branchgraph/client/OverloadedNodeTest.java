@@ -12,8 +12,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Problem;
+import org.branchgraph.api.Reply;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,30 @@ class OverloadedNodeTest {
       assertThatThrownBy(commit::join).hasMessageContaining("closed");
     }
     assertThat(busy.commits()).hasSize(2);
+  }
+
+  @Test
+  void allThatAreRefusedAfterALongWaitAreTriedAgain() {
+    busy.queuedMillis = 0;
+    further.forEach(CompletableFuture::join);
+    int refusedUpTo = busy.commits().size() + 3 * COMMITS;
+    var overloaded = Problem.newBuilder().setCode(ErrorCode.UNAVAILABLE).setOverloaded(true);
+    var waited = new CompletableFuture<Boolean>();
+    busy.script =
+        request -> {
+          waited.join();
+          return busy.commits().size() <= refusedUpTo
+              ? Reply.newBuilder().setProblem(overloaded)
+              : committed(1);
+        };
+    // Too short a queue to hold any back.
+    busy.queuedMillis = 75;
+    awaitPings();
+
+    List<CompletableFuture<Long>> pile = commit(3 * COMMITS);
+    waited.completeOnTimeout(true, 600, TimeUnit.MILLISECONDS).join();
+    pile.forEach(CompletableFuture::join);
+    assertThat(busy.commits()).hasSize(refusedUpTo + pile.size());
   }
 
   private void introduceOther() {

@@ -68,7 +68,8 @@ class FairnessTest {
   }
 
   private static void createMany(SimBranch branch, String prefix) {
-    branch.write(tx -> IntStream.range(0, 10_000).forEach(i -> tx.create(prefix + i, "T", Map.of())));
+    branch.write(
+        tx -> IntStream.range(0, 10_000).forEach(i -> tx.create(prefix + i, "T", Map.of())));
   }
 
   private static void assertFair(Consumer<SimBranch> flood) {
