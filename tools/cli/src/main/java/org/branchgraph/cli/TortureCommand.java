@@ -110,7 +110,7 @@ final class TortureCommand implements Callable<Integer> {
 
   @Option(
       names = "--shared",
-      description = "With --config: it has other data, so leave out restores and the final check.")
+      description = "With --config: others use it, so skip restores, merges into main and `check`.")
   private boolean shared;
 
   @Option(
@@ -141,6 +141,7 @@ final class TortureCommand implements Callable<Integer> {
                 Duration.ofSeconds(seconds),
                 scale,
                 seed,
+                disconnected,
                 shared,
                 TortureCommand::runCommand,
                 output::progress);

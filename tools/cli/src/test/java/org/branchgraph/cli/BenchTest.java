@@ -3,20 +3,28 @@ package org.branchgraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.branchgraph.bench.Bench;
 import org.branchgraph.bench.Patience;
 import org.branchgraph.bench.Tasks;
+import org.branchgraph.bench.Workload;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs tiny workloads on real nodes. */
 class BenchTest {
@@ -125,6 +133,48 @@ class BenchTest {
     assertThat(result.get("amounts_checked").asInt()).isPositive();
     assertThat(result.get("packets_per_commit").asDouble()).isGreaterThan(1);
     assertThat(result.get("server_micros_per_commit").asDouble()).isPositive();
+  }
+
+  @Test
+  void theWholeTestSyncsOnlyItsBatchAndKeepsItsFiguresInAFile(@TempDir Path folder)
+      throws IOException {
+    Path out = folder.resolve("bench.json");
+    List<Object> arguments = new ArrayList<>(List.of("bench", "../../workloads/whole-test.json"));
+    TINY.forEach(field -> arguments.add("--set=" + field));
+    Stream.of(
+            "commits_per_second=50",
+            "separate_clients=2",
+            "gc=false",
+            "sync_batch.branches=3",
+            "sync_batch.entities=10")
+        .forEach(field -> arguments.add("--set=" + field));
+    arguments.add("--out=" + out);
+    JsonNode result = Cli.json(arguments.toArray());
+    assertThat(result.get("digests_compared").asInt()).isEqualTo(4);
+    assertThat(result.get("sync_records").asInt()).isBetween(3 * 10 * 3, 1000);
+    assertThat(result.get("timeline")).hasSize(3);
+    long timed =
+        result.findValues("weak_edit_ms").stream()
+            .flatMap(JsonNode::valueStream)
+            .mapToLong(JsonNode::asLong)
+            .sum();
+    assertThat(timed).isEqualTo(result.at("/latency_ms/weak_edit/count").asLong());
+    assertThat(new ObjectMapper().readTree(out.toFile())).isEqualTo(result);
+  }
+
+  @Test
+  void aLoadGivesTheBranchItsRetentionBack() {
+    var spec = ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)).withRetention("10s");
+    try (var cluster = LocalCluster.temporary(spec);
+        Database database = cluster.connect()) {
+      database.branch("main").setRetention(Duration.ofHours(1));
+      Bench.load(
+          new Workload.Graph(5000, 1, 1, 0, 0, 0, 100, 0), 1, database, database.branch("main"));
+      Branch main = database.branch("main");
+      assertThat(main.info().getRetentionMillis()).isEqualTo(Duration.ofHours(1).toMillis());
+      assertThat(main.digest().entities()).isEqualTo(5001);
+      assertThat(main.digest().links()).isEqualTo(5000);
+    }
   }
 
   @Test

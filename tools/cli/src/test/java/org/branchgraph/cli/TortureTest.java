@@ -4,10 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.stream.Stream;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Ports;
 import org.junit.jupiter.api.Test;
 
 /** Short runs of each scenario, on real nodes. */
 class TortureTest {
+  @Test
+  void promisesDemandsNoCaseThatASharedClusterCannotGive() {
+    try (var cluster = LocalCluster.temporary(ClusterSpec.defaults().withPort(Ports.freeFor(3)))) {
+      JsonNode report =
+          Cli.run(
+                  "torture",
+                  "promises",
+                  "--config",
+                  cluster.clientConfig(),
+                  "--shared",
+                  "--disconnected",
+                  "--seconds=2",
+                  "--json")
+              .document();
+      assertThat(report.at("/promises/snapshots/judged").asInt()).isPositive();
+      assertThat(report.get("violations").toString())
+          .doesNotContainPattern("nothing tested (lag|own_commits|snapshot_age|restores|garbage)");
+    }
+  }
+
   @Test
   void promisesHoldUnderFaults() {
     assertThat(torture("mixed", "--seconds=30").get("faults").asInt()).isPositive();

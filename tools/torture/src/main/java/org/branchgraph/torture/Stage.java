@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param partner the cluster that it syncs to, if there is one
  * @param duration how long the timed scenarios run
  * @param scale from 0 to 1, the share of their full size that the sized scenarios have
+ * @param disconnected whether faults from outside may cut any node off at any time
  * @param shared whether the cluster has other work and data, which must not be read whole
  */
 public record Stage(
@@ -30,6 +31,7 @@ public record Stage(
     Duration duration,
     double scale,
     long seed,
+    boolean disconnected,
     boolean shared,
     CommandLine commands,
     Consumer<String> progress) {

@@ -69,6 +69,9 @@ final class UnderFaults {
     if (stage.partner() == null) {
       tested.remove(Promise.MIRRORS);
     }
+    if (stage.disconnected()) {
+      tested.removeAll(EnumSet.of(Promise.LAG, Promise.OWN_COMMITS, Promise.SNAPSHOT_AGE));
+    }
     if (!Revivals.fallDue(retention)) {
       tested.removeAll(EnumSet.of(Promise.COLLECTION, Promise.GARBAGE));
     }
@@ -87,7 +90,7 @@ final class UnderFaults {
       List<Runnable> loops = transactions.loops();
       demandPerMinute(300, Evidence.STRONG_COMMITS, Evidence.WEAK_COMMITS, Evidence.WEAK_READS);
       demandPerMinute(6, Evidence.PAST_READS, Evidence.FORKS);
-      var studies = new Studies(recorder, database, retention, seeds.split());
+      var studies = new Studies(recorder, database, retention, stage.shared(), seeds.split());
       loops.addAll(studies.loops(STUDIES_AT_ONCE));
       if (!stage.shared()) {
         loops.add(

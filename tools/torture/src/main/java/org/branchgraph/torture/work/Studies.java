@@ -27,9 +27,14 @@ public final class Studies {
   private final ClientSite site;
   private final SplittableRandom seeds;
 
-  public Studies(Recorder recorder, Database database, Duration retention, SplittableRandom seeds) {
+  public Studies(
+      Recorder recorder,
+      Database database,
+      Duration retention,
+      boolean shared,
+      SplittableRandom seeds) {
     this.recorder = recorder;
-    this.site = new ClientSite(database, retention);
+    this.site = new ClientSite(database, retention, !shared);
     this.seeds = seeds;
   }
 
@@ -123,7 +128,7 @@ public final class Studies {
           Stream.concat(Stream.of("restore", "--config=" + spare.clientConfig()), folders.stream())
               .toList());
       audit.accept(database, stamp);
-      return new ClientSite(database, site.retention());
+      return new ClientSite(database, site.retention(), true);
     }
   }
 }
