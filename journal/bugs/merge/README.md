@@ -23,6 +23,7 @@
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
 | [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |
+| [rebase-missing-from-the-log](rebase-missing-from-the-log.md) | A rebase with nothing to merge was missing from the log |
 | [removed-link-that-was-not-there](removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
 | [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |
@@ -34,9 +35,11 @@
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
+| [snapshot-during-handover](snapshot-during-handover.md) | A snapshot from the last moment of a rebase showed the wrong branch |
 | [stamp-before-rebase-reads-the-parent](stamp-before-rebase-reads-the-parent.md) | A reset to a stamp from before a rebase dropped the branch's changes |
 | [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
 | [studies-after-restore](studies-after-restore.md) | Partners' studies no longer merged home after a restore |
 | [study-meets-pruned-remains](study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
 | [twins-differ-across-copies](twins-differ-across-copies.md) | More ways in which a history differed from its twin |
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
+| [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |

@@ -188,6 +188,9 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     if (Rebases.mayBeErased(branch, update) && !asked.getTagHoldersList().contains(holder)) {
       throw EXPIRED.because("stamp " + stamp + " is from before a rebase, and no longer kept");
     }
+    if (Rebases.isInDoubt(update, holder, stamp)) {
+      throw Rebases.inDoubt(branch);
+    }
     Quarantine.requireWhole(branch, stamp);
     boolean kept =
         branch.getMirror()

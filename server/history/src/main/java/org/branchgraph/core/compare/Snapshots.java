@@ -135,9 +135,39 @@ public final class Snapshots {
     List<Branch> writable = branches.stream().filter(branch -> !branch.getMirror()).toList();
     branches.forEach(branch -> views.requireWhole(branch, Long.MAX_VALUE, deadline));
     long stamp = writable.isEmpty() ? 0 : views.barrier(writable, deadline);
-    return branches.stream()
-        .map(branch -> named(branch, branch.getMirror() ? lastPublished(branch) : stamp))
-        .toList();
+    if (stamp != 0) {
+      // A rebase that this does not show will hand over above the stamp.
+      catalog.refresh(deadline);
+    }
+    List<NamedSnapshot> found = new ArrayList<>();
+    List<Branch> heirs = new ArrayList<>();
+    for (Branch branch : branches) {
+      Branch holder = successorAt(branch, stamp, deadline);
+      found.add(named(holder, branch.getMirror() ? lastPublished(branch) : stamp));
+      if (holder.getId() != branch.getId()) {
+        heirs.add(holder);
+      }
+    }
+    for (int tries = 0; !heirs.isEmpty() && views.barrier(heirs, deadline) < stamp; tries++) {
+      deadline.backOff(tries, Rebases.inDoubt(heirs.getFirst()));
+    }
+    return found;
+  }
+
+  /** Waits for a rebase that may yet hand the name over as of that stamp. */
+  private Branch successorAt(Branch branch, long stamp, Deadline deadline) {
+    if (branch.getMirror()) {
+      return branch;
+    }
+    for (int tries = 0; ; tries++) {
+      CatalogView current = catalog.view();
+      Branch holder = Rebases.successorAt(current, branch, stamp);
+      if (!Rebases.isInDoubt(current, holder.getId(), stamp)) {
+        return holder;
+      }
+      deadline.backOff(tries, Rebases.inDoubt(branch));
+      catalog.refresh(deadline);
+    }
   }
 
   /** At a stamp that a user gave. */
@@ -146,7 +176,8 @@ public final class Snapshots {
     for (Branch branch : branches) {
       // Each walks down all its ancestors.
       deadline.giveWay("looking up the branches");
-      Branch holder = Rebases.holderOf(catalog.view(), branch, stamp);
+      Branch heir = successorAt(branch, stamp, deadline);
+      Branch holder = Rebases.holderOf(catalog.view(), heir, stamp);
       views.at(holder, stamp, deadline);
       found.add(named(holder, stamp).toBuilder().setName(branch.getName()).build());
     }

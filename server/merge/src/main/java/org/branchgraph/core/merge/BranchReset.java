@@ -26,13 +26,14 @@ import org.branchgraph.core.graph.Version;
  *
  * @param withContent adds its content to the remains of one
  */
-record BranchReset(MergeSide source, UnaryOperator<Version> withContent, Edits edits) {
+record BranchReset(MergeSide source, UnaryOperator<Version> withContent, UndoneDeletions undone, Edits edits) {
   /** Takes the pages of the difference from the target to the source, with remains. */
   void write(Iterator<ChangePage> pages) {
     ByteString lastBody = ByteString.EMPTY;
     ByteString lastReplaced = ByteString.EMPTY;
     while (pages.hasNext()) {
       List<Span> contents = new ArrayList<>();
+      List<Version> collected = new ArrayList<>();
       for (RecordChange change : pages.next().list()) {
         ByteString key = change.key();
         if (revives(change)) {
@@ -52,10 +53,13 @@ record BranchReset(MergeSide source, UnaryOperator<Version> withContent, Edits e
         }
         if (change.part() == Part.CONTENT && change.after() != null) {
           contents.add(Spans.of(key));
+        } else if (change.part() == Part.HEADER && !change.remainsAfter().isEmpty()) {
+          collected.add(inSource(change));
         } else {
           edits.writeAtBothEnds(inSource(change));
         }
       }
+      undone.rename(collected).forEach(edits::writeAtBothEnds);
       edits.copy(source, contents);
     }
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.catalog.Rebases;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
@@ -90,7 +91,13 @@ final class Landing {
   void freeze() {
     if (driver.job().getEpoch() == 0) {
       long epoch = latest();
-      driver.change((update, job) -> job.setEpoch(epoch));
+      driver.change(
+          (update, job) -> {
+            job.setEpoch(epoch);
+            if (job.getDraft() != 0) {
+              Rebases.beginHandover(update, target, epoch);
+            }
+          });
       tell(LayerHold.Phase.FROZEN);
     }
   }
@@ -180,6 +187,7 @@ final class Landing {
     driver.finish(
         update -> {
           OutcomeSpool.discard(update, job.getSpool());
+          Rebases.endHandover(update, target);
           if (job.getDraft() != 0 && update.branch(job.getDraft()) instanceof Branch draft) {
             lifecycle.markDeleted(update, draft);
           }

@@ -1,5 +1,8 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.sync.lineage.Descents;
+import com.google.common.base.Suppliers;
+import org.branchgraph.core.catalog.Branch;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
 import com.google.common.collect.Iterables;
@@ -85,6 +88,7 @@ final class Merge {
   private final MergeRequest request;
   private final Snapshot from;
   private final @Nullable Replay replay;
+  private final boolean intoDraft;
   private final Supplier<Deadline> deadline;
   private final MergeSide target;
   private final Supplier<View> targetRead;
@@ -129,6 +133,7 @@ final class Merge {
     this.request = request;
     from = source.snapshot();
     replay = source.replay();
+    intoDraft = catalog.view().branchNamed(request.getTarget()) instanceof Branch row && row.getName().isEmpty();
     this.target = target;
     this.targetRead = targetRead;
     this.checked = checked;
@@ -152,11 +157,12 @@ final class Merge {
 
   /** Whether committing makes the source's snapshot the base of later merges. */
   boolean marks() {
-    return writes() && !isPartial();
+    return isWanted() && sourceHasCommits && !isPartial();
   }
 
+  /** The log shows a replay or a rebase even if the merge has nothing to change. */
   boolean writes() {
-    return isWanted() && sourceHasCommits;
+    return isWanted() && (sourceHasCommits || replay != null || intoDraft);
   }
 
   private boolean isLimited() {
@@ -235,8 +241,6 @@ final class Merge {
   }
 
   private Edits replay(View source, @Nullable Snapshot base, int fibers, Outcome outcome) {
-    // The log shows it even if it changes nothing.
-    sourceHasCommits = true;
     List<View> bases = base == null ? List.of() : List.of(Snapshots.view(catalog.view(), base));
     for (View view : Iterables.concat(bases, List.of(source))) {
       if (!MergeSide.of(reader, view, deadline).missing(List.of(Keys.ROOT)).isEmpty()) {
@@ -257,9 +261,20 @@ final class Merge {
     new BranchReset(
             MergeSide.of(reader, source, deadline),
             remains -> uncollected.withContent(source, remains, deadline.get()),
+            undoneDeletions(),
             edits)
         .write(pages(back, deadline).iterator());
     return edits;
+  }
+
+  private UndoneDeletions undoneDeletions() {
+    return new UndoneDeletions(
+        stored(targetRead),
+        Suppliers.memoize(
+            () -> {
+              View into = targetRead.get();
+              return new Descents(catalog.view()).name(into.top().id(), into.stamp() + 1);
+            }));
   }
 
   private void requireRetained(List<View> bases) {
@@ -412,8 +427,9 @@ final class Merge {
       boolean filled = inSource.hasFilled() || inTarget.hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
+        UnaryOperator<List<Version>> naming = replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
         Resurrection revival =
-            new Resurrection(sides, live, stored(() -> source), target, edits, memory);
+            new Resurrection(sides, live, stored(() -> source), target, naming, edits, memory);
         revival.settle(outcome);
         revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
       }

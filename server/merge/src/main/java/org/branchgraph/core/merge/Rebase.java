@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.catalog.Rebases;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
@@ -97,18 +98,12 @@ final class Rebase {
   private static Branch parent(CatalogView catalog, Branch child) {
     Branch parent = Snapshots.branch(catalog, child.getParent());
     Branch named = catalog.branchNamed(parent.getName());
-    if (named == null || !firstOfLine(named).equals(firstOfLine(parent))) {
+    if (named == null || !Rebases.firstOfLine(named).equals(Rebases.firstOfLine(parent))) {
       throw NOT_FOUND.because(
           "the parent of '%s' has been deleted; fork another branch, and merge into that"
               .formatted(child.getName()));
     }
     return named;
-  }
-
-  private static String firstOfLine(Branch branch) {
-    return branch.getRebasedFrom().isEmpty()
-        ? BranchRef.of(branch).text()
-        : branch.getRebasedFrom();
   }
 
   void run() {
@@ -235,13 +230,14 @@ final class Rebase {
             .addAllWriters(old.getWritersList())
             .setExpiresAt(old.getExpiresAt())
             .setUnseenBeforeExpiry(old.getUnseenBeforeExpiry())
-            .setRebasedFrom(firstOfLine(old));
+            .setRebasedFrom(Rebases.firstOfLine(old));
     Stream.concat(old.getTagHoldersList().stream(), Stream.of(old.getId()))
         .filter(id -> !Pins.tags(update, id).isEmpty())
         .forEach(heir::addTagHolders);
     Retention.setOwn(update, draft.getId(), Retention.own(update, old.getId()));
     Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
     lifecycle.markDeleted(update, old);
+    Rebases.endHandover(update, old.getId());
     if (old.getWritersCount() > 0) {
       lifecycle.setLife(update, heir, LayerState.Life.LIVE);
     } else {

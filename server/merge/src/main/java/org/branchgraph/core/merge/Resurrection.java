@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import java.util.function.UnaryOperator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -40,6 +41,7 @@ final class Resurrection {
   private final MergeSide liveSource;
   private final MergeSide storedSource;
   private final MergeSide liveTarget;
+  private final UnaryOperator<List<Version>> naming;
   private final Edits edits;
   private final WalkMemory memory;
   private final Set<String> revived = new HashSet<>();
@@ -51,12 +53,14 @@ final class Resurrection {
       MergeSide liveSource,
       MergeSide storedSource,
       MergeSide liveTarget,
+      UnaryOperator<List<Version>> naming,
       Edits edits,
       WalkMemory memory) {
     this.sides = sides;
     this.liveSource = liveSource;
     this.storedSource = storedSource;
     this.liveTarget = liveTarget;
+    this.naming = naming;
     this.edits = edits;
     this.memory = memory;
   }
@@ -161,12 +165,13 @@ final class Resurrection {
                 .map(Version::getKey)
                 .filter(key -> Keys.part(key) == Part.HEADER)
                 .toList());
+    List<Version> remains = new ArrayList<>();
     for (Version record : records) {
       Version header = headers.getOrDefault(record.getKey(), Version.getDefaultInstance());
       // Any snapshot of the target may have an entity that leads to it.
-      edits.writeAtBothEnds(
-          Remains.of(record.toBuilder().clearStamp().build(), 0, Remains.sweep(header)));
+      remains.add(Remains.of(record.toBuilder().clearStamp().build(), 0, Remains.sweep(header)));
     }
+    naming.apply(remains).forEach(edits::writeAtBothEnds);
   }
 
   private void relink(MergeSide merged, List<Version> links) {

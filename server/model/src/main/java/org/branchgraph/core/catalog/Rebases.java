@@ -1,5 +1,8 @@
 package org.branchgraph.core.catalog;
 
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+import org.branchgraph.core.runtime.Failure;
+import com.google.protobuf.Int64Value;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
 /**
@@ -8,7 +11,53 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
  * then, or is refused.
  */
 public final class Rebases {
+  /** By the id of a branch that a rebase has frozen: a stamp up to which it keeps its name. */
+  private static final CatalogTable<Int64Value> HANDOVERS =
+      new CatalogTable<>("handover", Int64Value.parser());
+
   private Rebases() {}
+
+  /** Must be stored before the stamp of the handover is chosen, which must lie above this one. */
+  public static void beginHandover(Catalog.Update update, int branch, long stamp) {
+    update.put(HANDOVERS, Integer.toString(branch), Int64Value.of(stamp));
+  }
+
+  public static void endHandover(Catalog.Update update, int branch) {
+    if (update.get(HANDOVERS, Integer.toString(branch)) != null) {
+      update.remove(HANDOVERS, Integer.toString(branch));
+    }
+  }
+
+  /** Whether a rebase may yet give the branch's name to another, as of this stamp. */
+  public static boolean isInDoubt(CatalogView catalog, int branch, long stamp) {
+    return catalog.get(HANDOVERS, Integer.toString(branch)) instanceof Int64Value kept
+        && stamp > kept.getValue();
+  }
+
+  public static Failure inDoubt(Branch branch) {
+    return UNAVAILABLE.because("'" + branch.getName() + "' is being rebased; try again shortly");
+  }
+
+  /** The branch itself, unless a rebase had given its name to another by that stamp. */
+  public static Branch successorAt(CatalogView catalog, Branch branch, long stamp) {
+    Branch holder = catalog.branchNamed(branch.getName());
+    if (holder == null
+        || holder.getId() == branch.getId()
+        || !firstOfLine(holder).equals(firstOfLine(branch))) {
+      return branch;
+    }
+    while (stamp < holder.getRebasedAt() && holder.getId() != branch.getId()) {
+      holder = replacedBy(catalog, holder, stamp);
+    }
+    return holder.getRebasedAt() > branch.getRebasedAt() ? holder : branch;
+  }
+
+  /** The same for a branch and all that rebases have put in its place. */
+  public static String firstOfLine(Branch branch) {
+    return branch.getRebasedFrom().isEmpty()
+        ? BranchRef.of(branch).text()
+        : branch.getRebasedFrom();
+  }
 
   public static Branch holderOf(CatalogView catalog, Branch branch, long stamp) {
     for (int id : branch.getTagHoldersList()) {

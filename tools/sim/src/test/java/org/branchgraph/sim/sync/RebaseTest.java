@@ -318,6 +318,23 @@ class RebaseTest {
   }
 
   @Test
+  void aRebaseOfAForkWithoutChangesIsACommitToo() {
+    Site.play(
+        2,
+        site -> {
+          Commits commits = new Commits(site);
+          site.branch("main").fork("wet");
+          site.populate("main", "a", 1);
+
+          long rebase = commits.rebase("wet", Side.NEITHER).getStamp();
+
+          assertThat(commits.stamps(Commits.of("wet"))).containsExactly(rebase);
+          commits.revert("wet", rebase, Side.NEITHER);
+          assertThat(site.graph("wet").entities()).containsOnlyKeys("root");
+        });
+  }
+
+  @Test
   void aRebaseIsOneCommitAndRevertingItKeepsTheBranchsOwnChanges() {
     Site.play(
         3,

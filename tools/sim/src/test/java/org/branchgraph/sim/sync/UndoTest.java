@@ -1,5 +1,7 @@
 package org.branchgraph.sim.sync;
 
+import java.util.function.BiFunction;
+import org.branchgraph.api.MergeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -192,6 +194,43 @@ class UndoTest {
           site.age();
 
           site.branch("wet").write(tx -> tx.link("root", "owns", "dam"));
+          assertThat(merges.merge("wet", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  @Test
+  void aMergePassesOnThatAResetUndidTheDeletionOfGarbage() {
+    undoTheDeletionOfGarbage((request, range) -> request.setResetTo(range.getAfter()));
+  }
+
+  @Test
+  void soDoesItAfterARevert() {
+    undoTheDeletionOfGarbage(MergeRequest.Builder::setRevert);
+  }
+
+  private static void undoTheDeletionOfGarbage(
+      BiFunction<MergeRequest.Builder, CommitRange, MergeRequest.Builder> undo) {
+    playWithCollection(
+        site -> {
+          var merges = new Merges(site);
+          site.branch("main").fork("wet");
+          merges.draw("wet", "root>dam");
+          merges.cut("wet", "root", "dam");
+          site.branch("wet").fork("keeps-the-remains");
+          site.age();
+          assertThat(site.hasRemainsOf("wet", "dam")).isTrue();
+          var deletion = CommitRange.newBuilder().setAfter(tag(site, "wet"));
+          merges.draw("wet", "dam");
+          deletion.setLast(site.branch("wet").write(tx -> tx.delete("dam")));
+          merges.merge("wet", "main");
+          merges.draw("main", "root>lake");
+          merges.merge("main", "wet");
+
+          new Commits(site).run("wet", "wet", request -> undo.apply(request, deletion.build()));
+          merges.merge("wet", "main");
+
+          merges.draw("wet", "root>dam");
           assertThat(merges.merge("wet", "main").getConflictsList()).isEmpty();
           assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
         });
