@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.node.Host;
@@ -80,7 +81,8 @@ record Machinery(
         setAside,
         replication,
         () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-        new SecureRandom());
+        new SecureRandom(),
+        ClusterVersion.SPOKEN);
   }
 
   @Override

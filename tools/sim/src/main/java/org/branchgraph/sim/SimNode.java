@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.cluster.WarmUp;
 import org.branchgraph.core.cluster.recovery.Salvage;
@@ -37,6 +38,7 @@ public final class SimNode implements Server {
   private final SimReplication replication;
   private final int laneCount;
   private long heapBytes = Runtime.getRuntime().maxMemory();
+  private ClusterVersion release = ClusterVersion.SPOKEN;
   private @Nullable Node node;
   private @Nullable WarmUp warmUp;
   private @Nullable Outside outside;
@@ -95,6 +97,11 @@ public final class SimNode implements Server {
     heapBytes = bytes;
   }
 
+  /** For its later starts. */
+  public void install(ClusterVersion next) {
+    release = next;
+  }
+
   /** From now on, and after restarts. */
   public void carryThrough(Outside way) {
     outside = way;
@@ -124,7 +131,8 @@ public final class SimNode implements Server {
                 host.setAside(),
                 replication.on(process, this::startAfresh),
                 host::wallMicros,
-                secrets),
+                secrets,
+                release),
             settings);
     process.identify(node.identity());
     if (host.machine() instanceof Machine machine) {

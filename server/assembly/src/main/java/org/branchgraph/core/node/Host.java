@@ -3,6 +3,7 @@ package org.branchgraph.core.node;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Network;
@@ -17,6 +18,7 @@ import org.branchgraph.core.store.Store;
  * @param lanes at least one; the first is the control lane
  * @param wallMicros the machine's time since 1970, which may be wrong
  * @param secrets the source of new tokens; must be thread-safe, and unpredictable outside tests
+ * @param spoken the versions of the release that is installed
  */
 public record Host(
     Network network,
@@ -27,4 +29,5 @@ public record Host(
     SetAside setAside,
     Replication replication,
     LongSupplier wallMicros,
-    RandomGenerator secrets) {}
+    RandomGenerator secrets,
+    ClusterVersion spoken) {}

@@ -91,7 +91,8 @@ public final class Node {
                 host.setAside(),
                 host.replication(),
                 catalog,
-                clock),
+                clock,
+                host.spoken()),
             exchange,
             update -> Tokens.addFirst(update, settings.adminTokenHash(), clock.now()));
     cache = new InheritedCache(settings.inheritedBytes());

@@ -68,6 +68,7 @@ final class Admission {
   private final NodeState state;
   private final CatalogService catalog;
   private final ClusterClock clock;
+  private final ClusterVersion spoken;
   private final Consumer<Catalog.Update> extraRows;
   private final Map<String, Greeter> greeters = new LinkedHashMap<>();
   private final Promise<Done> founded = new Promise<>();
@@ -86,6 +87,7 @@ final class Admission {
     state = new NodeState(store);
     catalog = parts.catalog();
     clock = parts.clock();
+    spoken = parts.spoken();
     this.self = self;
     this.extraRows = extraRows;
     rpc.serve(GREET, (slot, greeting) -> welcome(greeting));
@@ -297,7 +299,7 @@ final class Admission {
     Catalog access = catalog.on(lane);
     Deadline deadline = lane.deadline(REGISTER_MILLIS);
     CatalogView view = access.refresh(deadline);
-    ClusterVersion.SPOKEN.requireReached(ClusterVersion.of(view));
+    spoken.requireReached(ClusterVersion.of(view));
     // Writing an unchanged row still stops a sign-off that is under way from the last life.
     if (!isKnown()
         || !Objects.equals(rowFor(view), view.get(CatalogTable.NODES, self.getAddress()))) {

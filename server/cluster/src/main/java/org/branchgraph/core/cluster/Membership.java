@@ -140,8 +140,8 @@ public final class Membership {
         .setHost(settings.host())
         .setZone(settings.zone())
         .setShardLanes(shardLanes)
-        .setRelease(ClusterVersion.SPOKEN.release())
-        .setNewestVersion(ClusterVersion.SPOKEN.newest())
+        .setRelease(parts.spoken().release())
+        .setNewestVersion(parts.spoken().newest())
         .setDisk(new NodeState(parts.store()).disk(parts.rpc().lane().random()))
         .build();
   }
@@ -151,7 +151,15 @@ public final class Membership {
     long pastBytes = parts.settings().cacheBytes() / 8 / exchange.endpoints().size();
     Replicas replicas =
         new Replicas(
-            rpc, parts.store(), parts.clock(), router, rows, pastBytes, headroom, hosting::born);
+            rpc,
+            parts.store(),
+            parts.clock(),
+            router,
+            rows,
+            pastBytes,
+            headroom,
+            parts.spoken(),
+            hosting::born);
 
     Site site = new ShardSite(rpc, replicas, parts.store(), parts.clock());
     shardSites.put(rpc, site);
@@ -225,7 +233,7 @@ public final class Membership {
   }
 
   private void requireKnownVersion() {
-    ClusterVersion.SPOKEN.requireKnown(ClusterVersion.of(parts.catalog().view()));
+    parts.spoken().requireKnown(ClusterVersion.of(parts.catalog().view()));
   }
 
   /** A revived catalog may have missed that this node joined, or changed its disk. */

@@ -1,6 +1,7 @@
 package org.branchgraph.core.cluster;
 
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.recovery.SetAside;
 import org.branchgraph.core.cluster.time.ClusterClock;
 import org.branchgraph.core.log.Replication;
@@ -21,4 +22,5 @@ public record NodeParts(
     SetAside setAside,
     Replication replication,
     CatalogService catalog,
-    ClusterClock clock) {}
+    ClusterClock clock,
+    ClusterVersion spoken) {}

@@ -26,7 +26,8 @@ import org.branchgraph.core.graph.Version;
  *
  * @param withContent adds its content to the remains of one
  */
-record BranchReset(MergeSide source, UnaryOperator<Version> withContent, UndoneDeletions undone, Edits edits) {
+record BranchReset(
+    MergeSide source, UnaryOperator<Version> withContent, UndoneDeletions undone, Edits edits) {
   /** Takes the pages of the difference from the target to the source, with remains. */
   void write(Iterator<ChangePage> pages) {
     ByteString lastBody = ByteString.EMPTY;

@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.catalog.Rebases;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +14,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.compare.Attribution;
 import org.branchgraph.core.compare.Snapshots;

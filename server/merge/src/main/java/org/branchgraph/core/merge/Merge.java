@@ -1,10 +1,8 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.sync.lineage.Descents;
-import com.google.common.base.Suppliers;
-import org.branchgraph.core.catalog.Branch;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -28,6 +26,7 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Difference;
@@ -52,6 +51,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.sync.lineage.Markers;
 import org.branchgraph.core.sync.send.ShardMarker;
@@ -133,7 +133,9 @@ final class Merge {
     this.request = request;
     from = source.snapshot();
     replay = source.replay();
-    intoDraft = catalog.view().branchNamed(request.getTarget()) instanceof Branch row && row.getName().isEmpty();
+    intoDraft =
+        catalog.view().branchNamed(request.getTarget()) instanceof Branch row
+            && row.getName().isEmpty();
     this.target = target;
     this.targetRead = targetRead;
     this.checked = checked;
@@ -427,7 +429,8 @@ final class Merge {
       boolean filled = inSource.hasFilled() || inTarget.hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
-        UnaryOperator<List<Version>> naming = replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
+        UnaryOperator<List<Version>> naming =
+            replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
         Resurrection revival =
             new Resurrection(sides, live, stored(() -> source), target, naming, edits, memory);
         revival.settle(outcome);

@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.catalog.Rebases;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
@@ -24,6 +23,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.commits.LayerLog;

@@ -1,9 +1,10 @@
 package org.branchgraph.core.catalog;
 
-import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
-import org.branchgraph.core.runtime.Failure;
-import com.google.protobuf.Int64Value;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import com.google.protobuf.Int64Value;
+import org.branchgraph.core.runtime.Failure;
 
 /**
  * Finds the branch that a user means by a branch and a stamp. A rebase gives a name to a new fork,

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.branchgraph.api.CommitId;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -106,6 +107,7 @@ public final class Replica implements StateMachine {
       RecentPast past,
       TypeLists typeLists,
       Headroom headroom,
+      ClusterVersion spoken,
       LongConsumer tokenCheck) {
     this.id = id;
     this.lane = lane;
@@ -124,7 +126,8 @@ public final class Replica implements StateMachine {
         asked -> lane.offload(() -> stored.outcomes(asked)).await();
     shortSearches = new Batcher<>(lane, search);
     longSearches = new Batcher<>(lane, search);
-    state = new ShardState(store, keys, locks, () -> log == null ? 0 : log.closedOutsideLog());
+    state =
+        new ShardState(store, keys, locks, spoken, () -> log == null ? 0 : log.closedOutsideLog());
     records = new ReplicaRecords(store, rows, state);
     types = new TypeIndex(this, lane, records, typeLists);
     watches = new Watches(this, lane, records, types);

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.log.Member;
@@ -51,6 +52,7 @@ public final class Replicas {
   private final Listener listener;
   private final Int2ObjectMap<Replica> replicas = new Int2ObjectLinkedOpenHashMap<>();
   private final Headroom headroom;
+  private final ClusterVersion spoken;
   private final PrepareRecovery recovery;
   private final IdChecks idChecks;
   private LongConsumer tokenCheck = token -> {};
@@ -63,8 +65,10 @@ public final class Replicas {
       RowCache cache,
       long pastBytes,
       Headroom headroom,
+      ClusterVersion spoken,
       Listener listener) {
     this.headroom = headroom;
+    this.spoken = spoken;
     this.cache = cache;
     past = new RecentPast(pastBytes);
     this.rpc = rpc;
@@ -185,6 +189,7 @@ public final class Replicas {
             past,
             typeLists,
             headroom,
+            spoken,
             token -> tokenCheck.accept(token));
     replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
     replicas.put(shard, replica);

@@ -3,6 +3,7 @@ package org.branchgraph.core.shard;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.UnknownFieldSet;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.shard.state.MetaKeys;
 import org.branchgraph.core.shard.state.ShardState;
 import org.branchgraph.core.store.Batch;
@@ -26,7 +27,7 @@ class UnknownEntryTest {
   }
 
   private static void assertHalts(Command.Builder command) {
-    var state = new ShardState(null, new MetaKeys(1), null, () -> 0);
+    var state = new ShardState(null, new MetaKeys(1), null, ClusterVersion.SPOKEN, () -> 0);
     Entry entry = Entry.newBuilder().addCommands(command).build();
     assertThatThrownBy(() -> state.apply(1, entry, new Batch()))
         .isInstanceOf(AssertionError.class)

@@ -10,6 +10,9 @@ import org.branchgraph.api.BeginChangeRequest;
 import org.branchgraph.api.ChangeFields;
 import org.branchgraph.api.ChangesGrpc;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.Ticket;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimClient;
@@ -35,6 +38,16 @@ record Insistence(World world, SimClient client) {
         world.sleep(RETRY_MILLIS);
       }
     }
+  }
+
+  /** Sees a merge of any kind through, under one id. */
+  MergeResult merge(MergeRequest.Builder request) {
+    request.setRequestId(world.random().nextLong());
+    MergeResult result;
+    do {
+      result = call(MergesGrpc.getMergeMethod(), request.build());
+    } while (result.hasProgress());
+    return result;
   }
 
   Ticket ticket() {

@@ -1,27 +1,26 @@
 package org.branchgraph.sim.sync;
 
-import java.util.function.BiFunction;
-import org.branchgraph.api.MergeRequest;
-import org.branchgraph.pump.Merger;
-import org.branchgraph.sim.SimNode;
-import org.branchgraph.sim.client.SimClient;
-import org.branchgraph.sim.world.Frames;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Manifest;
-import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SnapshotsRequest;
+import org.branchgraph.pump.Merger;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.world.Frames;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.branchgraph.api.Snapshot;
 
 /** What was taken from a name during its rebase is what that name shows at that stamp later. */
 class HandoverTest {
@@ -31,10 +30,7 @@ class HandoverTest {
         (site, client) -> {
           var request = SnapshotsRequest.newBuilder().addBranches("wet").build();
           Snapshot taken =
-              client
-                  .call(CompareGrpc.getSnapshotsMethod(), request)
-                  .getSnapshots(0)
-                  .getSnapshot();
+              client.call(CompareGrpc.getSnapshotsMethod(), request).getSnapshots(0).getSnapshot();
           return () ->
               assertThat(
                       site.client
@@ -88,10 +84,19 @@ class HandoverTest {
           Runnable hurry =
               site.world
                   .network()
-                  .tap((from, to, frame) -> from.equals(slow.address()) && Frames.isRequest(frame) ? 60 : 0);
+                  .tap(
+                      (from, to, frame) ->
+                          from.equals(slow.address()) && Frames.isRequest(frame) ? 60 : 0);
           List<Runnable> checks = new ArrayList<>();
-          MergeRequest request = new Merges(site).request("wet", "wet").setRebaseAt(0).clearPieceRecords().build();
-          var rebase = site.world.lane().spawn(() -> Merger.merge(site.cluster.client(slow).remote(), request, progress -> {}));
+          MergeRequest request =
+              new Merges(site).request("wet", "wet").setRebaseAt(0).clearPieceRecords().build();
+          var rebase =
+              site.world
+                  .lane()
+                  .spawn(
+                      () ->
+                          Merger.merge(
+                              site.cluster.client(slow).remote(), request, progress -> {}));
           while (!rebase.isDone()) {
             assertThat(ClientError.codeOf(() -> checks.add(take.apply(site, quick))))
                 .isIn(null, ErrorCode.NOT_FOUND);

@@ -1,7 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import java.util.function.BiFunction;
-import org.branchgraph.api.MergeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.branchgraph.api.CommitRange;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.runtime.Promise;

@@ -47,6 +47,7 @@ public final class ShardState {
 
   private final Store store;
   private final MetaKeys keys;
+  private final ClusterVersion spoken;
   private final CommitIndexer indexer;
   private final LongSupplier closedOutsideLog;
   private final Map<CommitId, Integer> refusals = new LinkedHashMap<>();
@@ -58,10 +59,16 @@ public final class ShardState {
 
   public long commitsApplied;
 
-  public ShardState(Store store, MetaKeys keys, Locks locks, LongSupplier closedOutsideLog) {
+  public ShardState(
+      Store store,
+      MetaKeys keys,
+      Locks locks,
+      ClusterVersion spoken,
+      LongSupplier closedOutsideLog) {
     this.closedOutsideLog = closedOutsideLog;
     this.store = store;
     this.keys = keys;
+    this.spoken = spoken;
     indexer = new CommitIndexer(keys);
     prepares = new Prepares(locks);
     stages = new Stages(store, keys, prepares);
@@ -86,7 +93,7 @@ public final class ShardState {
     byte[] stored = store.get(Column.META, keys.progress());
     if (stored != null) {
       progress = Protos.parse(Progress.parser(), stored);
-      ClusterVersion.SPOKEN.requireKnown(progress.getVersion());
+      spoken.requireKnown(progress.getVersion());
       each(MetaKeys.PREPARED, Prepared.parser(), prepares::add);
       each(MetaKeys.STAGE, Stage.parser(), stages::load);
       each(MetaKeys.REFUSAL, Refusal.parser(), row -> refusals.put(row.getId(), row.getAttempt()));
@@ -345,7 +352,7 @@ public final class ShardState {
           }
         }
         case VERSION -> {
-          ClusterVersion.SPOKEN.requireKnown(adminCommand.getVersion());
+          spoken.requireKnown(adminCommand.getVersion());
           next.setVersion(Math.max(next.getVersion(), adminCommand.getVersion()));
         }
         case CLOSE -> {}
