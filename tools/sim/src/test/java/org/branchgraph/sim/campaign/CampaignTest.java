@@ -81,6 +81,9 @@ class CampaignTest {
   }
 
   private static void underFaults(World world) {
+    if (world.seed() % 4 == 0) {
+      world.useRealStores();
+    }
     underFaults(world, 0);
   }
 
