@@ -186,7 +186,7 @@ Clients and tools:
 - A commit's writes are encoded once, and most reads and commits are served in one step on the thread that has the replica.
 - Records are kept in [tables of the store's own](../../docs/design/storage.md), and RocksDB holds only content and metadata. The row cache has half of `--store-mib`, not a third.
 - A log entry goes at once only to the followers that its commit needs, so the others may trail by 250 ms more. Small writes to the log bypass the page cache.
-- Idle shards [rest](../../docs/design/replication.md#rest): they have no heartbeats of their own, and log one entry a minute.
+- Idle shards [rest](../../docs/design/replication.md#quiescence): they have no heartbeats of their own, and log one entry a minute.
 - The Python client keeps what forks inherit, in up to 256 MiB, so a fork's frames cost only what the fork has changed.
 - `scan(type=)` and `entities_frame(type=)` [find a rare type](../../docs/reference/clients.md#finding-a-type) without reading the whole branch, and a strong transaction that does so no longer conflicts with every write.
 - A strong read of many entities calls all of a branch's shards only when that is cheaper.

@@ -6,7 +6,7 @@ import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.raft.wal.Wal;
 
 /**
- * One stamp for all of a node's resting groups. If a member here is elected, or helps to elect
+ * One stamp for all of a node's quiesced groups. If a member here is elected, or helps to elect
  * another, its group goes on above that stamp. So one sync stands for an entry in every group.
  * Thread-safe.
  */

@@ -1,6 +1,6 @@
 package org.branchgraph.raft;
 
-/** Groups that rest together: those of one lane that have the same leader and followers. */
+/** Groups that quiesce together: those of one lane that have the same leader and followers. */
 sealed interface Cohort permits LedCohort, FollowedCohort {
   /** The member's group commits nothing more up to this stamp; 0 if that is not known yet. */
   long closedFor(GroupMember member);

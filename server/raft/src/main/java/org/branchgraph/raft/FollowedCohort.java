@@ -12,9 +12,9 @@ import org.branchgraph.raft.format.Support;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A follower's side of a cohort. It supports a version only while all members of that version rest.
- * A member wakes before it takes any step, so no support covers a group in which it has voted
- * since.
+ * A follower's side of a cohort. It supports a version only while all members of that version are
+ * quiesced. A member wakes before it takes any step, so no support covers a group in which it has
+ * voted since.
  */
 final class FollowedCohort implements Cohort {
   /** One beat is missed. The members wake in good time for their elections. */
@@ -82,7 +82,7 @@ final class FollowedCohort implements Cohort {
   /** Returns false once the leader has fallen silent, and all members are awake. */
   boolean support() {
     if (version == 0 || lane.nanos() - heardNanos > SILENCE_NANOS_MAX) {
-      List.copyOf(members).forEach(GroupMember::endRest);
+      List.copyOf(members).forEach(GroupMember::unquiesce);
       return false;
     }
     recipient.keepCeilingAhead();
@@ -99,13 +99,13 @@ final class FollowedCohort implements Cohort {
 
   private void seat(String leader, Beat beat, IntFunction<@Nullable GroupMember> groups) {
     // Each takes along what was closed for it, which need not hold for those who join.
-    List.copyOf(members).forEach(GroupMember::endRest);
+    List.copyOf(members).forEach(GroupMember::unquiesce);
     refused.clear();
     closed = 0;
     version = beat.getVersion();
     for (Beat.Seat seat : beat.getSeatsList()) {
       GroupMember member = groups.apply(seat.getGroup());
-      if (member != null && member.restFollowing(leader, seat, this)) {
+      if (member != null && member.quiesceFollowing(leader, seat, this)) {
         members.add(member);
       } else {
         refused.add(seat.getGroup());

@@ -37,7 +37,7 @@ final class LaneDriver {
   private final Lateness lateness = new Lateness();
   private final Map<Integer, GroupMember> members = new LinkedHashMap<>();
 
-  /** Those that do not rest. */
+  /** Those that are not quiesced. */
   private final Set<GroupMember> ticking = new LinkedHashSet<>();
 
   private final Set<GroupMember> awake = new LinkedHashSet<>();
@@ -71,7 +71,7 @@ final class LaneDriver {
     lane.beforeEachTurn(host.alarm().guard(this::giveSignOfLife));
   }
 
-  /** How many ticks a resting member has missed. */
+  /** How many ticks a quiesced member has missed. */
   static int ticksSince(Lane lane, long nanos) {
     long tick = TICK_MILLIS * 1_000_000;
     return Math.clamp(
@@ -95,7 +95,7 @@ final class LaneDriver {
     resume(member);
   }
 
-  void rest(GroupMember member) {
+  void quiesce(GroupMember member) {
     ticking.remove(member);
   }
 
@@ -114,7 +114,7 @@ final class LaneDriver {
     return List.copyOf(members.values());
   }
 
-  /** Has the member advance before the lane next rests. */
+  /** Has the member advance before the lane is next idle. */
   void wake(GroupMember member) {
     awake.add(member);
     turnSoon();

@@ -14,7 +14,8 @@ import org.branchgraph.raft.format.Support;
 
 /**
  * The leader's side of a cohort. One beat to each follower stands for the heartbeats and the idle
- * entries of all its groups. They rest only while every follower keeps up, and wake at any doubt.
+ * entries of all its groups. They stay quiesced only while every follower keeps up, and wake at any
+ * doubt.
  */
 final class LedCohort implements Cohort {
   /** Support comes every 250 ms, on the follower's own beat. */
@@ -101,7 +102,7 @@ final class LedCohort implements Cohort {
       freshNanos = lane.nanos();
     }
     if (clock.era() != era || lane.nanos() - freshNanos > LAGGING_NANOS_MAX || isAnySilent()) {
-      List.copyOf(members.keySet()).forEach(GroupMember::endRest);
+      List.copyOf(members.keySet()).forEach(GroupMember::unquiesce);
       return;
     }
     if (reach >= closed) {
@@ -132,7 +133,7 @@ final class LedCohort implements Cohort {
           .filter(member -> support.getRefusedList().contains(member.group()))
           .filter(member -> joinVersion(member) <= support.getVersion())
           .toList()
-          .forEach(GroupMember::endRest);
+          .forEach(GroupMember::unquiesce);
     } else if (support.getVersion() >= follower.version) {
       follower.version = support.getVersion();
       follower.ceiling = Math.max(follower.ceiling, support.getCeiling());

@@ -43,7 +43,7 @@ final class MemberRejoin {
   private long ticks;
   private int leaderlessTicks;
   private boolean founding;
-  private boolean vouched;
+  private boolean cleared;
   private boolean finished;
   private volatile List<Member> awaited = List.of();
 
@@ -80,7 +80,7 @@ final class MemberRejoin {
     return awaited;
   }
 
-  boolean isVouchedFor() {
+  boolean isCleared() {
     if (inquiry != null && isEnough(inquiry)) {
       if (inquiry.silentVoters().isEmpty()
           && !inquiry.mayMissStranger()
@@ -91,9 +91,9 @@ final class MemberRejoin {
       inquiry = null;
       awaited = List.of();
       leaderlessTicks = 0;
-      vouched = true;
+      cleared = true;
     }
-    return vouched;
+    return cleared;
   }
 
   void receive(Member sender, Envelope envelope) {
@@ -113,7 +113,7 @@ final class MemberRejoin {
   }
 
   void unreachable(String node) {
-    if (founding && !vouched) {
+    if (founding && !cleared) {
       unreachable.add(node);
     }
   }
@@ -125,7 +125,7 @@ final class MemberRejoin {
     ticks++;
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
     boolean expired = leaderlessTicks > EXPIRY_TICKS;
-    if (vouched && (raft.hasReachedFloor() || (expired && !doubts.include(group)))) {
+    if (cleared && (raft.hasReachedFloor() || (expired && !doubts.include(group)))) {
       finished = true;
       inquiry = null;
       awaited = List.of();

@@ -2,7 +2,7 @@ package org.branchgraph.raft;
 
 import org.jspecify.annotations.Nullable;
 
-/** Whether a member rests, and the stamps that its rests have yielded. */
+/** Whether a member is quiesced, and the stamps that it has gained that way. */
 final class Quiescence {
   private final GroupMember member;
   private @Nullable Cohort cohort;
@@ -20,7 +20,7 @@ final class Quiescence {
     return cohort != null;
   }
 
-  /** Of the last entry before the latest rest. */
+  /** Of the last entry before it last quiesced. */
   long index() {
     return index;
   }
@@ -41,7 +41,7 @@ final class Quiescence {
     cohort = joined;
     index = lastIndex;
     ended = whenEnded;
-    member.driver().rest(member);
+    member.driver().quiesce(member);
   }
 
   void end() {

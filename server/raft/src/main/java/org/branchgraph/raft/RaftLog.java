@@ -45,7 +45,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void propose(long term, byte[] entry) {
-    member.endRest();
+    member.unquiesce();
     Proposals proposals = member.proposals();
     if (proposals != null && proposals.leader().term() == term) {
       proposals.add(entry);
@@ -64,7 +64,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public Promise<Done> confirmLead() {
-    member.endRest();
+    member.unquiesce();
     Proposals proposals = member.proposals();
     if (proposals == null) {
       Promise<Done> refused = new Promise<>();
@@ -76,8 +76,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean rest(Runnable ended) {
-    return !changing && member.proposals() != null && member.restLeading(ended);
+  public boolean quiesce(Runnable ended) {
+    return !changing && member.proposals() != null && member.quiesceLeading(ended);
   }
 
   @Override
@@ -86,8 +86,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void endRest() {
-    member.endRest();
+  public void unquiesce() {
+    member.unquiesce();
   }
 
   @Override
@@ -102,8 +102,8 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public long ceilingAtRest() {
-    return member.ceilingAtRest();
+  public long quiescedCeiling() {
+    return member.quiescedCeiling();
   }
 
   @Override
@@ -221,9 +221,10 @@ public final class RaftLog implements ReplicatedLog {
           changing = true;
           givenUp = false;
           try {
-            // A new voter's disk knows nothing of a rest, so its ceiling must be in the log first.
-            member.endRest();
-            await(proposals, member::hasAppendedSinceRest);
+            // A new voter's disk knows nothing of the quiesced ceiling, so that must be in the log
+            // first.
+            member.unquiesce();
+            await(proposals, member::hasAppendedSinceQuiescing);
             await(proposals, proposals.leader()::mayChangeVoters);
             change.accept(proposals);
           } finally {

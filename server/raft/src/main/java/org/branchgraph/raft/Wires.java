@@ -8,7 +8,7 @@ import org.branchgraph.raft.format.Envelope;
  * Separate connections, so that no kind of message queues behind another.
  *
  * @param log for entries and their acknowledgements
- * @param pulse for heartbeats, votes and vouching
+ * @param pulse for heartbeats, votes and rejoining
  * @param bulk for snapshots
  */
 public record Wires(Network log, Network pulse, Network bulk) {

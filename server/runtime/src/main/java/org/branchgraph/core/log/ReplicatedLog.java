@@ -30,14 +30,14 @@ public interface ReplicatedLog {
   Promise<Done> confirmLead();
 
   /**
-   * Lets the group rest, if this member leads and every voter has all its proposals. Its closed
+   * Lets the group quiesce, if this member leads and every voter has all its proposals. Its closed
    * stamp and its ceiling then move on without entries. Anything else that the group has to do ends
-   * the rest. The machine is told at that very moment, and must then propose an entry that has
-   * both.
+   * the quiescence. The machine is told at that very moment, and must then propose an entry that
+   * has both.
    */
-  boolean rest(Runnable ended);
+  boolean quiesce(Runnable ended);
 
-  void endRest();
+  void unquiesce();
 
   /**
    * For a leader that has applied all its proposals: tells every member at once that no later entry
@@ -49,9 +49,9 @@ public interface ReplicatedLog {
   long closedOutsideLog();
 
   /** As an entry's ceiling: no successor of this member starts below it. */
-  long ceilingAtRest();
+  long quiescedCeiling();
 
-  /** For a new leader: at or above the ceiling of any rest that no entry has followed. */
+  /** For a new leader: at or above the ceiling of any quiescence that no entry has followed. */
   long votersCeiling();
 
   /** The voters, as far as this member knows. */

@@ -16,7 +16,7 @@ public interface StateMachine {
 
   List<Member> founders();
 
-  /** What it takes its stamps from. Without one, its group never rests. */
+  /** What it takes its stamps from. Without one, its group never quiesces. */
   default @Nullable Clock clock() {
     return null;
   }

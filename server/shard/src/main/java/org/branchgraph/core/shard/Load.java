@@ -24,10 +24,10 @@ public final class Load {
     return Arrays.stream(recentPositions).filter(position -> position != 0).sorted().toArray();
   }
 
-  public void noteCommit(ReadWriteSet footprint) {
-    if (footprint.size() > 0) {
+  public void noteCommit(ReadWriteSet readWriteSet) {
+    if (readWriteSet.size() > 0) {
       recentPositions[(int) (commits % SAMPLES)] =
-          footprint.position((int) (commits % footprint.size()));
+          readWriteSet.position((int) (commits % readWriteSet.size()));
     }
     commits++;
   }

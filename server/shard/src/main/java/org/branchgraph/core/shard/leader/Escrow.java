@@ -120,7 +120,7 @@ final class Escrow {
     List<Rival> rivals = new ArrayList<>(0);
     for (Locks.Hold hold : locks.at(Keys.position(request.getLayer(), operation.getKey()))) {
       PropOperation theirs =
-          hold.guardsReads() ? hold.footprint.operationOn(operation.getKey()) : null;
+          hold.guardsReads() ? hold.readWriteSet.operationOn(operation.getKey()) : null;
       if (theirs != null) {
         rivals.add(new Rival(hold, theirs));
       }

@@ -62,7 +62,7 @@ public final class LockManager {
   private final class Request {
     final Kind kind;
     final Claim claim;
-    final ReadWriteSet footprint;
+    final ReadWriteSet readWriteSet;
     final boolean isPrepare;
     final long number = ++requests;
 
@@ -71,10 +71,10 @@ public final class LockManager {
 
     long position;
 
-    Request(Kind kind, Claim claim, ReadWriteSet footprint, boolean isPrepare) {
+    Request(Kind kind, Claim claim, ReadWriteSet readWriteSet, boolean isPrepare) {
       this.kind = kind;
       this.claim = claim;
-      this.footprint = footprint;
+      this.readWriteSet = readWriteSet;
       this.isPrepare = isPrepare;
     }
   }
@@ -98,24 +98,25 @@ public final class LockManager {
    */
   void admit(
       CommitRequest commit,
-      ReadWriteSet footprint,
+      ReadWriteSet readWriteSet,
       Deadline patience,
       Supplier<Locks.@Nullable Hold> obstacle) {
     Request request =
-        new Request(Kind.COMMIT, commit.getClaim(), footprint, commit.getParticipantsCount() > 0);
+        new Request(
+            Kind.COMMIT, commit.getClaim(), readWriteSet, commit.getParticipantsCount() > 0);
     try {
       if (!await(request, patience, obstacle)) {
         throw LOCKED.because("timed out waiting for a lock");
       }
     } finally {
-      endLeases(footprint, commit.getClaim());
+      endLeases(readWriteSet, commit.getClaim());
     }
   }
 
   /** Whether the commit would overtake nobody who waits for the same. */
-  boolean isFirst(CommitRequest commit, ReadWriteSet footprint) {
+  boolean isFirst(CommitRequest commit, ReadWriteSet readWriteSet) {
     return queues.isEmpty()
-        || ahead(new Request(Kind.COMMIT, commit.getClaim(), footprint, false)) == null;
+        || ahead(new Request(Kind.COMMIT, commit.getClaim(), readWriteSet, false)) == null;
   }
 
   /** Whether a reader of the one entity could have a lease without waiting. */
@@ -153,7 +154,7 @@ public final class LockManager {
   void lease(ReadWriteSet read, Claim claim, boolean shared) {
     long position = read.position(0);
     if (locks.first(
-            position, hold -> hold.isLeaseOf(claim) && hold.footprint.readsAllOf(read, position))
+            position, hold -> hold.isLeaseOf(claim) && hold.readWriteSet.readsAllOf(read, position))
         == null) {
       Locks.Hold lease = locks.lease(read, claim);
       lease.isShared = shared;
@@ -163,9 +164,9 @@ public final class LockManager {
     }
   }
 
-  public void endLeases(ReadWriteSet footprint, Claim claim) {
-    for (int i = 0; i < footprint.size() && locks.hasLeases(); i++) {
-      long position = footprint.position(i);
+  public void endLeases(ReadWriteSet readWriteSet, Claim claim) {
+    for (int i = 0; i < readWriteSet.size() && locks.hasLeases(); i++) {
+      long position = readWriteSet.position(i);
       for (Locks.Hold own = leaseOf(claim, position); own != null; own = leaseOf(claim, position)) {
         locks.release(own);
       }
@@ -219,13 +220,13 @@ public final class LockManager {
     if (request.kind != Kind.COMMIT || !theirs.isLease) {
       return false;
     }
-    long position = theirs.footprint.position(0);
+    long position = theirs.readWriteSet.position(0);
     Locks.Hold own = leaseOf(request.claim, position);
     for (Request other : queues.getOrDefault(position, Collections.emptyNavigableSet())) {
       if (own == null || other.kind != Kind.COMMIT) {
         break;
       } else if (theirs.isLeaseOf(other.claim)
-          && own.footprint.readsWritesOf(other.footprint, position)) {
+          && own.readWriteSet.readsWritesOf(other.readWriteSet, position)) {
         locks.release(Claims.OLDEST_FIRST.compare(request.claim, other.claim) < 0 ? theirs : own);
         return true;
       }
@@ -235,10 +236,10 @@ public final class LockManager {
 
   private void awaitHolder(Request request, Locks.Hold hold, Deadline patience) {
     // A scan, or a commit that locks its whole layer, may have no entity in common with the other.
-    hold.footprint
+    hold.readWriteSet
         .positions()
-        .filter(request.footprint::has)
-        .filter(at -> hold.isLease || request.footprint.competesWith(hold.footprint, at))
+        .filter(request.readWriteSet::has)
+        .filter(at -> hold.isLease || request.readWriteSet.competesWith(hold.readWriteSet, at))
         .findFirst()
         .ifPresentOrElse(at -> join(request, at), () -> leave(request));
     if (hold.isLease) {
@@ -251,7 +252,7 @@ public final class LockManager {
   private boolean holdsLocks(Request request) {
     return request.kind == Kind.COMMIT
         ? request.isPrepare
-            || request.footprint.positions().anyMatch(at -> leaseOf(request.claim, at) != null)
+            || request.readWriteSet.positions().anyMatch(at -> leaseOf(request.claim, at) != null)
         : request.kind == Kind.HOLDING_READER;
   }
 
@@ -281,13 +282,13 @@ public final class LockManager {
     if (queues.isEmpty()) {
       return null;
     }
-    for (int i = 0; i < request.footprint.size(); i++) {
-      long position = request.footprint.position(i);
+    for (int i = 0; i < request.readWriteSet.size(); i++) {
+      long position = request.readWriteSet.position(i);
       NavigableSet<Request> queue = queues.get(position);
       if (queue != null && leaseOf(request.claim, position) == null) {
         for (Request other : queue.headSet(request, false).descendingSet()) {
           if (other.kind == Kind.COMMIT
-              ? request.footprint.competesWith(other.footprint, position)
+              ? request.readWriteSet.competesWith(other.readWriteSet, position)
               : other.kind != Kind.SHARING_READER) {
             return other;
           }

@@ -77,7 +77,7 @@ final class PropValues {
     for (Locks.Hold hold : locks.at(Keys.position(layer, key)).reversed()) {
       if (hold.committedAt > stamp) {
         Version sum = hold.sums.get(key);
-        Version written = sum == null ? hold.footprint.writeOf(key) : sum;
+        Version written = sum == null ? hold.readWriteSet.writeOf(key) : sum;
         if (written != null) {
           newest = written;
           stamp = hold.committedAt;

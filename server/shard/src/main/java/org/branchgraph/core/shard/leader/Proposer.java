@@ -29,16 +29,16 @@ import org.branchgraph.core.shard.state.Stages;
  */
 public final class Proposer {
   /**
-   * Until it rests, an idle leader logs this often, which moves the closed stamp and the ceiling
+   * Until it quiesces, an idle leader logs this often, which moves the closed stamp and the ceiling
    * on.
    */
   private static final long IDLE_ENTRY_MILLIS = 1000;
 
   private static final long BUSY_MILLIS = 100;
-  private static final int IDLE_ENTRIES_BEFORE_REST = 3;
+  private static final int IDLE_ENTRIES_TO_QUIESCE = 3;
 
   /** A replica that restarts knows only the closed stamp of the last entry. */
-  private static final long REST_MILLIS_MAX = 60_000;
+  private static final long QUIESCED_MILLIS_MAX = 60_000;
 
   /** Long enough to reach the next idle entry, and about what a failover takes anyway. */
   private static final long CEILING_LEAD = 1500 * Stamps.MILLISECOND;
@@ -89,8 +89,8 @@ public final class Proposer {
 
   private long lastEntryNanos;
   private boolean ended;
-  private boolean resting;
-  private boolean lastMayRest;
+  private boolean quiesced;
+  private boolean lastMayQuiesce;
   private boolean keepingAlive;
 
   /** The last so many entries served only to move the stamps on. */
@@ -137,7 +137,7 @@ public final class Proposer {
     clock = Math.max(start.getClosed(), ceiling);
     lastEntryNanos = lane.nanos() - IDLE_ENTRY_MILLIS * 1_000_000;
     keepAlive();
-    lane.onMultipleOf(REST_MILLIS_MAX, this::interruptRest);
+    lane.onMultipleOf(QUIESCED_MILLIS_MAX, this::interruptQuiescence);
   }
 
   /**
@@ -166,7 +166,9 @@ public final class Proposer {
     }
   }
 
-  /** Whether every later leader starts above the applied ceiling, and that of the last rest. */
+  /**
+   * Whether every later leader starts above the applied ceiling, and that of the last quiescence.
+   */
   public boolean ceilingHolds() {
     return !ceilingWithdrawn;
   }
@@ -186,7 +188,7 @@ public final class Proposer {
 
   /** A new stamp, above the given one. Its command must be appended before the next await. */
   long issue(long after) {
-    endRest();
+    unquiesce();
     advance(after);
     long before = clock;
     clock = Stamps.next(clock, issuer);
@@ -234,7 +236,7 @@ public final class Proposer {
    * for the next entry unless somebody needs it sooner.
    */
   Promise<Done> appendDecision(Command decision, Prepared prepare) {
-    endRest();
+    unquiesce();
     idleEntries = 0;
     spreads |= prepare.getStamp() <= forkPoint;
     // Of a commit whose stamp is ahead of the clock, only its entry tells when it was made.
@@ -270,7 +272,7 @@ public final class Proposer {
    * anything is waiting to be logged or applied.
    */
   boolean closeOutsideLog(long stamp) {
-    if (!isIdle() || resting || ceilingWithdrawn || era != wall.era() || stages.inUse()) {
+    if (!isIdle() || quiesced || ceilingWithdrawn || era != wall.era() || stages.inUse()) {
       return false;
     }
     advance(stamp);
@@ -287,7 +289,7 @@ public final class Proposer {
 
   /** Ends once an entry proposed after this call is applied, which proves that this still leads. */
   public Promise<Done> nextEntry() {
-    endRest();
+    unquiesce();
     idleEntries = 0;
     if (!entryWanted) {
       entryWanted = true;
@@ -326,7 +328,7 @@ public final class Proposer {
 
   /** All of a node's idle shards log at the same moment, and so share one sync and one packet. */
   private void keepAlive() {
-    keepingAlive = !ended && !resting;
+    keepingAlive = !ended && !quiesced;
     if (!keepingAlive) {
       return;
     }
@@ -337,11 +339,11 @@ public final class Proposer {
   }
 
   private void logIdleEntry() {
-    if (isIdle() && ++idleEntries >= IDLE_ENTRIES_BEFORE_REST) {
+    if (isIdle() && ++idleEntries >= IDLE_ENTRIES_TO_QUIESCE) {
       open.setMayRest(true);
       spreads = true;
       // By then the followers have the entry.
-      lane.schedule(RIDE_MILLIS, this::tryToRest);
+      lane.schedule(RIDE_MILLIS, this::tryToQuiesce);
     }
     entryWanted = true;
     flush();
@@ -351,48 +353,48 @@ public final class Proposer {
     return !ended && !entryWanted && inFlight.isEmpty() && open.getCommandsCount() == 0;
   }
 
-  private void tryToRest() {
-    if (!resting
+  private void tryToQuiesce() {
+    if (!quiesced
         && !ceilingWithdrawn
-        && lastMayRest
+        && lastMayQuiesce
         && isIdle()
         && era == wall.era()
         && !stages.inUse()) {
-      resting = log.rest(this::restEnded);
+      quiesced = log.quiesce(this::quiescenceEnded);
     }
   }
 
   /** For what is about to propose an entry anyway. */
-  private void endRest() {
-    if (resting) {
-      resting = false;
-      log.endRest();
+  private void unquiesce() {
+    if (quiesced) {
+      quiesced = false;
+      log.unquiesce();
     }
   }
 
-  private void restEnded() {
+  private void quiescenceEnded() {
     clock = Math.max(clock, log.closedOutsideLog());
-    ceiling = Math.max(ceiling, log.ceilingAtRest());
+    ceiling = Math.max(ceiling, log.quiescedCeiling());
     idleEntries = 0;
     if (!keepingAlive) {
       keepingAlive = true;
       lane.onMultipleOf(IDLE_ENTRY_MILLIS, this::keepAlive);
     }
-    if (resting) {
-      resting = false;
+    if (quiesced) {
+      quiesced = false;
       entryWanted = true;
       flush();
     }
   }
 
-  private void interruptRest() {
-    if (resting) {
-      endRest();
-      idleEntries = IDLE_ENTRIES_BEFORE_REST;
+  private void interruptQuiescence() {
+    if (quiesced) {
+      unquiesce();
+      idleEntries = IDLE_ENTRIES_TO_QUIESCE;
       logIdleEntry();
     }
     if (!ended) {
-      lane.onMultipleOf(REST_MILLIS_MAX, this::interruptRest);
+      lane.onMultipleOf(QUIESCED_MILLIS_MAX, this::interruptQuiescence);
     }
   }
 
@@ -471,7 +473,7 @@ public final class Proposer {
             .setAhead(Math.max(0, closed - now))
             .build();
     lastEntryNanos = lane.nanos();
-    lastMayRest = entry.getMayRest();
+    lastMayQuiesce = entry.getMayRest();
     inFlight.add(new Proposal(entry, openApplied));
     open = Entry.newBuilder();
     openApplied = new Promise<>();

@@ -108,10 +108,10 @@ public final class ReadLeases {
         long position = span.position(layer);
         // Before any look at the cache, which must hold only this shard's rows.
         replica.requireHolds(position);
-        ReadWriteSet footprint = ReadWriteSet.ofLease(layer, span);
+        ReadWriteSet readWriteSet = ReadWriteSet.ofLease(layer, span);
         boolean shared = read.getSharedList().contains(span.hash());
-        if (!manager.isFree(footprint, claim, shared)) {
-          Locks.Hold lease = manager.leaseInTheWay(footprint, claim, shared);
+        if (!manager.isFree(readWriteSet, claim, shared)) {
+          Locks.Hold lease = manager.leaseInTheWay(readWriteSet, claim, shared);
           Claim holder = lease == null || lease.claim == null ? claim : lease.claim;
           return Contention.newBuilder().setSpan(span.toMessage()).setHolder(holder).build();
         } else if (claim.getRetries() != 0
@@ -148,7 +148,7 @@ public final class ReadLeases {
     long position = span.position(layer);
     ReadWriteSet read = ReadWriteSet.ofLease(layer, span);
     return locks.first(
-        position, hold -> read.readsWritesOf(hold.footprint, position) && counts.test(hold));
+        position, hold -> read.readsWritesOf(hold.readWriteSet, position) && counts.test(hold));
   }
 
   /** An entity that was just written will probably be written again before the reader commits. */

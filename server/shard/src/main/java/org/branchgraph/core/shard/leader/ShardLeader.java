@@ -125,40 +125,40 @@ public final class ShardLeader {
       Promise<ReadWriteSet> large = lane.offload(() -> ReadWriteSet.of(request));
       return lane.spawn(() -> commitInTurn(request, large.await()).await());
     }
-    ReadWriteSet footprint = ReadWriteSet.of(request);
-    return admitsAtOnce(request, footprint)
-        ? append(request, footprint, Map.of())
-        : lane.spawn(() -> commitInTurn(request, footprint).await());
+    ReadWriteSet readWriteSet = ReadWriteSet.of(request);
+    return admitsAtOnce(request, readWriteSet)
+        ? append(request, readWriteSet, Map.of())
+        : lane.spawn(() -> commitInTurn(request, readWriteSet).await());
   }
 
   /** Throws if the commit cannot be made now. If it returns false, it has changed nothing. */
-  private boolean admitsAtOnce(CommitRequest request, ReadWriteSet footprint) {
+  private boolean admitsAtOnce(CommitRequest request, ReadWriteSet readWriteSet) {
     if (splitEnded != null
-        || footprint.isTotal()
-        || footprint.hasOperations()
-        || footprint.size() > POSITIONS_AT_ONCE) {
+        || readWriteSet.isTotal()
+        || readWriteSet.hasOperations()
+        || readWriteSet.size() > POSITIONS_AT_ONCE) {
       return false;
     }
     Validation validation =
-        new Validation(replica, records, locks, watches, request, footprint, false);
+        new Validation(replica, records, locks, watches, request, readWriteSet, false);
     try {
-      if (obstacle(request, footprint, validation) != null
-          || !lockManager.isFirst(request, footprint)
+      if (obstacle(request, readWriteSet, validation) != null
+          || !lockManager.isFirst(request, readWriteSet)
           || validation.failedCheck() != null) {
         return false;
       }
     } catch (CacheMiss e) {
       return false;
     } catch (Failure refusal) {
-      lockManager.endLeases(footprint, request.getClaim());
+      lockManager.endLeases(readWriteSet, request.getClaim());
       throw refusal;
     }
-    lockManager.endLeases(footprint, request.getClaim());
+    lockManager.endLeases(readWriteSet, request.getClaim());
     return true;
   }
 
   /** Waits for the commit's rows and its locks. */
-  private Promise<Stamped> commitInTurn(CommitRequest request, ReadWriteSet footprint) {
+  private Promise<Stamped> commitInTurn(CommitRequest request, ReadWriteSet readWriteSet) {
     records.rows().prefetch(request);
     boolean closes = request.getStage() != 0;
     if (closes) {
@@ -166,12 +166,12 @@ public final class ShardLeader {
     }
     Failure refusal;
     try (Validation validation =
-        new Validation(replica, records, locks, watches, request, footprint, true)) {
+        new Validation(replica, records, locks, watches, request, readWriteSet, true)) {
       lockManager.admit(
           request,
-          footprint,
+          readWriteSet,
           lane.deadline(LOCK_WAIT_MILLIS),
-          () -> awaitObstacle(request, footprint, validation));
+          () -> awaitObstacle(request, readWriteSet, validation));
       refusal = validation.failedCheck();
     } finally {
       if (closes) {
@@ -181,19 +181,19 @@ public final class ShardLeader {
     if (refusal != null) {
       throw proven(refusal);
     }
-    return footprint.hasOperations()
-        ? evaluate(request, footprint)
-        : append(request, footprint, Map.of());
+    return readWriteSet.hasOperations()
+        ? evaluate(request, readWriteSet)
+        : append(request, readWriteSet, Map.of());
   }
 
   /** As {@link #obstacle}, which it calls last of all, after whatever that has to wait for. */
   private Locks.@Nullable Hold awaitObstacle(
-      CommitRequest request, ReadWriteSet footprint, Validation validation) {
+      CommitRequest request, ReadWriteSet readWriteSet, Validation validation) {
     while (true) {
       validation.lookAhead();
       awaitSplit();
       try {
-        return obstacle(request, footprint, validation);
+        return obstacle(request, readWriteSet, validation);
       } catch (CacheMiss e) {
         validation.watchReads();
       }
@@ -209,7 +209,7 @@ public final class ShardLeader {
   }
 
   /** Goes on with a commit that has conditions or adds. */
-  private Promise<Stamped> evaluate(CommitRequest request, ReadWriteSet footprint) {
+  private Promise<Stamped> evaluate(CommitRequest request, ReadWriteSet readWriteSet) {
     Escrow escrow = new Escrow(records, locks, request);
     Map<ByteString, Version> sums;
     try {
@@ -219,13 +219,13 @@ public final class ShardLeader {
       throw proven(refusal);
     }
     if (request.getParticipantsCount() > 0) {
-      return append(request, footprint, Map.of());
+      return append(request, readWriteSet, Map.of());
     } else if (escrow.addingBefore(Long.MAX_VALUE) == null) {
-      return append(request, footprint, sums);
+      return append(request, readWriteSet, sums);
     }
     // Its sums depend on undecided prepares, so it joins them, as a prepare that is sure to commit.
     Stamped prepared =
-        append(request.toBuilder().addParticipants(replica.id()).build(), footprint, Map.of())
+        append(request.toBuilder().addParticipants(replica.id()).build(), readWriteSet, Map.of())
             .await();
     lane.start(
         () ->
@@ -234,22 +234,22 @@ public final class ShardLeader {
   }
 
   private Promise<Stamped> append(
-      CommitRequest request, ReadWriteSet footprint, Map<ByteString, Version> sums) {
-    return Invariants.guard(() -> stampAndLog(request, footprint, sums));
+      CommitRequest request, ReadWriteSet readWriteSet, Map<ByteString, Version> sums) {
+    return Invariants.guard(() -> stampAndLog(request, readWriteSet, sums));
   }
 
   private Promise<Stamped> stampAndLog(
-      CommitRequest request, ReadWriteSet footprint, Map<ByteString, Version> sums) {
+      CommitRequest request, ReadWriteSet readWriteSet, Map<ByteString, Version> sums) {
     long stamp = proposer.issue(Math.max(request.getAfter(), request.getId().getSent()));
     Invariants.check(
         stamp > state.closed() && stamp > request.getAfter(),
         "a commit is stamped above what is closed, and what it has seen");
-    Locks.Hold hold = locks.take(request, footprint, stamp);
+    Locks.Hold hold = locks.take(request, readWriteSet, stamp);
     hold.sums = sums;
     if (request.getParticipantsCount() > 0) {
       preparing.put(CommitAttempt.of(request), stamp);
     }
-    replica.load().noteCommit(footprint);
+    replica.load().noteCommit(readWriteSet);
     Promise<Stamped> result = new Promise<>();
     proposer
         .append(command(request, stamp, sums))
@@ -275,8 +275,8 @@ public final class ShardLeader {
 
   /** Throws unless its reads hold. Null if nothing pending could change that, or its checks. */
   private Locks.@Nullable Hold obstacle(
-      CommitRequest request, ReadWriteSet footprint, Validation validation) {
-    replica.requireHolds(footprint);
+      CommitRequest request, ReadWriteSet readWriteSet, Validation validation) {
+    replica.requireHolds(readWriteSet);
     if (request.hasIdPosition()) {
       replica.requireHolds(request.getIdPosition());
     }
@@ -293,15 +293,15 @@ public final class ShardLeader {
     }
     requireWelcome(request);
     validation.requireReadsHold();
-    Locks.Hold clash = locks.clashing(footprint, hold -> !hold.isLeaseOf(request.getClaim()));
+    Locks.Hold clash = locks.clashing(readWriteSet, hold -> !hold.isLeaseOf(request.getClaim()));
     // A prepare that has been applied may have been acknowledged, at a stamp that is not known
     // here.
     if (clash == null
         && !request.getAfterAllAcknowledged()
-        && locks.overwritesPrepare(footprint, state.closed())) {
+        && locks.overwritesPrepare(readWriteSet, state.closed())) {
       throw Failure.Kind.UNORDERED.because("another commit of the same record is under way");
     }
-    return clash == null && footprint.hasOperations()
+    return clash == null && readWriteSet.hasOperations()
         ? new Escrow(records, locks, request).obstacle()
         : clash;
   }
@@ -368,7 +368,7 @@ public final class ShardLeader {
       proposer.append(Command.newBuilder().setDecision(decision).build()).await();
     } else if (isInLine(prepare)) {
       return;
-    } else if (decision.getStamp() != 0 && prepare.hold().footprint.hasOperations()) {
+    } else if (decision.getStamp() != 0 && prepare.hold().readWriteSet.hasOperations()) {
       sumLine
           .join(
               prepare,

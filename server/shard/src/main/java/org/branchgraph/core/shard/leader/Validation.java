@@ -47,7 +47,7 @@ final class Validation implements AutoCloseable {
   private final Locks locks;
   private final Watches watches;
   private final CommitRequest request;
-  private final ReadWriteSet footprint;
+  private final ReadWriteSet readWriteSet;
   private final int layer;
   private final boolean mayScan;
 
@@ -68,14 +68,14 @@ final class Validation implements AutoCloseable {
       Locks locks,
       Watches watches,
       CommitRequest request,
-      ReadWriteSet footprint,
+      ReadWriteSet readWriteSet,
       boolean mayScan) {
     this.replica = replica;
     this.records = records;
     this.locks = locks;
     this.watches = watches;
     this.request = request;
-    this.footprint = footprint;
+    this.readWriteSet = readWriteSet;
     this.mayScan = mayScan;
     layer = request.getLayer();
   }
@@ -142,7 +142,7 @@ final class Validation implements AutoCloseable {
   }
 
   private boolean removes(ByteString key) {
-    Version write = footprint.writeOf(key);
+    Version write = readWriteSet.writeOf(key);
     return write != null && !write.hasValue();
   }
 

@@ -313,13 +313,13 @@ public final class ReplicaReads {
       return;
     }
     LayerHolds.requireReadable(state.layer(layer), stamp);
-    ReadWriteSet footprint = ReadWriteSet.ofReads(layer, spans);
+    ReadWriteSet readWriteSet = ReadWriteSet.ofReads(layer, spans);
     Deadline patience = null;
     while (true) {
       while (!promises(stamp)) {
         replica.requireLeader().proposer.nextEntry().await();
       }
-      Locks.Hold pending = pendingAt(footprint, stamp);
+      Locks.Hold pending = pendingAt(readWriteSet, stamp);
       if (pending == null) {
         return;
       }
@@ -348,7 +348,7 @@ public final class ReplicaReads {
     Proposer proposer = replica.requireLeader().proposer;
     proposer.advance(stamp);
     return proposer.ceilingHolds()
-        && (stamp <= state.progress().getCeiling() || stamp <= replica.log().ceilingAtRest());
+        && (stamp <= state.progress().getCeiling() || stamp <= replica.log().quiescedCeiling());
   }
 
   private Locks.@Nullable Hold pendingAt(ReadWriteSet read, long stamp) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Locks {
   /** One commit's locks, or one lease. */
   public static final class Hold extends Bag.Member {
-    public final ReadWriteSet footprint;
+    public final ReadWriteSet readWriteSet;
     public final long stamp;
 
     /** Present for a prepare or a lease, whose owner may be waiting for other shards. */
@@ -47,9 +47,9 @@ public final class Locks {
     /** Made only for a prepare whose place somebody waits for. */
     private @Nullable Promise<Done> placed;
 
-    private Hold(ReadWriteSet footprint, long stamp, @Nullable Claim claim, boolean isLease) {
+    private Hold(ReadWriteSet readWriteSet, long stamp, @Nullable Claim claim, boolean isLease) {
       this.isLease = isLease;
-      this.footprint = footprint;
+      this.readWriteSet = readWriteSet;
       this.stamp = stamp;
       this.claim = claim;
       committedAt = claim == null ? stamp : 0;
@@ -122,9 +122,9 @@ public final class Locks {
 
   private int leases;
 
-  public Hold take(CommitRequest request, ReadWriteSet footprint, long stamp) {
+  public Hold take(CommitRequest request, ReadWriteSet readWriteSet, long stamp) {
     Claim claim = request.getParticipantsCount() > 0 ? request.getClaim() : null;
-    return add(new Hold(footprint, stamp, claim, false));
+    return add(new Hold(readWriteSet, stamp, claim, false));
   }
 
   public Hold lease(ReadWriteSet read, Claim claim) {
@@ -132,21 +132,21 @@ public final class Locks {
   }
 
   private Hold add(Hold hold) {
-    ReadWriteSet footprint = hold.footprint;
+    ReadWriteSet readWriteSet = hold.readWriteSet;
     all.add(hold);
     leases += hold.isLease ? 1 : 0;
-    if (footprint.isTotal()) {
+    if (readWriteSet.isTotal()) {
       total.add(hold);
     }
-    if (footprint.hasScans() && hold.guardsReads()) {
+    if (readWriteSet.hasScans() && hold.guardsReads()) {
       scanning.add(hold);
     }
-    if (footprint.isLarge()) {
+    if (readWriteSet.isLarge()) {
       large.add(hold);
       return hold;
     }
-    for (int i = 0; i < footprint.size(); i++) {
-      byPosition.computeIfAbsent(footprint.position(i), unused -> new ArrayList<>(2)).add(hold);
+    for (int i = 0; i < readWriteSet.size(); i++) {
+      byPosition.computeIfAbsent(readWriteSet.position(i), unused -> new ArrayList<>(2)).add(hold);
     }
     return hold;
   }
@@ -158,9 +158,9 @@ public final class Locks {
     leases -= hold.isLease ? 1 : 0;
     scanning.remove(hold);
     total.remove(hold);
-    int entered = large.remove(hold) ? 0 : hold.footprint.size();
+    int entered = large.remove(hold) ? 0 : hold.readWriteSet.size();
     for (int i = 0; i < entered; i++) {
-      long position = hold.footprint.position(i);
+      long position = hold.readWriteSet.position(i);
       List<Hold> holds = byPosition.get(position);
       Invariants.check(holds.remove(hold), "a hold is at each of its positions");
       if (holds.isEmpty()) {
@@ -182,29 +182,32 @@ public final class Locks {
     }
   }
 
-  /** A hold that passes the test and writes what the footprint reads, or guards what it writes. */
-  public @Nullable Hold clashing(ReadWriteSet footprint, Predicate<Hold> counts) {
-    if (footprint.isTotal() || !total.isEmpty()) {
-      for (Hold hold : footprint.isTotal() ? all : total) {
-        if (!hold.isLease && footprint.sharesLayerWith(hold.footprint) && counts.test(hold)) {
+  /**
+   * A hold that passes the test and writes what the read and write set reads, or guards what it
+   * writes.
+   */
+  public @Nullable Hold clashing(ReadWriteSet readWriteSet, Predicate<Hold> counts) {
+    if (readWriteSet.isTotal() || !total.isEmpty()) {
+      for (Hold hold : readWriteSet.isTotal() ? all : total) {
+        if (!hold.isLease && readWriteSet.sharesLayerWith(hold.readWriteSet) && counts.test(hold)) {
           return hold;
         }
       }
     }
-    for (int i = 0; i < footprint.size(); i++) {
-      long position = footprint.position(i);
+    for (int i = 0; i < readWriteSet.size(); i++) {
+      long position = readWriteSet.position(i);
       List<Hold> holds = at(position);
       for (int j = 0; j < holds.size(); j++) {
-        if (clashesAt(position, footprint, holds.get(j)) && counts.test(holds.get(j))) {
+        if (clashesAt(position, readWriteSet, holds.get(j)) && counts.test(holds.get(j))) {
           return holds.get(j);
         }
       }
     }
-    if (footprint.hasScans() || !scanning.isEmpty()) {
-      for (Hold hold : footprint.hasScans() ? all : scanning) {
+    if (readWriteSet.hasScans() || !scanning.isEmpty()) {
+      for (Hold hold : readWriteSet.hasScans() ? all : scanning) {
         if (counts.test(hold)
-            && (footprint.scansWritesOf(hold.footprint)
-                || (hold.guardsReads() && hold.footprint.scansWritesOf(footprint)))) {
+            && (readWriteSet.scansWritesOf(hold.readWriteSet)
+                || (hold.guardsReads() && hold.readWriteSet.scansWritesOf(readWriteSet)))) {
           return hold;
         }
       }
@@ -213,13 +216,13 @@ public final class Locks {
   }
 
   /** Whether an undecided prepare at or below the stamp writes one of the same records. */
-  public boolean overwritesPrepare(ReadWriteSet footprint, long upTo) {
-    for (int i = 0; i < footprint.size(); i++) {
-      long position = footprint.position(i);
+  public boolean overwritesPrepare(ReadWriteSet readWriteSet, long upTo) {
+    for (int i = 0; i < readWriteSet.size(); i++) {
+      long position = readWriteSet.position(i);
       for (Hold hold : at(position)) {
         if (hold.stamp <= upTo
             && hold.guardsReads()
-            && footprint.overwrites(hold.footprint, position)) {
+            && readWriteSet.overwrites(hold.readWriteSet, position)) {
           return true;
         }
       }
@@ -227,12 +230,12 @@ public final class Locks {
     return false;
   }
 
-  private static boolean clashesAt(long position, ReadWriteSet footprint, Hold hold) {
-    return footprint.readsWritesOf(hold.footprint, position)
-        || (hold.claim != null && footprint.operatesOnWritesOf(hold.footprint, position))
+  private static boolean clashesAt(long position, ReadWriteSet readWriteSet, Hold hold) {
+    return readWriteSet.readsWritesOf(hold.readWriteSet, position)
+        || (hold.claim != null && readWriteSet.operatesOnWritesOf(hold.readWriteSet, position))
         || (hold.guardsReads()
-            && (hold.footprint.readsWritesOf(footprint, position)
-                || hold.footprint.operatesOnWritesOf(footprint, position)));
+            && (hold.readWriteSet.readsWritesOf(readWriteSet, position)
+                || hold.readWriteSet.operatesOnWritesOf(readWriteSet, position)));
   }
 
   public @Nullable Hold first(long position, Predicate<Hold> counts) {
@@ -248,7 +251,7 @@ public final class Locks {
   public long propBytesAt(long position) {
     long bytes = 0;
     for (Hold hold : at(position)) {
-      bytes += hold.footprint.propBytesAt(position);
+      bytes += hold.readWriteSet.propBytesAt(position);
     }
     return bytes;
   }
@@ -256,7 +259,7 @@ public final class Locks {
   public List<Hold> at(long position) {
     List<Hold> holds = byPosition.getOrDefault(position, List.of());
     for (int i = 0; i < large.size(); i++) {
-      if (large.get(i).footprint.has(position)) {
+      if (large.get(i).readWriteSet.has(position)) {
         holds = new ArrayList<>(holds);
         holds.add(large.get(i));
       }

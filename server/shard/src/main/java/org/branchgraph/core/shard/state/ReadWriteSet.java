@@ -89,41 +89,41 @@ public final class ReadWriteSet {
   }
 
   public static ReadWriteSet ofReads(int layer, List<Span> spans) {
-    ReadWriteSet footprint = new ReadWriteSet(layer, false, spans.size());
-    spans.forEach(footprint::read);
-    footprint.merge();
-    return footprint;
+    ReadWriteSet readWriteSet = new ReadWriteSet(layer, false, spans.size());
+    spans.forEach(readWriteSet::read);
+    readWriteSet.merge();
+    return readWriteSet;
   }
 
   /** Links to the entity are left out, so that no reader holds up those who link to a hub. */
   public static ReadWriteSet ofLease(int layer, Span span) {
-    ReadWriteSet footprint = new ReadWriteSet(layer, false, 1);
-    footprint.add(span.hash(), span.parts() & ~RowSide.INCOMING.parts());
-    return footprint;
+    ReadWriteSet readWriteSet = new ReadWriteSet(layer, false, 1);
+    readWriteSet.add(span.hash(), span.parts() & ~RowSide.INCOMING.parts());
+    return readWriteSet;
   }
 
   public static ReadWriteSet of(CommitRequest request) {
-    ReadWriteSet footprint =
+    ReadWriteSet readWriteSet =
         new ReadWriteSet(
             request.getLayer(),
             request.getStage() != 0,
             request.getChecksCount() + request.getRecordCount());
     for (int i = 0; i < request.getChecksCount(); i++) {
-      footprint.add(request.getChecks(i).getKey(), HEADER_READ);
+      readWriteSet.add(request.getChecks(i).getKey(), HEADER_READ);
     }
     for (int i = 0; i < request.getReadsCount(); i++) {
-      Span.of(request.getReads(i).getSpansList()).forEach(footprint::read);
+      Span.of(request.getReads(i).getSpansList()).forEach(readWriteSet::read);
     }
-    footprint.writes = Writes.of(request).records();
-    for (PageCursor write = PageCursor.of(footprint.writes); write.valid(); write.next()) {
-      footprint.add(write.hash(), 1 << WRITE_SHIFT << write.part().code());
+    readWriteSet.writes = Writes.of(request).records();
+    for (PageCursor write = PageCursor.of(readWriteSet.writes); write.valid(); write.next()) {
+      readWriteSet.add(write.hash(), 1 << WRITE_SHIFT << write.part().code());
     }
     if (request.getOperationsCount() > 0) {
-      footprint.operate(request.getOperationsList());
+      readWriteSet.operate(request.getOperationsList());
     }
-    footprint.merge();
-    footprint.countPropBytes(request);
-    return footprint;
+    readWriteSet.merge();
+    readWriteSet.countPropBytes(request);
+    return readWriteSet;
   }
 
   /** Whether {@link #of} should run on a worker. */
