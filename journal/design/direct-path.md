@@ -65,7 +65,7 @@ So do `NearAndFarTest`, and a campaign whose users make short transactions at th
 
 ## What was priced and not built
 
-Each is an upper bound: the share of all samples that the code takes now.
+Each is an upper bound: the share of all samples that the code takes now. The [parser](reply-bursts.md), and the [rows, entries and merging](in-place.md), were built later.
 
 | Change | Packed | The night on 6 nodes |
 | --- | --- | --- |

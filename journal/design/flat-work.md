@@ -50,7 +50,7 @@ Figures are µs a commit in the profile of 600 nodes.
 | Change | It costs now | Why not |
 | --- | --- | --- |
 | A session bound to its branch and replica | About 2 | The catalog's flat copies have already made those look-ups cheap |
-| Rows changed in place | 1 for the copies | Finding the row costs more, and would stay |
+| Rows changed in place | 1 for the copies | Finding the row costs more, and would stay. A [later trial](in-place.md) bore that out |
 | Records that stay bytes from the request to the row | 5 to parse, 5 to plan, 4 to parse entries | The limits and the plan would be written twice, and old logs need the old parser |
 | The image's lists in the order of their ids | 4.5 of a holder's 9 are spent finding lists | Replicas send them by hash, so a holder would need twice its memory while it sorts. Only ids that are numbered along their links would gain |
 | Longer rests for the scrubber | 3.6 | It works a fixed share of the time, so it can only become cheaper by finding damage later |

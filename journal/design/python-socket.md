@@ -54,3 +54,25 @@ An idle client hears that a node is draining up to a second later.
 
 A request is now encoded once, and a commit that simply succeeded skips the loop of retries. With 256 under way, in turn on a busy machine, a commit took the client 67 to 74 µs in place of 82 to 92,
 and one thread made 10,500 to 11,400 a second in place of 9,100 to 9,800. About 110 Python calls are left for a commit, and none stands out.
+
+## Bursts
+
+That profile was flat because each commit made decisions that its neighbours had just made: the node, its health, the deadlines, and the request's common fields.
+Small blind commits that begin within 2 ms now share them. Any answer ends such a *burst*, since a later commit must be stamped above it. A commit that fails gets its own record of tries, and goes on as before.
+
+Rounds of 256 commits against one node, on a machine with a load average near 100. The builds ran in turn, twice for each row; the baseline is ef4a378d.
+
+| µs of the client for a commit, median round | Baseline | Before | After |
+| --- | --- | --- | --- |
+| Bursts, and a future's condition is made only when somebody waits | 216; 169 | 108; 77 | 74; 49 |
+| Also: an edit is encoded when it is made, and transactions without options share their `Begin` | 89; 130 | 79; 46 | 26; 27 |
+
+The rate rises less than the cost falls. A round of 256 now takes 9 ms of the client, and then waits about 6 ms for its last answers. Two ways to shorten that wait were tried against three nodes, and left out:
+
+| µs a commit, in three runs | Elapsed | Processor |
+| --- | --- | --- |
+| Baseline | 115; 115; 123 | 91; 96; 103 |
+| **Bursts** | 59; 59; 59 | 33; 35; 35 |
+| A whole round counts as hurried, not only its first millisecond | 62; 62; 60 | 35; 36; 35 |
+| The caller gives up the interpreter every 64 commits, so that they leave sooner | 80; 61; 60 | 43; 42; 40 |
+| Both | 57; 61; 53 | 43; 43; 42 |
