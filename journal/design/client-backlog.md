@@ -35,6 +35,8 @@ A backlog that moves to another node starts there with two calls and doubles, si
 
 **Tried and dropped:** a ping's answer let as many go as were under way. In a stall of two seconds that doubles ten times. One run had 1,709 timeouts in 5 s with it, and the next at most 181 without.
 
+**A fault on the way.** After a handover, those whose turn came went to the new leader, so the old one had nothing to answer, and the rest left at 40 a second. An unused turn now passes on.
+
 ## What it gained
 
 Commits a second in each 5 s, on the same four nodes. Each row is one run on a shared machine.

@@ -72,6 +72,11 @@ final class Attempts {
     return node;
   }
 
+  /** For an attempt that has waited in the client since its node was chosen. */
+  void startsNow() {
+    startedAt = System.nanoTime();
+  }
+
   /** As {@link #next}, for light work that has no best node. */
   Node nextInUse() {
     Node inUse = nodes.inUse();

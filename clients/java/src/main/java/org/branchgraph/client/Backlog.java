@@ -41,8 +41,8 @@ final class Backlog {
 
     long until();
 
-    /** Chooses its node again, and is sent if that is still the one at which it has its turn. */
-    void resume(boolean hasTurn);
+    /** Chooses its node again. Returns false if it has gone elsewhere, and left its turn unused. */
+    boolean resume(boolean hasTurn);
 
     void refuse();
   }
@@ -142,7 +142,7 @@ final class Backlog {
     return takeAll();
   }
 
-  private List<Waiter> take(int count) {
+  synchronized List<Waiter> take(int count) {
     List<Waiter> taken = new ArrayList<>();
     while (taken.size() < count && !waiting.isEmpty()) {
       taken.add(waiting.remove());

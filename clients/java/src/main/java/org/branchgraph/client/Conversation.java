@@ -198,14 +198,9 @@ final class Conversation {
       Session target = session;
       boolean first = target == null;
       if (target == null) {
-        // Many large transactions on one branch are better spread over the lanes.
-        boolean small = edits.size() <= FEW_EDITS;
         String hint = route.nodeFor(firstEntity());
-        target =
-            hint.isEmpty() && small && route.isLight() && !firstEntity().isEmpty()
-                ? attempts.nextInUse().session()
-                : attempts.next(hint, small ? route.lane() : 0).session();
-        if (waitsAt(target)) {
+        target = sessionFor(hint);
+        if (waitsAt(target, hint)) {
           return;
         }
         session = target;
@@ -237,33 +232,55 @@ final class Conversation {
       target.send(piece);
     }
 
+    private Session sessionFor(String hint) {
+      if (held != null && held.stays(hint)) {
+        attempts.startsNow();
+        return held.at;
+      }
+      // Many large transactions on one branch are better spread over the lanes.
+      boolean small = edits.size() <= FEW_EDITS;
+      return hint.isEmpty() && small && route.isLight() && !firstEntity().isEmpty()
+          ? attempts.nextInUse().session()
+          : attempts.next(hint, small ? route.lane() : 0).session();
+    }
+
     /**
      * Another node would have to ask this one, so it is no way round. Those who come from another
      * backlog wait in any case, lest they all arrive at once.
      */
-    private boolean waitsAt(Session target) {
+    private boolean waitsAt(Session target, String hint) {
       Wait before = held;
-      if (before == null ? !target.isBacklogged() : before.hasTurn && before.at == target) {
+      if (before == null && !target.isBacklogged()) {
+        return false;
+      } else if (before != null && before.hasTurn && before.at == target) {
+        before.hasTurn = false;
         return false;
       }
       Wait next =
           before == null
-              ? new Wait(target, System.nanoTime(), attempts.share(1, 2))
-              : new Wait(target, before.since, before.until);
+              ? new Wait(target, hint, System.nanoTime(), attempts.share(1, 2))
+              : new Wait(target, hint, before.since, before.until);
       held = next;
       return target.holdBack(next);
     }
 
     private final class Wait implements Backlog.Waiter {
       final Session at;
+      final String hint;
       final long since;
       final long until;
       boolean hasTurn;
 
-      Wait(Session at, long since, long until) {
+      Wait(Session at, String hint, long since, long until) {
         this.at = at;
+        this.hint = hint;
         this.since = since;
         this.until = until;
+      }
+
+      /** Without a hint each choice may differ, and it would go from one backlog to the next. */
+      boolean stays(String hintNow) {
+        return hint.equals(hintNow) && !at.isClosed() && at.node().isHealthy();
       }
 
       @Override
@@ -277,9 +294,10 @@ final class Conversation {
       }
 
       @Override
-      public void resume(boolean withTurn) {
+      public boolean resume(boolean withTurn) {
         hasTurn = withTurn;
         proceed();
+        return !hasTurn;
       }
 
       @Override

@@ -343,9 +343,18 @@ final class Session implements Connection.Listener {
       }
     }
     long waited = shortestWait == Long.MAX_VALUE ? 0 : shortestWait;
-    backlog
-        .answered(begun, waited, answers.queuedMillis, calls.get())
-        .forEach(waiter -> waiter.resume(true));
+    giveTurns(backlog.answered(begun, waited, answers.queuedMillis, calls.get()));
+  }
+
+  /** One whose branch has moved passes its turn on, since no answer will come here for it. */
+  private void giveTurns(List<Backlog.Waiter> first) {
+    for (List<Backlog.Waiter> next = first; !next.isEmpty(); ) {
+      int unused = 0;
+      for (Backlog.Waiter waiter : next) {
+        unused += waiter.resume(true) ? 0 : 1;
+      }
+      next = backlog.take(unused);
+    }
   }
 
   private void deliver(Call call, Answer answer, long now) {
@@ -427,7 +436,7 @@ final class Session implements Connection.Listener {
     if ((isSilent() || draining) && node.hasAlternative()) {
       backlog.takeAll().forEach(waiter -> waiter.resume(false));
     }
-    backlog.topUp(calls.get()).forEach(waiter -> waiter.resume(true));
+    giveTurns(backlog.topUp(calls.get()));
   }
 
   /** On a slow line a ping queues behind large messages, so a second connection is asked too. */

@@ -76,7 +76,9 @@ class BacklogTest {
 
   private record Idle(long since, long until) implements Backlog.Waiter {
     @Override
-    public void resume(boolean hasTurn) {}
+    public boolean resume(boolean hasTurn) {
+      return true;
+    }
 
     @Override
     public void refuse() {}

@@ -84,6 +84,20 @@ class OverloadedNodeTest {
   }
 
   @Test
+  void theyAllFollowTheBranchAtTheFirstAnswerThatNamesItsNewLeader() {
+    busy.script = request -> committed(1).setBetterNode(other.address());
+    int lulls = 0;
+    for (; !further.stream().allMatch(CompletableFuture::isDone); lulls++) {
+      busy.hasNoQueueOnce.set(true);
+      awaitPings();
+    }
+
+    further.forEach(CompletableFuture::join);
+    // By itself, a ping that finds no queue lets four go.
+    assertThat(lulls).isLessThan(COMMITS / 5);
+  }
+
+  @Test
   void theyFailIfTheDatabaseIsClosed() {
     db.close();
 

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.Committed;
@@ -44,6 +45,7 @@ final class ScriptedNode implements AutoCloseable {
   final Semaphore sessionsOpened = new Semaphore(0);
   final Semaphore pings = new Semaphore(0);
   volatile int queuedMillis;
+  final AtomicBoolean hasNoQueueOnce = new AtomicBoolean();
   volatile boolean draining;
   volatile List<String> peers = List.of();
   volatile List<String> partners = List.of();
@@ -99,7 +101,7 @@ final class ScriptedNode implements AutoCloseable {
         Replies.newBuilder()
             .setNow(42)
             .setDraining(draining)
-            .setQueuedMillis(queuedMillis)
+            .setQueuedMillis(hasNoQueueOnce.getAndSet(false) ? 0 : queuedMillis)
             .addAllNodes(peers)
             .addAllPartners(partners);
     for (Request request : requests.getRequestsList()) {
