@@ -128,10 +128,11 @@ class ImageTest {
             // A lane hears of the image only after it has walked.
             for (int walks = 0; walks < 10; walks++) {
               long began = world.millis();
-              assertThat(far.weak().traverse(path.clone())).hasSize(79);
+              assertThat(far.weak().traverse(path.clone())).hasSizeGreaterThanOrEqualTo(79);
               fewest = Math.min(fewest, (world.millis() - began) / (2 * oneWayMillis));
             }
             assertThat(fewest).as("round trips in %s", branch).isLessThan(20);
+            River.requireAsListed(far.weak(), path);
           }
         });
   }
