@@ -90,11 +90,8 @@ Estimates, for 600 nodes with 8.8 GB each for inherited data. Nothing above 24 m
 
 The roster is gathered as a bitmap of up to 500 MB in the keeper's heap, and is then 0.9 MB if the numbers have no gaps. It may have about 800,000 gaps. With more there is none, and edits ask the holders.
 
-## Depth-first numbers: not built
-
-They would keep a deep walk within one part whatever its ids are. But 1.5 of the basin's 2.5 incoming links join random reaches, so the night's walks would still take 7 rounds. And an image of one part needs none.
-The case that is left is a large graph with random ids: there a level of a path still costs a round trip. Numbering it needs a pass over all parts, a directory from ids to numbers, and each link's far part.
-A cheaper way would make one entity in a thousand an anchor by its hash, and give every other the part of the nearest anchor downstream.
+A [depth-first copy](depth-first-image.md) of the links would take 129 GB on 16 holders, while the first 11 still serve. Each of those keeps 45 MB of visited bits, and the keeper a stack of at most 32,768 ids.
+It makes one to three million steps of 4,096 entities, so at an estimated 10 ms a step it takes three to eight hours, and then lasts for as long as its stamp is read. With UUIDs the two images have 46 and 51 parts at any size, since a holder's share grows with the graph.
 
 ## Tests
 

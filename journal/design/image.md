@@ -1,6 +1,6 @@
 # The image of a parent's links
 
-This is its first form. [The image of entities](entity-image.md) later changed how images are built, repaired and walked.
+This is its first form. [The image of entities](entity-image.md) later changed how images are built, repaired and walked, and [a depth-first order](depth-first-image.md) was added.
 
 ## The problem
 
