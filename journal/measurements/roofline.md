@@ -20,9 +20,51 @@ So only figures from the same machines compare.
 | [The image of entities, and the roster](../design/entity-image.md) | Remote reads from 1.17 to 0.59 a commit on 8 nodes, with a change to walks. A miss still costs its holder an estimated 55 to 70 µs, since a call carries only 1.04 |
 | [Fewer events](../design/fewer-events.md) | 0, 11 and 12% of the lanes and syncs on 18 nodes |
 | [A parser by hand, replies in bursts, and fewer rows on followers](../design/reply-bursts.md) | 4 to 7 µs, about 6, and 3.6 on each follower |
+| [Less work on a commit's path](../design/flat-work.md) | 4 to 5% on 18 nodes |
+| [Holders walk further ahead](../design/depth-first-image.md#the-nights-walks) | A walk from 11 rounds and 78 calls to 7 and 48, counted at 24 million entities. That is 0.06 remote reads a commit |
+| [The depth-first image](../design/depth-first-image.md) | Nothing for the night. A path of 1,000 UUIDs from 977 rounds to 5 |
 | Relayed nodes poll the catalog at most every 0.3 s | Not timed alone. The control lanes had 14 and 21 µs in two runs on 600 nodes |
 
 Together, the night on 600 nodes went from 1,000 to 424 µs, on different machines. [Its entry](night-across-machines.md#with-entities-in-the-image) has what is left, stage by stage.
+
+## The distance that is left
+
+Two designs for what forks inherit were built, and both are kept. [Point reads](../design/point-reads.md) make a miss at the shards cheaper. With them and an image of links, 600 nodes cost 604 µs and 1.18 remote reads a commit.
+[The image of entities](../design/entity-image.md) takes the misses from the shards, and the night then cost 424 and 0.59. Those runs had different machines, and other changes lay between them. Point reads still serve until an image stands, and whatever it lacks.
+
+This is the profile of the second run, on 600 nodes. Its 20 s held a collection pass, so it adds up to 440. The aim is 400, and the goal 200. What an untried change is worth is an estimate from the frames that it would remove.
+
+| Stage | µs | What it is | Untried, and its worth |
+| --- | --- | --- | --- |
+| Session, commit and read logic | 85 | Cold code and data, with few methods over 1 | Records that stay bytes from the request to the row: 14. Three smaller ones: 5 |
+| Peers' sockets | 78 | 35 in system calls, of which 13 wake the machines' tunnel; 26 in TLS; 11 to parse; 6 else. Fixed layouts have since taken an estimated 7 | Datagrams with a cipher of our own, and no acknowledgements: 25. BoringSSL without `SSLEngine` has 8 of those |
+| Sleeping and waking | 46 | The ticks of leaders and followers, and 8 on holders | A tick of 4 ms: 20, but the median edit passed 10 ms when it was tried |
+| Log syncs | 33 | One for each beat on two replicas | Followers sync on their lanes: 15 when it was tried, but a slow disk then stops heartbeats |
+| Serving calls | 31 | 8 for walks, 4 for rows of the image, 5 to parse; the rest is mostly `main` | Lists as arrays by number: 4 |
+| Applying | 30 | On three replicas | Rows changed in place: 1 |
+| Raft | 28 | | Rounds for strong reads that ride on the beat: 12 with their packets, for 4 ms on each such read |
+| The collector | 25 | A pass every 20 s. A window without a mark had 1 | It falls with the number of passes |
+| Control lanes | 21 | Reports, and ten changes of the catalog a second | |
+| The store's threads and the scrubber | 20 | | A slower scrub: 3 |
+| Gateways' walks and misses | 22 | 11 for walks, 8 for the cache and its callers, 3 for look-ups at the shards | A walk that passes ids, and makes no records of them: 5 |
+| Compilers, garbage collection, the rest | 21 | 10, 5 and 6 | The compilers end by themselves |
+
+No untried change is worth a tenth. All of them together are about 105, so 400 is within reach and **200 is not**: sockets, waking and syncs alone are 157 on these machines, and only a longer beat makes those fewer.
+
+### One miss
+
+The aim is 70 µs on both nodes. Of the 0.59 remote reads a commit, about 0.16 were the walks' calls, and 0.43 misses. The holders' column is from their own profiles. The caller's sockets cannot be told from its others, so I took them to cost what the holder's do.
+
+| µs a miss | Holder | Caller | Untried, and its worth |
+| --- | --- | --- | --- |
+| Sending and receiving | 28 | About 28 | Datagrams: 20 |
+| Sleeping and waking | 19 | None, since it wakes on its tick | Rows without stamps, on 25 holders in place of 40: 7 |
+| Finding the row, and answering | 17 | | Rows that are stored as they are sent: 4, for 100 holders |
+| The cache, and the call's logic | | 19, with the look-ups that hit | |
+| All | 64 | 47 | |
+
+So **a miss costs about 110, where it cost 180, and the aim is missed.** With every change in the table it would be about 80. A call carries 1.04 misses, and the two packets alone are 56.
+Only a lane that waited 13 ms could put a second miss into each call. The roster helped more, by halving the misses: together they now cost 47 µs a commit.
 
 ## The floors
 
