@@ -74,6 +74,18 @@ The first row had five times the walks, which take about 50 µs of its total.
 So they cost roughly 1.15 times as much, within the scatter of such runs. The shards still answer 60% of their misses, which takes 5% of the profile against 0.5%.
 On a cluster whose other costs are a third of these, the ratio will be higher.
 
+b0d4184f then ran all three kinds in turn, three times with fresh seeds: eight nodes and the generator on four busy cores, 40 forks, 1,200 commits a second, and 30 s after 70 of warm-up.
+A throwaway change to the benchmark wrote 320 skewed props and 80 links to `main` after each fork, without waiting ten minutes.
+
+| | µs a commit | Against one stamp | Remote reads a commit |
+| --- | --- | --- | --- |
+| At one stamp | 921; 879; 934 | | 0.52 |
+| One by one | 1,042; 1,066; 855 | 1.13; 1.21; 0.92 | 1.02 to 1.05 |
+| Chains three deep | 1,037; 1,110; 923 | 1.13; 1.26; 0.99 | 0.52 |
+
+Both stay within the aim of 1.3, and the scatter is as large as the difference. The profiles say more: chains cost about 4 µs more in inherited reads, and forks made one by one 36 more in the shards' point reads, and their packets.
+On 600 nodes, half a remote read more at the shards would be an estimated 70 to 80 µs, or 1.2 times the cost. The checks of the runs one by one failed, since they counted those 80 links as added by nobody; they list only their first findings. The others passed.
+
 ## Four billion entities
 
 Estimates, for 600 nodes with 8.8 GB each for inherited data. Nothing above 24 million has been run.

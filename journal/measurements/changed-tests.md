@@ -467,3 +467,10 @@ since three of those faults wait for a commit, and so would have hidden a slow r
 
 `Garbage` lets a weak commit fail with `Expired` if a sweep had taken the cycle before the transaction read it. It asked the cluster whether that was so, and took any error for a yes, so under a fault it excused a sweep of what was held.
 Its question also came later than the read. It now looks into the nodes' stores in the step in which the read returns, and the error must name the very entity that the commit links.
+
+## Two tests of images
+
+`anImageIsBuiltAgainAfterItsNodesRestart` failed on one seed in 24 after the timing of walks changed. Its listings earn an image of entities too, and the three images need seven nodes that lead no fork, where it had six.
+The keeper logged that too few nodes had room, as it should. The test now has nine nodes, and restarts them all.
+
+`aDeepWalkTakesFewRoundTripsOnMainAndFarFromItsFork` demanded a path of 79, which its fork's random change lengthens on seed 14. It now compares the path with a listing.

@@ -64,7 +64,7 @@ The aim is 70 µs on both nodes. Of the 0.59 remote reads a commit, about 0.16 w
 | All | 64 | 47 | |
 
 So **a miss costs about 110, where it cost 180, and the aim is missed.** With every change in the table it would be about 80. A call carries 1.04 misses, and the two packets alone are 56.
-Only a lane that waited 13 ms could put a second miss into each call. The roster helped more, by halving the misses: together they now cost 47 µs a commit.
+Only a lane that waited about 30 ms could put a second miss into each call. The roster helped more, by halving the misses: together they now cost 47 µs a commit.
 
 ## The floors
 
