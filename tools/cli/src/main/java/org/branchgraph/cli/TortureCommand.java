@@ -127,7 +127,7 @@ final class TortureCommand implements Callable<Integer> {
     if (disconnected) {
       recorder
           .history()
-          .add(new Event.Fault("faults from outside", Long.MIN_VALUE, Long.MAX_VALUE, true));
+          .add(new Event.Fault("faults from outside", System.nanoTime(), Long.MAX_VALUE, true));
     }
     Verdict verdict;
     try (var scratch = new Scratch(port)) {
