@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [backlog-outlives-its-deadline](backlog-outlives-its-deadline.md) | Calls that waited in the Java client outlived their timeout |
 | [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [call-sticks-to-frozen-node](call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |

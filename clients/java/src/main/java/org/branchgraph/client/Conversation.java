@@ -295,6 +295,12 @@ final class Conversation {
 
       @Override
       public boolean resume(boolean withTurn) {
+        if (at.isClosed()) {
+          // A dead node's sessions end before their first tick, so none would see the deadline.
+          var lost = new NodeLostException(at.node().address(), "its connection ended");
+          retryOrFail(lost, attempts.failed(at.node()));
+          return true;
+        }
         hasTurn = withTurn;
         proceed();
         return !hasTurn;

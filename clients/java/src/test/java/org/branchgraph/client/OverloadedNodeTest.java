@@ -21,6 +21,7 @@ import org.branchgraph.api.Reply;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A branch's node reports a long queue, and the program makes further commits all the same. */
 class OverloadedNodeTest {
@@ -71,6 +72,25 @@ class OverloadedNodeTest {
 
     further.forEach(CompletableFuture::join);
     assertThat(other.commits()).hasSizeGreaterThan(COMMITS / 2);
+  }
+
+  @Test
+  @Timeout(60)
+  void theyRunOutOfTimeIfItDiesAndThereIsNoOther() {
+    db.close();
+    db =
+        Database.connect(
+            Config.of(List.of(busy.address()), "t").withTimeout(Duration.ofSeconds(4)));
+    branch = db.branch(branch.info());
+    busy.script = request -> STUCK;
+    commit(2);
+    awaitPings();
+    List<CompletableFuture<Long>> held = commit(COMMITS);
+    busy.close();
+
+    for (CompletableFuture<Long> commit : held) {
+      assertThatThrownBy(commit::get).hasCauseInstanceOf(BranchgraphException.class);
+    }
   }
 
   @Test

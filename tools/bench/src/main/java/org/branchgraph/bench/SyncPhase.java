@@ -3,12 +3,12 @@ package org.branchgraph.bench;
 import com.google.common.util.concurrent.RateLimiter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Moved;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import org.branchgraph.pump.Pump;
 
 /** A run's two syncs: that of the branch which the others inherit from, and the timed one. */
@@ -35,7 +35,10 @@ record SyncPhase(
       result.put("sync_from_unix_millis", System.currentTimeMillis());
       long start = System.nanoTime();
       Pump.Result sent =
-          syncPatiently(mirrors, branches, sofar -> {
+          syncPatiently(
+              mirrors,
+              branches,
+              sofar -> {
                 if (lines.tryAcquire()) {
                   progress.accept("  " + describe(sofar, start));
                 }
@@ -51,13 +54,17 @@ record SyncPhase(
   }
 
   /** A sync that has given up is run again, as its user would, and sends only what is missing. */
-  private static Pump.Result syncPatiently(Mirrors mirrors, List<String> branches, Consumer<Moved> progress) {
+  private static Pump.Result syncPatiently(
+      Mirrors mirrors, List<String> branches, Consumer<Moved> progress) {
     var moved = new AtomicReference<>(Moved.NOTHING);
     return Patience.get(
         () -> {
           Moved earlier = Objects.requireNonNull(moved.get());
           Pump.Result rest =
-              mirrors.sync(branches, 0, sofar -> {
+              mirrors.sync(
+                  branches,
+                  0,
+                  sofar -> {
                     moved.set(earlier.plus(sofar));
                     progress.accept(earlier.plus(sofar));
                   });
