@@ -45,6 +45,9 @@ public final class Sweep {
 
   private static final int SURVEYS_PER_NODE = 2;
 
+  /** A round costs each shard several log entries, however little garbage it has. */
+  private static final int SEEDS_PER_SHARD = 64;
+
   /** In the survey's report, in the requests made of it, and in the sets of hashes. */
   private static final int BYTES_PER_ID = 100;
 
@@ -202,7 +205,11 @@ public final class Sweep {
   }
 
   private List<List<String>> takeSeeds(Iterator<String> seeds, Crew crew) {
-    int most = seedsPerSurvey * Math.min(surveysMax, SURVEYS_PER_NODE * crew.size());
+    int surveys =
+        Math.max(
+            SURVEYS_PER_NODE * crew.size(),
+            SEEDS_PER_SHARD * branch.shards().size() / seedsPerSurvey);
+    int most = seedsPerSurvey * Math.min(surveysMax, surveys);
     Iterator<String> left =
         Iterators.filter(Iterables.consumingIterable(seedsLeft).iterator(), this::isNew);
     return Lists.partition(
