@@ -70,6 +70,11 @@ An undirected walk with a condition was declined in any braided river, only beca
 One wrong answer was found by reading, before any release: after `WITH` had dropped a walk's end, a subquery could reuse the name, and its pattern was then tested on the walk's end.
 Another showed on a real cluster before it was committed: every reach counted as a headwater, because the image has no incoming links. The random test's graphs were mostly too small for an image. Such columns now come from the shards, and `TablesTest` asks for one once the image stands.
 
+`IndexesTest` counts the store's steps with one replica. With three, one seed in twenty sent the search to a replica that had yet to make its list.
+
 ## Left
+
+Ranking and grouping need several hundred queries before their code is compiled, and until then only equal the column store or trail it. Tables are also made a second time once the image stands, which stalls one query for 1 to 3 s.
+
 
 A walk needs all entities in one node's heap, so a graph of billions is still walked entity by entity. A scan that needs each entity whole takes 8 s for a million, and one that looks at both ends of each link 18 s. Their profiles are flat, with nothing above 8%.

@@ -52,11 +52,20 @@ class IndexesTest {
     }
   }
 
+  /** Each replica scans once to make its list, and a search may go to any. */
+  private static void playCountingSteps(Consumer<Scene> script) {
+    play(SimSpec.of(3).withRules(rules -> rules.setReplicas(1)), script);
+  }
+
   private static void play(Consumer<Scene> script) {
+    play(SimSpec.of(3), script);
+  }
+
+  private static void play(SimSpec spec, Consumer<Scene> script) {
     Seeds.run(
         1,
         world -> {
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(3, 1));
+          SimCluster cluster = SimCluster.start(world, spec.withShards(3, 1));
           cluster.awaitHealthy();
           Scene scene =
               new Scene(
@@ -143,7 +152,7 @@ class IndexesTest {
         "MERGE (r:Reach {code: 7}) | 1"
       })
   void aSearchReadsOnlyWhatItFinds(String match, long count) {
-    play(
+    playCountingSteps(
         scene -> {
           scene.query("CREATE INDEX FOR (r:Reach) ON r.name");
           for (SimBranch branch : List.of(scene.main, scene.main.fork("wet"))) {
@@ -243,10 +252,11 @@ class IndexesTest {
 
   @Test
   void withoutMemoryItScansUntilThereIsSome() {
-    play(
+    playCountingSteps(
         scene -> {
           String query = "MATCH (r:Reach {code: 7}) RETURN count(r)";
-          assertThat(scene.cluster.node(0).gateway().heap().shortage().isTransient()).isTrue();
+          assertThat(scene.cluster.nodes())
+              .allMatch(node -> node.gateway().heap().shortage().isTransient());
           scene.world.sleep(100);
           assertThat(scene.stepsFor(scene.main, query, 1)).isGreaterThan(REACHES);
           scene.world.sleep(70_000);
