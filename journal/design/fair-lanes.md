@@ -25,4 +25,19 @@ In the simulation, `FairnessTest`'s other user makes 22 commits without the shar
 
 **Cost.** The flood's walks fell from 70 a second to 25. That applies whenever another token has been served in the last 200 ms, also if cores are idle. A user who is alone, or has one long request on a lane, never rests.
 
-**Still open.** Large commits hold up others, probably where they are checked, logged and applied, which the gateway does not pace. `AdmissionControl` still counts a lane's requests without regard to users.
+## Forks and large commits
+
+The same three nodes, now with Java clients and 100,000 entities. The machine was far busier during the first row, so again compare within a row.
+
+| | Alone, first and later | Scans | Walks | Forks | Commits of 100,000 edits |
+| --- | --- | --- | --- | --- | --- |
+| As above | 238 and 551 | 142; 33 | 111; 90 | 145; 45 | 54; 224 |
+| Calls that fork, and large commits, begin apart | 419 and 1,014 | 213; 26 | 329; 22 | 660; 10 | 4; 3,943 |
+
+**Forks** now begin 0.1 s apart on a lane, under the condition for resting. In `FairnessTest` the other user made 41 and 52 commits of about 500, and now makes over half on each of 20 seeds.
+The flood's own forks fell from 410 a second to 80.
+
+**Tried and dropped: spacing large commits likewise**, at 20,000 edits a second on each lane. In two further runs, one after the other, the other user made 13 commits a second with it and 22 without, of about 350.
+Hardly any of the flood's commits succeeded either way. The wait came after the edits had been received, parsed and kept, so that may be where the harm is done. I took no profile.
+
+**Still open.** Large commits hold up others. `AdmissionControl` still counts a lane's requests without regard to users.

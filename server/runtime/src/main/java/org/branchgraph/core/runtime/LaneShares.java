@@ -28,12 +28,6 @@ public final class LaneShares {
   /** A step counts as at least this long for each record, also where work takes no time. */
   private static final long RECORD_NANOS = 250;
 
-  /** About what an edit costs its gateway and its replicas together. */
-  private static final long EDIT_NANOS = 12_500;
-
-  /** A smaller commit holds up a replica's lane only briefly. */
-  private static final int LARGE_COMMIT_EDITS = 8192;
-
   private static final long FORK_GAP_NANOS = 100_000_000;
 
   /** So thousands of forks that are asked for at once are slowed, and not refused. */
@@ -77,29 +71,6 @@ public final class LaneShares {
     }
   }
 
-  /**
-   * Within {@link #run}, waits until a commit of so many edits may begin. Most of its cost falls on
-   * workers and replicas, which cannot rest within it. So the rest comes between such commits.
-   */
-  public void awaitTurnToCommit(String user, int edits, Deadline deadline) {
-    Share share = Invariants.present(shares.get(user), "the user's share");
-    long now = lane.nanos();
-    if (edits < LARGE_COMMIT_EDITS) {
-      return;
-    }
-    long turn = share.mustRest(now) ? Math.max(now, share.nextCommitNanos) : now;
-    long waitMillis = (turn - now) / MILLISECOND;
-    long patience = deadline.millisLeft() / 2;
-    if (waitMillis > patience) {
-      // Refused at once, it would be sent and parsed again at once.
-      lane.sleep(patience);
-      throw Failure.Kind.OVERLOADED.because(
-          "your large commits have used their share of this node; make fewer at a time");
-    }
-    share.nextCommitNanos = turn + (1 + REST_PER_WORK) * EDIT_NANOS * edits;
-    lane.sleep(waitMillis);
-  }
-
   /** Runs a call that forks. It sets every shard of its parent and every node to work. */
   public <T> T runFork(String user, long token, Deadline deadline, Supplier<T> call) {
     return run(
@@ -125,7 +96,6 @@ public final class LaneShares {
     private boolean queued;
     private long owedNanos;
     private long nextForkNanos = Long.MIN_VALUE;
-    private long nextCommitNanos = Long.MIN_VALUE;
 
     Share(long token) {
       this.token = token;

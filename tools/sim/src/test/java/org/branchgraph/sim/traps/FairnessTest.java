@@ -39,39 +39,6 @@ class FairnessTest {
     assertFair(main -> main.fork("fork-" + forks.incrementAndGet()));
   }
 
-  @Test
-  void largeCommitsBeginApartOnlyWhileAnotherUserIsServed() {
-    Seeds.run(
-        1,
-        world -> {
-          SimCluster cluster = SimCluster.start(world, SimSpec.of(1).withLanes(1).withShards(1, 1));
-          SimBranch main = cluster.client().branch("main");
-          SimUser greedy = SimUser.create(cluster.client(), "greedy", TokenRole.WRITER);
-          SimBranch flooded = greedy.via(cluster.nodes()).withTimeout(60_000).branch(main);
-          cluster.node(0).host().setSlowness(30);
-          world.sleep(1000);
-          assertThat(millisForSixLargeCommits(world, flooded, "alone")).isLessThan(1000);
-
-          Promise<Integer> other = repeat(world, () -> WideStage.setLevel(main, "root", 1));
-          assertThat(millisForSixLargeCommits(world, flooded, "beside")).isBetween(2000L, 3500L);
-          assertThat(other.await()).isPositive();
-        });
-  }
-
-  private static long millisForSixLargeCommits(World world, SimBranch branch, String prefix) {
-    long began = world.millis();
-    Promise.awaitAll(
-        IntStream.range(0, 6)
-            .mapToObj(commit -> world.start(() -> createMany(branch, prefix + commit + "/")))
-            .toList());
-    return world.millis() - began;
-  }
-
-  private static void createMany(SimBranch branch, String prefix) {
-    branch.write(
-        tx -> IntStream.range(0, 10_000).forEach(i -> tx.create(prefix + i, "T", Map.of())));
-  }
-
   private static void assertFair(Consumer<SimBranch> flood) {
     Seeds.run(
         2,

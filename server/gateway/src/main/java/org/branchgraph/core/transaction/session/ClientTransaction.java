@@ -369,9 +369,6 @@ final class ClientTransaction implements Task {
     if (late && edits > 0 && ++lateCommits > LATE_COMMITS_MAX) {
       throw UNAVAILABLE.because("the commit took too long to reach its node; try again");
     }
-    if (!late && edits > SHORT_REQUEST_MAX) {
-      shares.awaitTurnToCommit(caller.user(), edits, open.deadline());
-    }
     long stamp =
         late && edits > 0
             ? Transaction.UNFINISHED
