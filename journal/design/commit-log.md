@@ -36,6 +36,9 @@ The night on 18 nodes of one machine with 32 cores, 6,156 commits a second, in t
 
 The medians are equal and the means 1.3% apart, but the runs scatter by more than 3%. The bytes are not explained: the index adds some tens for each record on each replica, and one run without it wrote nearly as much.
 
+Profiles of the night can show what whole runs cannot. `CommitIndexer`, with the writing of the whole journal record, had 489 of 90,340 samples on 600 nodes (73555714), or 0.54%, and 4 of 1,854 on six local nodes (868c2b09).
+All calls into RocksDB, which stores the journal among other things, had 2.1% and 1.2%. Even their sum is under 3%. It leaves out RocksDB's own threads.
+
 The calls, from Python, with three nodes and the client on four heavily shared cores, 100,000 entities and 10,000 commits:
 
 | Call | Median | Worst |

@@ -19,6 +19,9 @@ A node may go back and start without the catalog while `upgrade finish` trusts i
 **The test's next release** is this one with four source files patched and compiled at the start of `LabWeekTest`. A switch in the product would have been code for tests alone. The price is that a patch fails when its line changes.
 Its first run found that the leader acknowledged the version's entry without logging it, since a `switch` there had no case for it. The next release's entry then halted the replicas, as it should.
 
+**In the simulation** a node takes its versions from its host, so `SharingTest` rolls nodes forward and back under faults, though without a new entry. Of its first 92 seeds, two showed bugs in rebase, and afterwards 132 passed.
+It failed as it should when `upgrade finish` overlooked one node, when a quota ignored a call's size, and when `cancel` ended a decided merge: in 4, 4 and 3 of 4 seeds.
+
 ## Certificates
 
 A node polls its three files, since a signal needs `sun.misc` and one more step on each machine. A folder that is being copied has a key and a certificate that do not match, so the three are checked together first.

@@ -58,3 +58,4 @@
 | [two-exports-share-a-file](two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
 | [waiting-set-is-dropped](waiting-set-is-dropped.md) | A waiting set is dropped before its base arrives |
 | [writer-drops-pins](writer-drops-pins.md) | A writer could drop a partner's pins |
+| [upgrade-after-crash-disowns-mirrors](upgrade-after-crash-disowns-mirrors.md) | An upgrade right after a crash disowned the partners' mirrors |

@@ -213,7 +213,10 @@ public final class Timelines {
 
   /** Whether the view still has what this copy was made from. */
   public boolean isCurrentIn(CatalogView view) {
-    return new Timelines(view).stored.equals(stored)
+    Timelines present = new Timelines(view);
+    // The first timeline also rests on what an earlier release has sent.
+    return present.stored.equals(stored)
+        && present.sentUntil() == new Timelines(catalog).sentUntil()
         && Figure.REVIVALS.in(view) == Figure.REVIVALS.in(catalog);
   }
 
