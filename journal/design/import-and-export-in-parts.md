@@ -45,7 +45,7 @@ Two parts had heaps of 512 MiB. These are three runs of each, in turn, and the d
 
 So on the same cores parts gain nothing, and cost more processor time. In runs this short much of it is probably compiling, which each process does anew.
 Two later changes are not timed: the count in ranges, and skipping the last reading of a file whose entities are all kept.
-**Parts on many machines, or on more cores, have not been timed.**
+**Parts on many machines have not been timed.** [Twelve nodes against three](../measurements/bulk-jobs.md#twelve-nodes-against-three) have.
 
 Kills were tried with 200,000 entities and 400,000 links, on three nodes with a retention of 10 s. An import of CSV in 3 parts had 14 kills, its export in 3 parts had 3,
 and the import of that in 4 parts had 18. Each job also lost a node. In both imports all parts then stayed dead for 25 s, before any link was

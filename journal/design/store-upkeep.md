@@ -69,3 +69,4 @@ One of three nodes on 12 quiet cores came back empty. The time is from the first
 
 The aim of 200 MB/s is missed. While two copies run they make about 150 MB/s on disk, or 300 before compression, and the steward leaves 2.5 s between copies.
 Each copy is spooled and only then loaded, by one thread for the node. More than two senders would need larger copysets, since only two other nodes have the data. Repair beside a night was not measured.
+[Six copies at once](../measurements/bulk-jobs.md#repair) later made it 1.8 times as fast.
