@@ -10,7 +10,7 @@ The plan for a cheaper commit had three steps left that profiles had only priced
 ## Method
 
 The old and the new way took turns of one second in the same processes, and the lanes added up the time of just that step. Steps of over 0.5 ms were left out, as having lost their core.
-The load was `packed.json` on three nodes and 12 EPYC cores, for 40 s that began 30 to 50 s after its start. A commit cost 185 and 203 µs in all. Both runs passed their checks; a third was cut short.
+The load was `packed.json` on three nodes and 12 EPYC cores, for 40 s that began 30 to 50 s after its start. A commit cost 185 and 203 µs in all. Both runs passed their checks, but missed the limits on latency while other clusters loaded data on the same disk. A third was cut short.
 
 ## Rows changed in place
 

@@ -5,7 +5,7 @@
 No gain may make other work a tenth slower without a reason. [One run on an overbooked host](../design/reply-bursts.md#a-run-beside-the-skeleton-and-postgresql) had given
 16 waiting clients half of PostgreSQL's rate, where 0.3.0 had matched it. And [a load on 600 nodes](night-across-machines.md) had taken 249 s in place of 103.
 
-So c1eefb23 and release 0.3.2 ran in turn on a quiet machine, three times each. [Performance](../../docs/reference/performance.md) has the commands and all runs.
+So c1eefb23 and release 0.3.2 ran in turn on a quiet machine, three times each. [All runs](#the-runs) are at the end.
 Each build used its own generator. The host held up the first round of 0.3.2 a little: its processors waited for 10 s in all, against 1 or 2 in the others.
 
 ## What did not get slower
@@ -49,4 +49,42 @@ Forks 100 deep ran last in each round, and the round's time limit ended them in 
 `mix.json` with 20,000 entities, three chains of 100 forks and 500 commits a second, for 20 s after 40. A commit cost 2,270 µs in f874979c and 2,490 in 0.3.2, and making the chains took 12.4 s and 10.5.
 Both passed their checks. That rules out only a large loss.
 
-PostgreSQL, `packed.json`, restarts, frames, imports and sync were not run.
+PostgreSQL, `packed.json`, restarts, frames, imports and sync were not run. [Later runs](request-path.md) cover all but imports.
+
+## The runs
+
+Clients used no TLS. Latencies are in ms for weak edits, weak reads and strong transactions.
+
+The night on 18 nodes and 21 cores, for 25 s after 50:
+
+| Release | µs a commit | Median | p99 | Worst run's p99 | Upstream walk, median and p99 | Loading, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 454, 454, 457 | 8.8, 5.6, 13 | 18, 13, 25 | 18, 13, 25 | 15, 40 | 10.6, 11.2, 11.3 |
+| 0.3.2 | 652, 657, 650 | 9.6, 3.4, 16 | 19, 9.5, 27 | 19, 10, 27 | 45, 446 | 16.6, 11.6, 12.2 |
+
+`mix.json` on three nodes and nine cores, or six for one client:
+
+| Clients | Release | Commits a second | µs a commit | Median | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 629; 647; 645 | 1,247; 1,220; 1,227 | 1.1, 0.21, 2.3 | 4.5, 0.9, 7.0 |
+| | 0.3.2 | 474; 516; 504 | 1,745; 1,592; 1,597 | 1.4, 0.29, 2.4 | 5.8, 1.3, 7.6 |
+| 16 | 0.4.0 | 7,703; 7,783; 8,664 | 533; 496; 458 | 1.4, 0.26, 2.4 | 6.0, 2.1, 7.7 |
+| | 0.3.2 | 5,267; 7,528; 8,088 | 890; 608; 611 | 1.5, 0.24, 2.3 | 6.0, 1.6, 8.1 |
+| 128 | 0.4.0 | 30,424; 29,495; 32,102 | 202; 189; 181 | 2.7, 0.72, 4.5 | 9.4, 4.9, 13 |
+| | 0.3.2 | 22,158; 23,405; 26,697 | 282; 241; 227 | 2.9, 0.81, 4.8 | 11, 8.7, 18 |
+| 16, with 50 edits a commit | 0.4.0 | 2,614; 2,338; 2,718 | 2,809; 3,257; 2,725 | 4.6, 0.65, 6.7 | 13, 4.8, 17 |
+| | 0.3.2 | 2,054; 2,278; 2,075 | 3,690; 3,322; 3,704 | 5.6, 0.91, 7.6 | 15, 5.9, 20 |
+
+`main-only.json` with 64 waiting clients:
+
+| Release | Commits a second | µs a commit | Median | p99 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 14,935; 14,332; 13,438 | 448; 454; 527 | 2.7, 0.84, 7.0 | 11, 5.2, 29 |
+| 0.3.2 | 13,466; 14,324; 14,188 | 514; 484; 508 | 2.7, 0.79, 8.3 | 11, 4.7, 50 |
+
+The busiest of three nodes is killed at 3,000 commits a second:
+
+| Release | Longest gap in a branch's commits, ms | Median | p99 | Worst run's p99 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 342, 378, 347 | 8.8, 4.1, 11 | 31, 12, 68 | 31, 12, 88 |
+| 0.3.2 | 350, 351, 349 | 6.9, 1.7, 10 | 34, 12, 34 | 89, 43, 109 |
