@@ -474,3 +474,13 @@ Its question also came later than the read. It now looks into the nodes' stores 
 The keeper logged that too few nodes had room, as it should. The test now has nine nodes, and restarts them all.
 
 `aDeepWalkTakesFewRoundTripsOnMainAndFarFromItsFork` demanded a path of 79, which its fork's random change lengthens on seed 14. It now compares the path with a listing.
+
+## Tests of tables and indexes
+
+A model that had not written these changes read them.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TablesTest.scansHaveAnImageBuiltAndOutlastItsHolder` | The nodes always have room for an image | As strict. The pause and its checks are unchanged, and without an image there is no holder to pause |
+| `TablesTest.aQueryThatRunsOutOfTimeSaysSo` | It counts paths without `DISTINCT`, which could meet the memory limit first | As strict: the same timeout and message |
+| The two tests of `IndexesTest` that count a search's steps | One replica, since another's first search makes its list | Weaker: a follower that scanned for every search would pass. `withThreeReplicasEachScansOnceAtMost` was added for that |

@@ -22,6 +22,8 @@ class DatesTest {
   private static final String VALUES =
       """
       date('2024-01-31') + duration('P1M') -> 2024-02-29
+      date({date: date('2024-02-29'), year: 2025}) -> 2025-02-28
+      date({date: date('2024-02-29'), year: 2025, month: 3}) -> 2025-03-29
       duration('PT49H') + date('2024-02-28') -> 2024-03-01
       date('2024-03-01') - duration('PT23H') -> 2024-03-01
       localtime('23:30') + duration('P1DT1H') -> 00:30
@@ -60,6 +62,8 @@ class DatesTest {
       duration('P1D') * (0.0 / 0) -> must be finite
       duration('P1D') / 0 -> divided by zero
       date() - 1 -> does not take a date and an integer
+      '2024-05-06' + duration('P1Y') -> does not take a string and a duration
+      date('2024-05-06') + 'P1Y' -> does not take a date and a string
       """;
 
   private static void play(Consumer<SimBranch> script) {

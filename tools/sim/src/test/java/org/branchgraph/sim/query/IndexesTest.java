@@ -251,6 +251,22 @@ class IndexesTest {
   }
 
   @Test
+  void withThreeReplicasEachScansOnceAtMost() {
+    play(
+        scene -> {
+          String query = "MATCH (r:Reach {code: 7}) RETURN count(r)";
+          scene.main.fork("wet");
+          List<Long> steps = new ArrayList<>();
+          for (int i = 0; i < 60; i++) {
+            SimClient client = scene.cluster.client(scene.cluster.node(i % 3)).withTimeout(60_000);
+            steps.add(scene.stepsFor(client.branch(i % 2 == 0 ? "main" : "wet"), query, 1));
+          }
+          // One replica of each of the three shards made its list for CREATE INDEX.
+          assertThat(steps).filteredOn(it -> it >= REACHES / 10).hasSizeLessThanOrEqualTo(3 * 2);
+        });
+  }
+
+  @Test
   void withoutMemoryItScansUntilThereIsSome() {
     playCountingSteps(
         scene -> {

@@ -72,6 +72,15 @@ class QueryCostTest {
         (actual, expected) -> assertThat(actual.rows()).isEqualTo(expected.rows()));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"range(-10000, 10000) AS i WITH -abs(i)", "range(1, 20000) AS i WITH i % 10000"})
+  void aPercentileCostsTheSameInAnyOrder(String flows) {
+    String rows = "UNWIND " + flows + " AS flow, i ORDER BY ";
+    String median = " RETURN percentileCont(flow, 0.5)";
+    assertAboutAsCheap(rows + "i" + median, rows + "flow" + median);
+  }
+
   @Test
   void aPathIsSpelledOutOnlyIfItIsUsed() {
     String river =

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.value.Comparisons;
@@ -371,10 +373,12 @@ public final class Aggregates {
 
     /** Quickselect: the value that sorting would put at this index. */
     private Number select(int index, Meter meter) {
+      // The middle as the pivot takes quadratic time for values that rise and then fall.
+      RandomGenerator pivots = new SplittableRandom(index);
       int low = 0;
       int high = values.size() - 1;
       while (low < high) {
-        Number pivot = values.get((low + high) >>> 1);
+        Number pivot = values.get(pivots.nextInt(low, high + 1));
         int left = low;
         int right = high;
         while (left <= right) {

@@ -155,6 +155,10 @@ final class Operators {
     return value;
   }
 
+  private static boolean isOfTime(Object value) {
+    return value instanceof CalendarDuration || Kind.of(value).isTemporal();
+  }
+
   private static Object plus(Arguments it) {
     Object left = it.get(0);
     Object right = it.get(1);
@@ -167,13 +171,14 @@ final class Operators {
       List<Object> joined = new ArrayList<>(first);
       joined.addAll(second);
       return joined;
+    } else if (isOfTime(left) || isOfTime(right)) {
+      // Props hold dates as text, so to join a string here would hide a forgotten date().
+      return withDuration("+", it);
     } else if ((left instanceof String || right instanceof String)
         && Conversions.text(left) instanceof String first
         && Conversions.text(right) instanceof String second) {
       it.meter().allocateChars((long) first.length() + second.length());
       return first + second;
-    } else if (left instanceof CalendarDuration || right instanceof CalendarDuration) {
-      return withDuration("+", it);
     }
     throw new QueryError(
         Kind.of(left).noun() + " and " + Kind.of(right).noun() + " cannot be added");

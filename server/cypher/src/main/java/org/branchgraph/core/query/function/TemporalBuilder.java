@@ -95,7 +95,12 @@ final class TemporalBuilder {
             .orElse(CALENDARS.getFirst());
     // This day begins its week, its year, and its year of weeks.
     Temporal date = base == null ? LocalDate.of(2001, 1, 1) : dateOf(base);
-    if (base == null || has("year")) {
+    if (base != null && calendar.contains("day") && !has("day")) {
+      // The year alone must not shorten the 29th of February, since the month may change too.
+      Temporal first = dateOf(base).withDayOfMonth(1);
+      LocalDate month = (LocalDate) withAll(first, List.of("year", "month"), true);
+      return month.withDayOfMonth(Math.min(dateOf(base).getDayOfMonth(), month.lengthOfMonth()));
+    } else if (base == null || has("year")) {
       date = with(date, calendar.contains("week") ? "weekyear" : "year", integer("year"));
     }
     return (LocalDate) withAll(date, calendar, base != null);
