@@ -70,3 +70,8 @@ On Texas's `main`, the `query` command took 1.8 to 2.2 s for a look-up, all upst
   Under this load, a walk of a whole million needs more than the Python client's default timeout of 10 s.
 - A shortest path searches from one end, and so reads most of the river.
 - A scan of a fork reads all that the fork inherits each time. The older calls keep that in the client, and are ten times as fast from the second call on.
+
+## Warm scans beside LadybugDB
+
+The best of three rounds after each of three restarts, with unchecked answers, gave 3.76, 1.69 and 1.68 ms for the top ten (LadybugDB: 3.82, 4.18, 3.66), and 7.4, 4.9 and 5.4 for groups (8.5, 9.2, 9.0).
+Three new clusters under `scripts/time-queries` did not repeat that: 6.5, 8.4 and 7.3 ms, and 8.8, 12.7 and 13.4. The manual has those. They had had less warm-up, and the machine was overloaded, so a quiet run has yet to settle it.
