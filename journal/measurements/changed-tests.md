@@ -484,3 +484,11 @@ A model that had not written these changes read them.
 | `TablesTest.scansHaveAnImageBuiltAndOutlastItsHolder` | The nodes always have room for an image | As strict. The pause and its checks are unchanged, and without an image there is no holder to pause |
 | `TablesTest.aQueryThatRunsOutOfTimeSaysSo` | It counts paths without `DISTINCT`, which could meet the memory limit first | As strict: the same timeout and message |
 | The two tests of `IndexesTest` that count a search's steps | One replica, since another's first search makes its list | Weaker: a follower that scanned for every search would pass. `withThreeReplicasEachScansOnceAtMost` was added for that |
+
+## Torture's floors
+
+`TortureTest` failed on a saturated machine with `progress: 85 STRONG_COMMITS, of at least 150`. The floors exist so that the other checks have cases to judge, but a fixed time turned them into a demand on the machine's speed.
+Lower floors would judge less, and longer runs would cost every machine the time that only a slow one needs. So a timed run now goes on until its floors are met, for at most 5 more minutes. The floors still follow from `--seconds` alone.
+Faults go on too, so that the missing work is not done in peace. Revived and abandoned cycles count ahead of their last census, which comes only after the clients have stopped. The verdict still counts the history alone.
+
+The cost is that `progress` no longer notices a store that is merely slow. One that stops still fails it, and `timeouts` and `lag` keep their limits.

@@ -59,7 +59,7 @@ final class TortureCommand implements Callable<Integer> {
       description = "One of ${COMPLETION-CANDIDATES}. Default: mixed.")
   private Scenario scenario = Scenario.MIXED;
 
-  @Option(names = "--seconds", description = "How long clients run. Default: 120.")
+  @Option(names = "--seconds", description = "How long clients run at least. Default: 120.")
   private int seconds = 120;
 
   @Option(

@@ -65,6 +65,7 @@ final class HubStorm {
   private void storm(Branch branch) {
     long start = System.nanoTime();
     long end = start + stage.duration().toNanos() / 2;
+    long limit = end + Stage.OVERTIME_MAX.toNanos() / 2;
     var commits = new LongAdder();
     Tasks.forEach(
         CLIENTS,
@@ -72,7 +73,7 @@ final class HubStorm {
         client -> {
           do {
             recorder.attempt("linking to the hub", () -> commits.add(link(branch, client)));
-          } while (System.nanoTime() < end);
+          } while (System.nanoTime() < (commits.sum() < CLIENTS ? limit : end));
         });
     double rate = commits.sum() / Tasks.secondsSince(start);
     stage.progress().accept(String.format(Locale.ROOT, "  on %s: %,.0f commits/s", branch, rate));

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.ClusterStatus;
 import org.branchgraph.api.StatusQuery;
@@ -29,9 +31,10 @@ import org.branchgraph.torture.work.StaleHandles;
 import org.branchgraph.torture.work.Studies;
 import org.branchgraph.torture.work.Transactions;
 
-/** The scenarios in which clients keep working for a set time while faults come and go. */
+/** The scenarios in which clients keep working while faults come and go. */
 final class UnderFaults {
   private static final int STUDIES_AT_ONCE = 6;
+  private static final Duration POLL = Duration.ofMillis(500);
   private static final List<FaultKind> PARTNER_FAULTS = List.of(FaultKind.KILL, FaultKind.RESTART);
 
   private final Stage stage;
@@ -118,7 +121,7 @@ final class UnderFaults {
       } else {
         stage.progress().accept("Skipping revivals, which need a retention of at most 30 s");
       }
-      runWithFaults(loops);
+      runWithFaults(loops, revivals == null ? kind -> 0 : revivals::pending);
       syncAgain.run();
       transactions.finish();
       deleteStrayForks();
@@ -140,29 +143,36 @@ final class UnderFaults {
     try (var transactions = new Transactions(recorder, database, seeds.split())) {
       List<Runnable> loops = transactions.confinedReaders();
       loops.addAll(revivals.loops(stage.scaled(100, 30), seeds));
-      runWithFaults(loops);
+      runWithFaults(loops, revivals::pending);
     }
     deleteStrayForks();
     revivals.finish(() -> {});
     return least;
   }
 
-  private void runWithFaults(List<Runnable> loops) {
+  /** Work and faults go on until the time is up and the floors are met, or overtime is up too. */
+  private void runWithFaults(List<Runnable> loops, ToIntFunction<Evidence> pending) {
     stage
         .progress()
         .accept("Running for " + stage.duration().toSeconds() + " s from " + Instant.now());
     long end = System.nanoTime() + stage.duration().toNanos();
+    long limit = end + Stage.OVERTIME_MAX.toNanos();
+    BooleanSupplier isOver =
+        () -> System.nanoTime() > end && (meetsFloors(pending) || System.nanoTime() > limit);
     Runnable faults =
         faultsOn(
             stage.source(),
             stage.faults(),
-            done -> done >= faultsMin && System.nanoTime() > end,
+            done -> done >= faultsMin && isOver.getAsBoolean(),
             Duration.ZERO);
     loops.add(
         () -> {
           try {
             faults.run();
             Tasks.sleepUntil(end);
+            while (!isOver.getAsBoolean()) {
+              Tasks.sleep(POLL);
+            }
           } finally {
             recorder.stop();
           }
@@ -172,6 +182,14 @@ final class UnderFaults {
       Tasks.together(loops);
     }
     stage.progress().accept("Reading everything back, and waiting for the garbage to go");
+  }
+
+  private boolean meetsFloors(ToIntFunction<Evidence> pending) {
+    return least.entrySet().stream()
+        .allMatch(
+            floor ->
+                floor.getKey().countIn(recorder.history()) + pending.applyAsInt(floor.getKey())
+                    >= floor.getValue());
   }
 
   private Runnable faultsOn(

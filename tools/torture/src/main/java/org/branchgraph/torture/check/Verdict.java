@@ -40,7 +40,11 @@ public record Verdict(
     BACKUPS,
     FAULTS,
     GROUPS_KEPT,
-    GROUPS_COLLECTED
+    GROUPS_COLLECTED;
+
+    public long countIn(History history) {
+      return history.all(Event.class).filter(event -> isEvidence(event, this)).count();
+    }
   }
 
   /**
@@ -87,7 +91,7 @@ public record Verdict(
   private static Map<Evidence, Long> checkProgress(History history, Demands demands, Tally tally) {
     Map<Evidence, Long> counts = new EnumMap<>(Evidence.class);
     for (Evidence kind : Evidence.values()) {
-      counts.put(kind, history.all(Event.class).filter(event -> isEvidence(event, kind)).count());
+      counts.put(kind, kind.countIn(history));
     }
     demands
         .least()

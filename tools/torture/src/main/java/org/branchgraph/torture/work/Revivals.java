@@ -23,6 +23,7 @@ import org.branchgraph.client.Transaction;
 import org.branchgraph.client.UnavailableException;
 import org.branchgraph.torture.check.Event.Census;
 import org.branchgraph.torture.check.Event.Standing;
+import org.branchgraph.torture.check.Verdict.Evidence;
 
 /**
  * Makes garbage and, just as the collector comes for it, brings most of it back: by a link, by an
@@ -67,6 +68,15 @@ public final class Revivals {
         .limit(count)
         .map(random -> recorder.loop("a revival", Duration.ofMillis(50), () -> episode(random)))
         .toList();
+  }
+
+  /** How much of this evidence {@link #finish} will add, if the store keeps its promises. */
+  public int pending(Evidence kind) {
+    return switch (kind) {
+      case GROUPS_KEPT -> revived.size();
+      case GROUPS_COLLECTED -> abandoned.size();
+      default -> 0;
+    };
   }
 
   /** Once the loops have ended and no fork holds the garbage: it must go, and nothing else. */
