@@ -8,3 +8,6 @@
 Without a tag the conflict remains. Trusting every tombstone in a fork's own layer would end it, but pruning also leaves bare tombstones as traces of commits, and a wrong guess would delete in silence.
 
 **Test.** `RebaseTest.aDeletionMergesThoughThePartnerHasForkedATaggedBranchBeforeItsRebase`, and the known issue `soDoesItIfThatHadNoTag`.
+
+**Seen again.** At 2c0f12d4, seed 1045 of `MergeTwinsTest.withResets` meets it in a later rebase of the same branch. Two conflicts that the twin has too say `deleted or collected` instead of `deleted`.
+Replaying the history's recorded choices fails at the same step, and passes with a tag before each rebase.
