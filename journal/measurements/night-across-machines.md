@@ -132,6 +132,6 @@ What gives way on 1,000 nodes with `main` on 4,096 shards, with the full load fr
 Each of the loader's commits has 16,000 edits and so prepares on nearly all 4,096 shards, with a few records for each. The shards logged 83,000 to 92,000 commits a second, and in one look most had a commit that was undecided for over 5 s.
 While the cluster was being founded, 995 nodes ran the scratch cluster, and 438 stopped answering for some seconds.
 
-## With flat packets and patient successors
+## Thin nodes from a cold start
 
-Does the cure for [cold successors](../design/cold-successors.md) end the refusals, and do flat packets bring the cost under 400 µs? The refusals came only on 600 nodes, from hosts that withheld processor time, so 60 nodes cannot tell.
+The whole test gives each node three fifths of the night's load, and no ramp. How long do cold nodes take to recover from that, and what do they cost then? The tenth above had faults before it could tell. 96 such nodes need 60 cores of their own.
