@@ -1,5 +1,7 @@
 package org.branchgraph.core.collector;
 
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -29,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs passes, one at a time, and raises the horizon. Every node has one, and the job falls to the
- * leader of the first shard, which keeps it off the catalog's leader most of the time. Two at once
- * waste work and do no harm.
+ * leader of the first shard, which keeps it off the catalog's leader most of the time. One that has
+ * lost the job finishes its pass, unless that needs workers anew.
  */
 final class Coordinator {
   static final Method<RunPassRequest, Pass> RUN =
@@ -115,6 +117,13 @@ final class Coordinator {
         });
   }
 
+  /** Not while the shard is without a leader, since nobody else has the job then. */
+  private boolean isDeposed() {
+    Promise<String> leader =
+        lane.spawn(() -> router.leaderOf(seat(catalog.view()), lane.deadline(TICK_MILLIS)));
+    return leader.settle() == null && !leader.await().equals(rpc.self());
+  }
+
   private Pass run(RunPassRequest request) {
     clock.requireAgreed();
     PassRun pass = requests.get(request.getRequestId());
@@ -127,6 +136,10 @@ final class Coordinator {
     }
     Promise<Done> ended = pass.ended;
     ended.endsBy(lane.deadline(WAIT_MILLIS));
+    if (pass.gaveWay()) {
+      requests.remove(request.getRequestId());
+      throw UNAVAILABLE.because("another node has taken over the collection; try again");
+    }
     Pass status = pass.status();
     return ended.isDone() || status.getPhase() != Pass.Phase.DONE
         ? status
@@ -168,7 +181,7 @@ final class Coordinator {
   private void runPasses() {
     while (!passes.isEmpty()) {
       PassRun pass = passes.element();
-      pass.run(allClear, this::raiseHorizon);
+      pass.run(allClear, this::isDeposed, this::raiseHorizon);
       pass.logProgress();
       allClear = pass.allClear();
       if (!pass.isDryRun()) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Pass;
@@ -92,6 +93,8 @@ final class PassRun {
   private final Pass.Builder pass = Pass.newBuilder();
   private final Removals removals = new Removals();
   private final StepTimes times;
+  private BooleanSupplier deposed = () -> false;
+  private boolean gaveWay;
   private long beganNanos;
   private long fenceMillis;
   private long oldestSnapshot = Long.MAX_VALUE;
@@ -166,8 +169,14 @@ final class PassRun {
     return allClear;
   }
 
+  /** Whether it ended early, because another node had become the coordinator. */
+  boolean gaveWay() {
+    return gaveWay;
+  }
+
   /** Starts again after a failure; what an earlier attempt removed stays removed. */
-  void run(@Nullable AllClear earlier, Runnable prune) {
+  void run(@Nullable AllClear earlier, BooleanSupplier deposed, Runnable prune) {
+    this.deposed = deposed;
     allClear = earlier;
     beganNanos = lane.nanos();
     pass.setStartedUnixMillis(Stamps.toUnixMillis(clock.now()));
@@ -187,8 +196,17 @@ final class PassRun {
     pass.setSeconds(secondsSince(beganNanos)).setPhase(Pass.Phase.DONE).clearMarkingNodes();
   }
 
-  private static boolean isWorthRepeating(@Nullable Failure failure) {
-    return failure != null && failure.kind() != INVALID_ARGUMENT;
+  private boolean isWorthRepeating(@Nullable Failure failure) {
+    return failure != null && failure.kind() != INVALID_ARGUMENT && !gaveWay;
+  }
+
+  /** A worker serves one mark, so two coordinators would take it from each other without end. */
+  private List<String> availableWorkers() {
+    gaveWay |= deposed.getAsBoolean();
+    if (gaveWay) {
+      throw UNAVAILABLE.because("another node has taken over the collection");
+    }
+    return fences.poll().answered();
   }
 
   private void attempt() {
@@ -242,8 +260,7 @@ final class PassRun {
   /** Marks, and visits each branch that has suspects. The figures of both go to {@code report}. */
   private void markAndVisit(
       MarkPlan.Builder scope, Pass.Builder report, BiConsumer<Branch, Advice> visitor) {
-    Staffing staffing =
-        new Staffing(rpc.self(), budget.markBytes(), () -> fences.poll().answered());
+    Staffing staffing = new Staffing(rpc.self(), budget.markBytes(), this::availableWorkers);
     try (Mark mark =
         new Mark(rpc, catalog, clock, router, heap, staffing, times, scope.setDryRun(isDryRun()))) {
       long began = lane.nanos();

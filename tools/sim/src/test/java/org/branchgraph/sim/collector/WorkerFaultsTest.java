@@ -6,6 +6,7 @@ import static org.branchgraph.sim.collector.Scene.draw;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,6 +29,7 @@ class WorkerFaultsTest {
   private static final int SHARED = 1200;
   private static final int RINGS_AT_ONCE = 30;
   private static final int RING = 3;
+  private static final long SLOW_POLL = 600;
   private static final long MILLIS = 25_000;
 
   private static final List<String> WORK =
@@ -79,6 +81,43 @@ class WorkerFaultsTest {
                   return () ->
                       Promise.awaitAll(ends.stream().map(end -> scene.world.start(end)).toList());
                 }));
+  }
+
+  @Test
+  void aReplacedCoordinatorLeavesTheWorkersToItsSuccessor() {
+    Scene.play(
+        3,
+        SPEC,
+        scene -> {
+          draw(
+              scene.main,
+              IntStream.range(0, 4 * SHARED).mapToObj(i -> "root>s" + i).toArray(String[]::new));
+          AtomicInteger begun = new AtomicInteger();
+          scene
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    begun.addAndGet(Frames.calls(frame, "mark.begin") ? 1 : 0);
+                    return Frames.calls(frame, "mark.poll") ? SLOW_POLL : 0;
+                  });
+          SimNode replaced = scene.cluster.leaderOf(1);
+          var first = scene.world.lane().spawn(() -> scene.pass(true));
+          while (begun.get() == 0) {
+            scene.world.sleep(10);
+          }
+          replaced.pause();
+          scene.world.sleep(2500);
+          replaced.resume();
+          scene.world.sleep(200);
+          assertThat(scene.cluster.leaderOf(1)).isNotSameAs(replaced);
+          var second = scene.pass(true);
+
+          assertThat(List.of(first.await().getProblem(), second.getProblem())).containsOnly("");
+          int marksOfThreeDryRuns = 6;
+          assertThat(begun.get())
+              .isLessThanOrEqualTo((marksOfThreeDryRuns + 2) * scene.cluster.nodes().size());
+        });
   }
 
   /**
