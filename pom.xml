@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.branchgraph</groupId>
   <artifactId>branchgraph-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <description>Branchgraph, a distributed graph store with branches.</description>
 
@@ -37,6 +37,7 @@
     <module>server/node</module>
     <module>clients/java</module>
     <module>clients/pump</module>
+    <module>tools/testing</module>
     <module>tools/backup</module>
     <module>tools/files</module>
     <module>tools/local</module>
@@ -191,6 +192,11 @@
       <dependency>
         <groupId>org.branchgraph</groupId>
         <artifactId>branchgraph-sim</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.branchgraph</groupId>
+        <artifactId>branchgraph-testing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.branchgraph</groupId>
     <artifactId>branchgraph-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>branchgraph-cli</artifactId>
@@ -84,6 +84,11 @@
     <dependency>
       <groupId>io.cucumber</groupId>
       <artifactId>gherkin</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-testing</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

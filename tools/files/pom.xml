@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.branchgraph</groupId>
     <artifactId>branchgraph-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>branchgraph-files</artifactId>
@@ -57,6 +57,11 @@
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
       <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-testing</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.branchgraph</groupId>
     <artifactId>branchgraph-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>branchgraph-sim</artifactId>
@@ -42,6 +42,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-testing</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -15,8 +15,11 @@ import com.google.protobuf.UInt32Value;
  * @param newest the highest
  */
 public record ClusterVersion(String release, int oldest, int newest) {
-  public static final String RELEASE = "0.4.0";
-  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 1);
+  public static final String RELEASE = "0.4.1";
+  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 2);
+
+  /** The version that release 0.4.1 brought. */
+  public static final int SINCE_0_4_1 = 2;
 
   /** One row. */
   public static final CatalogTable<UInt32Value> TABLE =
@@ -25,6 +28,10 @@ public record ClusterVersion(String release, int oldest, int newest) {
   /** Data from before there were versions has the first. */
   public static int of(CatalogView catalog) {
     return catalog.get(TABLE, "") instanceof UInt32Value version ? version.getValue() : 1;
+  }
+
+  public static boolean isInForce(int version, CatalogView catalog) {
+    return of(catalog) >= version;
   }
 
   /** Halts the node unless this build knows all that the version may have brought. */

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.collector.Scene.draw;
 import static org.branchgraph.sim.collector.Scene.entities;
 
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class DeadNodeTest {

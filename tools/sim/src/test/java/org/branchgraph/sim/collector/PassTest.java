@@ -15,10 +15,10 @@ import org.branchgraph.api.Removal;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.store.Column;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What a pass takes, and what it leaves. */

@@ -7,8 +7,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Entity;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class UnchangedEditsTest {

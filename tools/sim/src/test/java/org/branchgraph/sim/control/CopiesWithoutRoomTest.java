@@ -14,13 +14,13 @@ import org.branchgraph.core.cluster.recovery.Salvage;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class CopiesWithoutRoomTest {

@@ -19,8 +19,8 @@ import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Long jobs draw on the same memory as clients do. */

@@ -26,7 +26,6 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Pump;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
@@ -36,6 +35,7 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A fork moves onto its parent's present, and takes along all that is its own. */

@@ -13,7 +13,6 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Get;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -22,6 +21,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class ContentionTest {

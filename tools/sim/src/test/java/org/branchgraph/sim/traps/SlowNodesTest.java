@@ -12,7 +12,6 @@ import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -21,6 +20,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** All nodes are as slow as cold ones, and take commits on several shards of {@code main}. */

@@ -8,9 +8,9 @@ import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.SplitRequest;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.sim.KnownIssue;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The catalog loses its majority after a shard has split, and before the child has a row. */

@@ -1,4 +1,4 @@
-package org.branchgraph.sim;
+package org.branchgraph.testing;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;

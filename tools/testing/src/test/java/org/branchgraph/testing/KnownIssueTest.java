@@ -1,4 +1,4 @@
-package org.branchgraph.sim;
+package org.branchgraph.testing;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
