@@ -1,0 +1,95 @@
+package org.branchgraph.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.branchgraph.client.Isolation.WEAK;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Config;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.Transaction;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Ports;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Requests on data of extreme shapes, to a real node with a small heap. The budget alone must keep
+ * the node alive: a request that is stopped because the heap itself has filled fails the test.
+ */
+class ExtremeShapesTest {
+  @AutoClose
+  private final LocalCluster cluster =
+      LocalCluster.temporary(
+          ClusterSpec.defaults()
+              .withNodes(1)
+              .withPort(Ports.freeFor(1))
+              .withJvmOptions(List.of("-Xmx192m", "-XX:+UseG1GC")));
+
+  @AutoClose
+  private final Database db =
+      Database.connect(Config.load(cluster.clientConfig()).withTimeout(Duration.ofSeconds(15)));
+
+  private final Branch main = db.branch("main");
+
+  @Test
+  @KnownIssue(cause = "small values are weighed too low", failsWith = "no answer from")
+  void aListOfMillionsOfTinyValuesIsRefused() {
+    for (String item : List.of("{}", "[j IN [i] | j]", "{a: i}", "toString(i)")) {
+      assertRefusedByTheBudget("RETURN size([i IN range(1, 9000000) | " + item + "])");
+    }
+  }
+
+  @Test
+  @KnownIssue(cause = "large arrays take whole regions", failsWith = "no answer from")
+  void keepingValuesOfJustOverHalfARegionIsRefused() {
+    for (int i = 0; i < 200; i++) {
+      Transaction tx = main.transaction(WEAK);
+      tx.create("basin/" + i, "Basin", Map.of("outline", zeros(530_000 + i)));
+      tx.commit();
+    }
+
+    assertRefusedByTheBudget("MATCH (b:Basin) RETURN count(DISTINCT b.outline)");
+    assertRefusedByTheBudget("MATCH (b:Basin) RETURN b.outline AS outline ORDER BY outline");
+  }
+
+  @Test
+  @KnownIssue(cause = "each step of a path holds a page", failsWith = "no answer from")
+  void aLongPathPicksOneOfManyParallelLinks() {
+    int reaches = 1000;
+    main.query("UNWIND range(0, $n) AS i CREATE (:Reach {`~id`: 'r/' + toString(i)})", Map.of("n", reaches));
+    for (int first = 0; first < reaches; first += 10) {
+      Transaction tx = main.transaction(WEAK);
+      for (int i = first; i < first + 10; i++) {
+        for (int member = 0; member < 20; member++) {
+          tx.link("r/" + i, "FLOW", "r/" + (i + 1), Map.of("member", member, "series", zeros(10_000)));
+        }
+      }
+      tx.commit();
+    }
+
+    assertThat(rows("MATCH ({`~id`: 'r/0'})-[:FLOW*..2000 {member: 3}]->() RETURN count(*)"))
+        .containsExactly(List.of((long) reaches));
+  }
+
+  private void assertRefusedByTheBudget(String query) {
+    assertThat(catchThrowable(() -> rows(query)))
+        .isInstanceOf(InvalidArgumentException.class)
+        .hasMessageContaining("has for one request");
+  }
+
+  private List<List<Object>> rows(String query) {
+    return main.query(query, Map.of()).rows().toList();
+  }
+
+  private static ByteString zeros(int size) {
+    return ByteString.copyFrom(new byte[size]);
+  }
+}
