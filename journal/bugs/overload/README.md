@@ -13,6 +13,7 @@
 | [forks-of-a-fork-exhaust-heap](forks-of-a-fork-exhaust-heap.md) | One commit on each of many forks of a fork killed the nodes |
 | [frame-of-flagged-fork-halts-nodes](frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
 | [frames-of-a-fork-chain-exhaust-heap](frames-of-a-fork-chain-exhaust-heap.md) | Frames at the end of a chain of forks killed the nodes |
+| [half-regions-exhaust-heap](half-regions-exhaust-heap.md) | A query over props of half a megabyte ended a majority |
 | [heartbeats-behind-backlog](heartbeats-behind-backlog.md) | A lane with a backlog lost its leaderships |
 | [heavy-commit-is-resent](heavy-commit-is-resent.md) | A commit that was too heavy for a node was sent again until the timeout |
 | [history-of-large-entity-refused](history-of-large-entity-refused.md) | On a fork, even the last revision of a large entity is refused |
@@ -24,6 +25,7 @@
 | [large-values-outside-the-budget](large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |
 | [long-lists-exhaust-heap](long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
 | [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
+| [path-holds-a-page-for-each-step](path-holds-a-page-for-each-step.md) | A long path over parallel links ended a majority |
 | [puts-starve](puts-starve.md) | Many puts never committed beside one writer |
 | [query-crowds-itself-out](query-crowds-itself-out.md) | A query's large write was told to try later on an idle node |
 | [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
@@ -32,5 +34,7 @@
 | [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit, and deposed its leader |
 | [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
+| [tiny-values-exhaust-heap](tiny-values-exhaust-heap.md) | A list of millions of empty maps ended every node |
 | [walk-with-limit-stalls-a-node](walk-with-limit-stalls-a-node.md) | A traversal with a limit stalled its node for 20 s |
 | [wide-commit-stops-writes](wide-commit-stops-writes.md) | A wide commit stopped all writes when its gateway died |
+| [wrong-estimate-ends-a-node](wrong-estimate-ends-a-node.md) | Any wrong estimate of memory ended a node |

@@ -137,6 +137,7 @@ public final class NodeProcess {
     store = machinery.store();
     lanes = machinery.lanes();
     node = machinery.newNode(nodeSettings);
+    HeapGuard.start(node.heap());
     node.warmUpWith(new Rehearsal(folder, settings.clientTls()));
 
     node.carryThrough(new Outbound(settings.clientTls()));

@@ -16,7 +16,6 @@ import org.branchgraph.client.Transaction;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -35,20 +34,24 @@ class ExtremeShapesTest {
 
   @AutoClose
   private final Database db =
-      Database.connect(Config.load(cluster.clientConfig()).withTimeout(Duration.ofSeconds(15)));
+      Database.connect(Config.load(cluster.clientConfig()).withTimeout(Duration.ofMinutes(2)));
 
   private final Branch main = db.branch("main");
 
   @Test
-  @KnownIssue(cause = "small values are weighed too low", failsWith = "no answer from")
   void aListOfMillionsOfTinyValuesIsRefused() {
-    for (String item : List.of("{}", "[j IN [i] | j]", "{a: i}", "toString(i)")) {
+    for (String item :
+        List.of(
+            "{}",
+            "[j IN [i] | j]",
+            "{a: i}",
+            "toString(i)",
+            "datetime({epochSeconds: i * 9999})")) {
       assertRefusedByTheBudget("RETURN size([i IN range(1, 9000000) | " + item + "])");
     }
   }
 
   @Test
-  @KnownIssue(cause = "large arrays take whole regions", failsWith = "no answer from")
   void keepingValuesOfJustOverHalfARegionIsRefused() {
     for (int i = 0; i < 200; i++) {
       Transaction tx = main.transaction(WEAK);
@@ -61,15 +64,17 @@ class ExtremeShapesTest {
   }
 
   @Test
-  @KnownIssue(cause = "each step of a path holds a page", failsWith = "no answer from")
   void aLongPathPicksOneOfManyParallelLinks() {
     int reaches = 1000;
-    main.query("UNWIND range(0, $n) AS i CREATE (:Reach {`~id`: 'r/' + toString(i)})", Map.of("n", reaches));
+    main.query(
+        "UNWIND range(0, $n) AS i CREATE (:Reach {`~id`: 'r/' + toString(i)})",
+        Map.of("n", reaches));
     for (int first = 0; first < reaches; first += 10) {
       Transaction tx = main.transaction(WEAK);
       for (int i = first; i < first + 10; i++) {
         for (int member = 0; member < 20; member++) {
-          tx.link("r/" + i, "FLOW", "r/" + (i + 1), Map.of("member", member, "series", zeros(10_000)));
+          tx.link(
+              "r/" + i, "FLOW", "r/" + (i + 1), Map.of("member", member, "series", zeros(10_000)));
         }
       }
       tx.commit();

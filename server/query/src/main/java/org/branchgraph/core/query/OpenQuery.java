@@ -98,6 +98,7 @@ final class OpenQuery {
     account = host.account().forRequest();
     meter =
         new Meter(
+            heapBytes,
             () -> transaction.deadline().giveWay("running the query"),
             bytes -> QueryError.checking(() -> account.keep(bytes)));
     RandomGenerator random = transaction.deadline().lane().random();

@@ -29,11 +29,15 @@ public final class Account implements AutoCloseable {
   private final HeapBudget budget;
   private final @Nullable Account transaction;
   private final boolean mayWait;
+  private final long alarmsBefore;
   private long used;
   private long drawn;
 
   /** In a transaction's account, what it and the accounts of all its requests have drawn. */
   private long drawnInAll;
+
+  /** In a transaction's account, all that has passed through it and its requests' accounts. */
+  private long handled;
 
   private long kept;
   private long covered;
@@ -43,6 +47,7 @@ public final class Account implements AutoCloseable {
     this.mayWait = mayWait;
     this.budget = budget;
     this.transaction = transaction;
+    alarmsBefore = budget.alarms();
   }
 
   /** The account for one request, or one part, of the transaction whose account this is. */
@@ -68,6 +73,24 @@ public final class Account implements AutoCloseable {
     return deadline.within(deadline.millisLeft() / WAITS_PER_TIMEOUT);
   }
 
+  /**
+   * Notes that the work has had so many more bytes in hand, and throws if it must stop. Nothing is
+   * ever subtracted, so the sum also covers what the work holds on to by mistake.
+   */
+  public void handle(long bytes) {
+    if (isMetered()) {
+      whole().handled += bytes;
+      if (reasonToStop() instanceof Failure reason) {
+        throw reason;
+      }
+    }
+  }
+
+  /** Present if an {@linkplain HeapBudget#raiseAlarm alarm} stops work as large as this. */
+  public @Nullable Failure reasonToStop() {
+    return budget.reasonToStop(whole().handled, whole().alarmsBefore);
+  }
+
   /** Call it before allocating. Waits for room, and throws if there is none in time. */
   public void take(long bytes, Deadline deadline) {
     if (!takeBy(bytes, lacking(bytes) == 0 ? deadline : patience(deadline))) {
@@ -80,6 +103,7 @@ public final class Account implements AutoCloseable {
     if (!isMetered()) {
       return true;
     }
+    handle(bytes);
     long more = lacking(bytes);
     requirePossible(more);
     boolean granted =
@@ -89,6 +113,9 @@ public final class Account implements AutoCloseable {
 
   /** For what exists already, and so cannot wait. Takes the bytes if they fit, and else nothing. */
   public boolean tryTake(long bytes) {
+    if (isBarredExtra()) {
+      return false;
+    }
     long more = lacking(bytes);
     requirePossible(more);
     return (more == 0 || budget.tryDrawInHand(more, drawn + more, whole().drawnInAll + more))
@@ -100,6 +127,7 @@ public final class Account implements AutoCloseable {
     if (!isMetered()) {
       return;
     }
+    handle(bytes);
     long more = lacking(bytes);
     requirePossible(more);
     if (more > 0 && !budget.tryKeep(more, withTransaction() + more, whole().drawnInAll + more)) {
@@ -133,6 +161,7 @@ public final class Account implements AutoCloseable {
 
   /** For what is used and dropped again, such as pages: only the largest need so far is held. */
   public void cover(long bytes, Deadline deadline) {
+    handle(Math.min(bytes, covered));
     if (isMetered() && bytes > covered) {
       take(bytes - covered, deadline);
       covered = Math.max(covered, bytes);
@@ -158,7 +187,13 @@ public final class Account implements AutoCloseable {
 
   /** As {@link #cover}, but says whether there was room at once. */
   public boolean tryCover(long bytes) {
-    if (!isMetered() || bytes <= covered) {
+    if (!isMetered()) {
+      return true;
+    } else if (isBarredExtra() || reasonToStop() != null) {
+      return false;
+    }
+    whole().handled += bytes;
+    if (bytes <= covered) {
       return true;
     }
     long more = lacking(bytes - covered);
@@ -233,6 +268,10 @@ public final class Account implements AutoCloseable {
           "this needs more than the %s MiB that a node with this heap has for one request; split or narrow it, or give the nodes larger heaps"
               .formatted(budget.accountLimit() >> 20));
     }
+  }
+
+  private boolean isBarredExtra() {
+    return !mayWait && budget.isAlarmed();
   }
 
   private boolean isPossible(long more) {

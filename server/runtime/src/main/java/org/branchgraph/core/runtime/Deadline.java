@@ -12,6 +12,9 @@ import java.util.function.BooleanSupplier;
 public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account account) {
   public static final long LONGEST_PAUSE_MILLIS = 100;
 
+  /** About as much as work can allocate in the millisecond before it gives way. */
+  private static final long BYTES_PER_TURN = 1 << 20;
+
   public Deadline(Lane lane, long nanos) {
     this(lane, nanos, () -> false, Account.UNMETERED);
   }
@@ -52,6 +55,7 @@ public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account
   /** Lets the lane's other work run, and ends work whose caller no longer waits for it. */
   public void giveWay(String doing) {
     lane.sleep(0);
+    account.handle(BYTES_PER_TURN);
     if (passed() || abandoned.getAsBoolean()) {
       throw Failure.Kind.UNAVAILABLE.because("timed out " + doing + "; allow a longer timeout");
     }

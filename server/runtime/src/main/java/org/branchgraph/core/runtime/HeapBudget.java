@@ -28,6 +28,9 @@ public final class HeapBudget {
   /** A wait for so many more bytes. It ends on its lane, with whether they were granted. */
   record Draw(Account account, long bytes, long holding, Lane lane, Promise<Boolean> granted) {}
 
+  /** While it lasts, work that has handled so many bytes is stopped. */
+  private record Alarm(long number, long cutoffBytes) {}
+
   /** For reads of ranges, of content or of many entities. */
   public final ReplyRoom largeReads;
 
@@ -48,6 +51,8 @@ public final class HeapBudget {
   private final Queue<Draw> seniorsDraws = new ArrayDeque<>();
   private volatile @Nullable Account senior;
   private volatile boolean hasWaiters;
+  private final AtomicLong alarms = new AtomicLong();
+  private volatile @Nullable Alarm alarm;
 
   public HeapBudget(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -99,6 +104,40 @@ public final class HeapBudget {
     reclaimers.forEach(Runnable::run);
     return Failure.Kind.UNAVAILABLE.because(
         "other requests fill this node's memory; try again later, or allow a longer timeout");
+  }
+
+  /**
+   * Says that the heap itself is nearly full, whatever the accounts add up to. Until the alarm
+   * ends, extras get no room, and work that has {@linkplain Account#handle handled} so many bytes
+   * fails at its next step.
+   */
+  public void raiseAlarm(long cutoffBytes) {
+    alarm = new Alarm(alarms.incrementAndGet(), cutoffBytes);
+    reclaimers.forEach(Runnable::run);
+  }
+
+  public void endAlarm() {
+    alarm = null;
+  }
+
+  boolean isAlarmed() {
+    return alarm != null;
+  }
+
+  long alarms() {
+    return alarms.get();
+  }
+
+  /** Work that began after the heap was measured did not fill it, and may be tried again. */
+  @Nullable Failure reasonToStop(long handledBytes, long alarmsBefore) {
+    Alarm current = alarm;
+    if (current == null || handledBytes < current.cutoffBytes()) {
+      return null;
+    }
+    return current.number() <= alarmsBefore
+        ? shortage()
+        : Failure.Kind.INVALID_ARGUMENT.because(
+            "the node's heap was nearly full, so it stopped its largest requests; split or narrow this one, or give the nodes larger heaps");
   }
 
   /** Each of these is given the size that the account would have with the bytes. */

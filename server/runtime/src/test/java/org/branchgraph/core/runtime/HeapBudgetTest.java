@@ -59,6 +59,27 @@ class HeapBudgetTest {
   }
 
   @Test
+  void anAlarmStopsTheLargeWorkThatPrecededItForGoodAndSparesSmallWork() {
+    Account large = budget.open();
+    Account small = budget.open();
+    for (int page = 0; page < 100; page++) {
+      try (Account request = large.forRequest()) {
+        assertThat(request.tryCover(MIB)).isTrue();
+      }
+    }
+
+    budget.raiseAlarm(64 * MIB);
+
+    small.keep(MIB);
+    assertThat(large.forRequest().tryCover(1)).isFalse();
+    assertThatThrownBy(() -> large.keep(1)).hasMessageContaining("nearly full");
+    assertThatThrownBy(() -> budget.open().keep(64 * MIB)).hasMessageContaining("try again");
+    assertThat(budget.openForExtras().tryTake(1)).isFalse();
+    budget.endAlarm();
+    budget.open().keep(64 * MIB);
+  }
+
+  @Test
   void aSmallTransactionDrawsOnce() {
     Account transaction = budget.open();
     transaction.tryTake(3000);

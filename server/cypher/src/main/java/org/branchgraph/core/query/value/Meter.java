@@ -1,6 +1,7 @@
 package org.branchgraph.core.query.value;
 
 import com.google.protobuf.ByteString;
+import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -20,9 +21,16 @@ public final class Meter {
   /** About a millisecond. Work is counted, not timed, so that a simulation gives way too. */
   public static final int TICKS_PER_TURN = 8192;
 
+  /** What a list or map takes before it holds anything, with the spare room of a short one. */
+  private static final int CONTAINER_BYTES = 64;
+
+  /** A date, a time and an offset with its name are objects of their own. */
+  private static final int TEMPORAL_BYTES = 128;
+
   private static final int BYTES_PER_TICK = 64;
   private static final int DRAW_BYTES = 8 << 10;
 
+  private final HeapRegions regions;
   private final Runnable giveWay;
   private final LongConsumer draw;
   private final QueryMemory memory = new QueryMemory(this::use, null);
@@ -35,7 +43,8 @@ public final class Meter {
    * @param giveWay lets other work run, and throws if the query is no longer wanted
    * @param draw takes more of the heap's budget until the query ends, or throws
    */
-  public Meter(Runnable giveWay, LongConsumer draw) {
+  public Meter(long heapBytes, Runnable giveWay, LongConsumer draw) {
+    regions = HeapRegions.of(heapBytes);
     this.giveWay = giveWay;
     this.draw = draw;
   }
@@ -66,7 +75,7 @@ public final class Meter {
 
   /** Call it before building a value of this size. */
   public void allocate(long bytes) {
-    scratch.add(bytes);
+    scratch.add(regions.footprint(bytes));
     pass(bytes);
   }
 
@@ -88,19 +97,23 @@ public final class Meter {
     tick(1);
     long bytes = OBJECT_BYTES;
     switch (value) {
-      case String text -> bytes += OBJECT_BYTES + (long) Character.BYTES * text.length();
-      case ByteString data -> bytes += OBJECT_BYTES + data.size();
+      case String text ->
+          bytes += regions.footprint(OBJECT_BYTES + (long) Character.BYTES * text.length());
+      case ByteString data -> bytes += regions.footprint((long) OBJECT_BYTES + data.size());
       case NodeValue node -> bytes += weigh(node.id(), 0);
-      case Relationship link -> bytes += link.bytes();
-      case Path path -> bytes += weigh(path.links(), 0);
-      case IntegerRange _ -> {}
+      case Relationship link -> bytes += regions.footprint(link.bytes());
+      case Path path -> bytes += weigh(path.start(), 0) + weigh(path.links(), 0);
+      case IntegerRange _, CalendarDuration _ -> bytes += OBJECT_BYTES;
+      case Temporal _ -> bytes += TEMPORAL_BYTES;
       case LinkList links -> bytes += links.bytes();
       case List<?> list -> {
+        bytes += CONTAINER_BYTES;
         for (Object item : list) {
           bytes += weigh(item, depth + 1);
         }
       }
       case Map<?, ?> map -> {
+        bytes += CONTAINER_BYTES;
         for (Map.Entry<?, ?> entry : map.entrySet()) {
           bytes += ENTRY_BYTES + weigh(entry.getKey(), 0) + weigh(entry.getValue(), depth + 1);
         }

@@ -163,6 +163,13 @@ final class ClientTransaction implements Task {
     return cancelled != null;
   }
 
+  /** One that is idle takes no step at which a full heap would stop it. */
+  void cancelIfHeapIsFull() {
+    if (!busy && !over && account.reasonToStop() instanceof Failure reason) {
+      cancel(reason);
+    }
+  }
+
   /** A request in flight runs to its end first. */
   void end() {
     if (!over) {

@@ -288,6 +288,7 @@ public final class Session {
   void checkLeases() {
     long now = lane.nanos();
     for (long id : open.keySet().toLongArray()) {
+      open.get(id).cancelIfHeapIsFull();
       if (now - heardNanos > SILENCE_NANOS_MAX
           || open.get(id).isAbandoned()
           || now - open.get(id).beganNanos

@@ -1,6 +1,7 @@
 package org.branchgraph.core.query.graph;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -47,6 +48,7 @@ public final class StoredGraph implements Graph {
   private final Meter meter;
   private final PageCache<NodeValue> bodies;
   private final PageCache<Side> firstLinks;
+  private final Listings listings;
   private final Set<Search> searched = new HashSet<>();
   private final Map<Search, PropHashTable> tables = new HashMap<>();
 
@@ -61,6 +63,7 @@ public final class StoredGraph implements Graph {
     this.meter = meter;
     bodies = new PageCache<>(meter.memory().part());
     firstLinks = new PageCache<>(meter.memory().part());
+    listings = new Listings(meter.memory().part());
   }
 
   @Override
@@ -177,31 +180,19 @@ public final class StoredGraph implements Graph {
       fetchLinks(List.of(side));
     }
     Page first = Invariants.present(firstLinks.get(side), "the links just read");
-    return new AbstractIterator<>() {
-      private Page page = first;
-      private PageCursor record = PageCursor.of(first);
-
-      @Override
-      protected @Nullable Relationship computeNext() {
-        while (true) {
-          for (; record.valid(); record.next()) {
-            meter.tick(TICKS_PER_RECORD);
-            Relationship link = link(side, record);
-            if (side.holds(link)) {
-              record.next();
-              return link;
-            }
-          }
-          Span rest = page.isLast() ? null : Spans.after(span(side), page);
-          if (rest == null) {
-            return endOfData();
-          }
-          meter.tick(TICKS_PER_READ);
-          page = reader.links(List.of(rest), side.incoming()).getFirst();
-          record = PageCursor.of(page);
-        }
-      }
-    };
+    Iterator<Relationship> links =
+        listings.of(
+            span(side),
+            first,
+            rest -> {
+              meter.tick(TICKS_PER_READ);
+              return reader.links(List.of(rest), side.incoming()).getFirst();
+            },
+            record -> {
+              meter.tick(TICKS_PER_RECORD);
+              return link(side, record);
+            });
+    return Iterators.filter(links, side::holds);
   }
 
   private static Relationship link(Side side, PageCursor record) {

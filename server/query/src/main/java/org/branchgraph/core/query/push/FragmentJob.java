@@ -35,6 +35,7 @@ final class FragmentJob {
     deadline = lane.deadline(MILLIS_MAX).abandonedWhen(this::isAbandoned).chargedTo(account);
     meter =
         new Meter(
+            heap.heapBytes(),
             this::countTurn,
             bytes -> {
               if (!account.tryTake(bytes)) {

@@ -1,0 +1,68 @@
+package org.branchgraph.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HeapGuardTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"-XX:+UseG1GC", "-XX:+UseSerialGC"})
+  void aRequestThatHoldsAHundredTimesWhatItPaysForIsStopped(String collector) throws Exception {
+    Process jvm =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx128m",
+                collector,
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Underpayer.class.getName())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8))
+        .contains("INVALID_ARGUMENT: the node's heap was nearly full", "the next one is served");
+    assertThat(jvm.waitFor()).isZero();
+  }
+
+  static final class Underpayer {
+    private static final int PIECE_BYTES = 10_000;
+
+    private Underpayer() {}
+
+    public static void main(String[] args) throws InterruptedException {
+      HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
+      HeapGuard.start(budget);
+      try (Account account = budget.open()) {
+        fill(account, budget.heapBytes());
+      } catch (Failure failure) {
+        System.out.println(failure.kind() + ": " + failure.getMessage());
+      }
+      while (!budget.openForExtras().tryCover(PIECE_BYTES)) {
+        Thread.sleep(10);
+      }
+      budget.open().keep(budget.heapBytes() / 4);
+      System.out.println("the next one is served");
+    }
+
+    /** It keeps every other piece, and slows down near the end, lest it race the guard's thread. */
+    private static void fill(Account account, long heapBytes) throws InterruptedException {
+      for (List<byte[]> held = new ArrayList<>(); ; ) {
+        account.keep(PIECE_BYTES / 100);
+        held.add(new byte[PIECE_BYTES]);
+        held.set(held.size() - 1, held.getLast().clone());
+        if ((long) PIECE_BYTES * held.size() > 0.85 * heapBytes) {
+          Thread.sleep(5);
+        }
+      }
+    }
+  }
+}
