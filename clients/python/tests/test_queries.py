@@ -1,7 +1,9 @@
 """Cypher through the client. The language itself is tested by the TCK."""
 
+import itertools
 import math
 from time import monotonic
+from typing import Any
 
 import numpy as np
 import pytest
@@ -19,6 +21,7 @@ from branchgraph import (
     Unavailable,
     _query,
 )
+from branchgraph._conversation import Conversation
 from branchgraph._errors import NodeLost
 
 MANY = 200_000
@@ -109,6 +112,43 @@ def test_a_frame_keeps_large_ints(branch: Branch) -> None:
     assert frame["i"][0] == 9007199254740993
     assert [str(kind) for kind in frame.dtypes] == ["Int64", "boolean"]
     assert list(branch.query("MATCH (n:None) RETURN n.x AS x").frame().columns) == ["x"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas chooses the dtypes")
+@pytest.mark.parametrize(
+    "levels",
+    [[0.5, 7, math.nan], [math.nan, None, 1.0], [7, 7.0, None], ["dry", math.nan, 2**60]],
+    ids=str,
+)
+def test_a_frame_that_is_written_back_changes_nothing(branch: Branch, levels: list[Any]) -> None:
+    with branch.transaction() as tx:
+        for id, other, level in zip("xyz", "yzx", levels, strict=True):
+            tx.create(id, "Gauge", {"other": other}, kept=True)
+            tx.set(id, {"level": level})
+    for columns in ("g.level AS level", "g.level AS level, g.other AS other"):
+        read = f"MATCH (g:Gauge) RETURN elementId(g) AS id, {columns} ORDER BY id"
+        before = str(list(branch.query(read)))
+        branch.write_frame(branch.query(read).frame().set_index("id"))
+        assert str(list(branch.query(read))) == before
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidArgument, reason="the command has no id")
+def test_an_index_command_whose_reply_is_lost_acts_once(
+    branch: Branch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    receive, losses = Conversation._receive, itertools.cycle([True, False])
+
+    def lose_every_other(*arguments: Any) -> Any:
+        reply = receive(*arguments)
+        if next(losses):
+            raise NodeLost("the connection broke")
+        return reply
+
+    monkeypatch.setattr(Conversation, "_receive", lose_every_other)
+    branch.query("CREATE INDEX once FOR (r:Once) ON (r.code)")
+    assert "once" in [row[0] for row in branch.query("SHOW INDEXES")]
+    branch.query("DROP INDEX once")
+    assert "once" not in [row[0] for row in branch.query("SHOW INDEXES")]
 
 
 def test_a_strong_query_conflicts_with_a_phantom(branch: Branch) -> None:

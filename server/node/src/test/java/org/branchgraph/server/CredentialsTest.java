@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.server.Authorities.Step;
+import org.branchgraph.testing.KnownIssue;
 import org.branchgraph.transport.Certificates;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,18 @@ class CredentialsTest {
 
     assertThat(secret).doesNotExist();
     assertThat(Credentials.adminTokenHash(host)).isEqualTo(hash);
+  }
+
+  @Test
+  @KnownIssue(cause = "the node only warns", failsWith = "not to exist")
+  void aNodeReplacesThatTokenWhenItStarts() throws IOException {
+    Files.delete(host.resolve("admin.sha256"));
+    Path secret = Files.writeString(host.resolve("admin.token"), adminToken() + "\n");
+
+    new LiveCredentials(host);
+
+    assertThat(secret).doesNotExist();
+    assertThat(Credentials.adminTokenHash(host)).isEqualTo(Tokens.hash(adminToken()));
   }
 
   private String adminToken() throws IOException {

@@ -1,0 +1,107 @@
+package org.branchgraph.sim.query;
+
+import static org.branchgraph.sim.query.SmallRiver.ask;
+import static org.branchgraph.sim.query.SmallRiver.expect;
+import static org.branchgraph.sim.query.SmallRiver.expectRefusal;
+
+import java.util.List;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Functions and subqueries at their edges. */
+class ExpressionsTest {
+  @Test
+  @KnownIssue(cause = "it computes all arguments", failsWith = "divided by zero")
+  void coalesceStopsAtItsFirstValue() {
+    ask(
+        tx ->
+            expect(tx, "MATCH (r:Reach) RETURN sum(coalesce(r.x, r.flow, 1 / r.flow))", "[[321]]"));
+  }
+
+  @Test
+  @KnownIssue(cause = "rows without columns are all equal", failsWith = "raise a throwable")
+  void aCountOfAUnionNeedsColumnsToCompare() {
+    ask(
+        tx -> {
+          String count =
+              "MATCH (r {name: 'a'}) RETURN COUNT { MATCH (r)-->(x) UNION MATCH (r)<--(x) }";
+          expectRefusal(tx, count, "RETURN");
+          expect(tx, count.replace("UNION", "UNION ALL"), "[[3]]");
+          expect(tx, count.replace("(x)", "(x) RETURN x"), "[[3]]");
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "it is read as IS NOT NULL", failsWith = "Expecting")
+  void existsOfASubqueryIsThatSubquery() {
+    ask(
+        tx ->
+            expect(
+                tx, "RETURN exists(EXISTS { (:Lake) }), exists(EXISTS { () })", "[[false, true]]"));
+  }
+
+  @Test
+  @KnownIssue(cause = "all forms share one conversion", failsWith = "64 bits")
+  void theLenientConversionsGiveNullForWhatDoesNotFit() {
+    ask(
+        tx -> {
+          expect(
+              tx,
+              "UNWIND ['1e30', 1e30, 1.0 / 0, '7'] AS x RETURN collect(toIntegerOrNull(x))",
+              "[[[7]]]");
+          expect(tx, "RETURN [x IN toIntegerList([1e30, 7]) | x IS NULL]", "[[[true, false]]]");
+          expectRefusal(tx, "RETURN toInteger(1e30)", "64 bits");
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "a cap on its length reads as no number", failsWith = "toFloat")
+  void aLongNumeralIsStillANumber() {
+    ask(
+        tx -> {
+          String numeral = "'1.5" + "0".repeat(2000) + "'";
+          expect(tx, "RETURN toFloat(" + numeral + "), toFloat('1e00002')", "[[1.5, 100.0]]");
+          expect(
+              tx,
+              "RETURN toInteger('7" + " ".repeat(2000) + "'), toInteger('1e-9999999999')",
+              "[[7, 0]]");
+          expectRefusal(tx, "RETURN toInteger(" + numeral + ")", "1100 characters");
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "pieces are converted apart", failsWith = "toLower")
+  void aSigmaHasItsRightFormAnywhereInALongText() {
+    ask(
+        tx -> {
+          for (int offset = 0; offset < 7; offset++) {
+            String front = "-".repeat(offset);
+            expect(
+                tx,
+                "RETURN toLower('" + front + "ΝΕΣΤΟΣ,".repeat(100) + "Σ Α’Σ ΑΣ’Α')",
+                "[[" + front + "νεστος,".repeat(100) + "σ α’ς ασ’α]]");
+          }
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "the other path is made last", failsWith = "has no value")
+  void aShortestPathCanBeComparedWithAnotherOfItsClause() {
+    ask(
+        tx -> {
+          String river = "p = shortestPath((a)-[:flows*..5]->(b))";
+          for (String paths :
+              List.of(
+                  "q = (a)-[:canal]->(b), " + river,
+                  "q = shortestPath((a)-[:canal*]->(b)), " + river,
+                  river + ", q = shortestPath((a)-[:canal*]->(b))")) {
+            expect(
+                tx,
+                "MATCH "
+                    + paths
+                    + " WHERE length(p) > length(q) AND length(q) > 0 RETURN length(p)",
+                "[[2]]");
+          }
+        });
+  }
+}
