@@ -114,7 +114,6 @@ def test_a_frame_keeps_large_ints(branch: Branch) -> None:
     assert list(branch.query("MATCH (n:None) RETURN n.x AS x").frame().columns) == ["x"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas chooses the dtypes")
 @pytest.mark.parametrize(
     "levels",
     [[0.5, 7, math.nan], [math.nan, None, 1.0], [7, 7.0, None], ["dry", math.nan, 2**60]],
@@ -132,7 +131,6 @@ def test_a_frame_that_is_written_back_changes_nothing(branch: Branch, levels: li
         assert str(list(branch.query(read))) == before
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidArgument, reason="the command has no id")
 def test_an_index_command_whose_reply_is_lost_acts_once(
     branch: Branch, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -55,14 +55,14 @@ def choose(
     return {name: runs.get(name, []) for name in (sorted(runs) if names is None else names)}
 
 
-def table(props: Mapping[str, list[Run]], index: Any) -> Any:
-    """A DataFrame, whose index ends in the entities' ids."""
+def table(props: Mapping[str, list[Run]], index: Any, ids: list[Any]) -> Any:
+    """A DataFrame. `ids` has each array that may hold the ids of its rows' entities."""
     columns = {name: assemble(runs, len(index)) for name, runs in props.items()}
     notes = {}
     for name, runs in props.items():
-        if columns[name].dtype.kind == "f" and (integers := _cells(runs, "i", index)):
-            # The note goes by id alone, and in a table an id has a row for each branch.
-            if index.nlevels > 1 and not set(integers).isdisjoint(_cells(runs, "f", index)):
+        if columns[name].dtype.kind == "f" and (integers := _cells(runs, "i", ids)):
+            # The note goes by id alone, and an id may have several rows.
+            if not set(integers).isdisjoint(_cells(runs, "f", ids)):
                 columns[name] = assemble(runs, len(index), np.dtype(object))
             else:
                 notes[name] = json.dumps(list(zip(*integers, strict=True)))
@@ -72,13 +72,14 @@ def table(props: Mapping[str, list[Run]], index: Any) -> Any:
     return frame
 
 
-def _cells(runs: list[Run], kind: str, index: Any) -> list[tuple[str, Any]]:
+def _cells(runs: list[Run], kind: str, ids: list[Any]) -> list[tuple[str, Any]]:
     """The values of one kind, each with its id."""
     return [
         cell
         for rows, values in runs
         if values.dtype.kind == kind
-        for cell in zip(index.get_level_values(-1)[rows].tolist(), values.tolist(), strict=True)
+        for names in ids
+        for cell in zip(names[rows].tolist(), values.tolist(), strict=True)
     ]
 
 

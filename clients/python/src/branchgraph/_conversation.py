@@ -182,6 +182,7 @@ class Conversation:
         """When the last call began."""
         self.is_bulk = False
         """Its work would hold up the lane that leads the branch, and may take long."""
+        self.nodes = route.nodes
         self.pipeline = route.nodes.pipeline
         self._session: Session | None = None
         self._route = route

@@ -102,7 +102,7 @@ class Rows:
 
     def entities(self, props: list[str] | None, exists: Exists) -> Any:
         index = pd.Index(self.ids.copy(), name="id")
-        return _columns.table(self._chosen(props, exists), index)
+        return _columns.table(self._chosen(props, exists), index, [self.ids])
 
     def links(self, props: list[str] | None, exists: Exists) -> Any:
         columns = dict(zip(_LINK_COLUMNS, map(np.copy, self._names), strict=True))
@@ -166,7 +166,25 @@ def of_rows(rows: list[Row], props: list[str], exists: Exists) -> Any:
     found = sum(row.props is not None for row in rows)
     levels = [[row.branch for row in rows], [row.id for row in rows]]
     index = pd.MultiIndex.from_arrays(levels, names=["branch", "id"])
-    return _columns.table(_columns.choose(runs, props or None, found, exists), index)
+    return _columns.table(
+        _columns.choose(runs, props or None, found, exists), index, [np.array(levels[1], object)]
+    )
+
+
+def of_result(labels: list[str], rows: list[tuple[Any, ...]]) -> Any:
+    """A query's rows. Any column of texts or entities may be made the index for writing it back."""
+    cells = {label: [row[place] for row in rows] for place, label in enumerate(labels)}
+    ids = [
+        np.array([_as_id(each) for each in column], object)
+        for column in cells.values()
+        if any(map(_as_id, column))
+    ]
+    runs = {label: _columns.runs_of(column) for label, column in cells.items()}
+    return _columns.table(runs, pd.RangeIndex(len(rows)), ids)
+
+
+def _as_id(value: Any) -> str:
+    return value.id if isinstance(value, _values.Entity) else value if type(value) is str else ""
 
 
 def _joined(pages: list[Frame], field: str) -> Any:

@@ -8,8 +8,9 @@ from itertools import count, islice
 from operator import length_hint
 from typing import TYPE_CHECKING, Any, Protocol
 
-from branchgraph import _data, _values
+from branchgraph import _changes, _data, _values
 from branchgraph._errors import Error, InvalidArgument
+from branchgraph.v1.cluster_pb2 import Accepted
 from branchgraph.v1.query_pb2 import Query, QueryPage
 from branchgraph.v1.transactions_pb2 import Request
 
@@ -79,12 +80,10 @@ class Result:
         return None if transaction is None else transaction.stamp or transaction.snapshot
 
     def frame(self) -> Any:
-        """All rows as a pandas DataFrame. Ints and bools with nulls get pandas' nullable types."""
-        import pandas as pd
+        """All rows as a pandas DataFrame, with the dtypes of any other frame."""
+        from branchgraph import _frames
 
-        columns = list(zip(*self, strict=True)) or [() for _ in self.columns]
-        series = {i: pd.Series(list(each), dtype=_dtype(each)) for i, each in enumerate(columns)}
-        return pd.DataFrame(series).set_axis(self.columns, axis="columns")
+        return _frames.of_result(self.columns, list(self))
 
     def close(self) -> None:
         """Lets the node drop the rows that have not been fetched."""
@@ -116,17 +115,6 @@ class Result:
             raise
         self._failure = None
         return page
-
-
-def _dtype(values: Sequence[Any]) -> str | None:
-    """None leaves it to pandas, which would round large ints among floats or nulls."""
-    kinds = {type(value) for value in values}
-    if kinds == {int, type(None)}:
-        return "Int64"
-    if kinds == {bool, type(None)}:
-        return "boolean"
-    inexact = float in kinds and any(type(v) is int and abs(v) > 2**53 for v in values)
-    return "object" if inexact or not kinds else None
 
 
 class _Cursor:
@@ -172,11 +160,14 @@ class _Cursor:
             self._transaction._conversation.ended()
         if page.HasField("problem"):
             raise InvalidArgument(page.problem.message)
+        if page.HasField("index_change"):
+            nodes = self._transaction._conversation.nodes
+            _changes.make(nodes, "Indexes/ChangeIndex", page.index_change, Accepted, self._timeout)
         return page
 
 
 def request(text: str, params: Parameters | None) -> Request:
-    made = Request(query=Query(text=_values.text("the query", text)))
+    made = Request(query=Query(text=_values.text("the query", text), sends_index_changes=True))
     if params is not None and not isinstance(params, Mapping):
         raise _values.refusal("params", params, "a dict")
     for name, value in (params or {}).items():

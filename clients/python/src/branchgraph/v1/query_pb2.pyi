@@ -1,4 +1,5 @@
 from branchgraph.v1 import graph_pb2 as _graph_pb2
+from branchgraph.v1 import indexes_pb2 as _indexes_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -36,23 +37,25 @@ class Datum(_message.Message):
     def __init__(self, flag: bool = ..., integer: _Optional[int] = ..., real: _Optional[float] = ..., text: _Optional[str] = ..., data: _Optional[bytes] = ..., list: _Optional[int] = ..., map: _Optional[_Union[Datum.Keys, _Mapping]] = ..., entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., path: _Optional[int] = ...) -> None: ...
 
 class Query(_message.Message):
-    __slots__ = ["close", "cursor", "parameter_names", "parameters", "read_only", "text"]
+    __slots__ = ["close", "cursor", "parameter_names", "parameters", "read_only", "sends_index_changes", "text"]
     CLOSE_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     PARAMETERS_FIELD_NUMBER: _ClassVar[int]
     PARAMETER_NAMES_FIELD_NUMBER: _ClassVar[int]
     READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    SENDS_INDEX_CHANGES_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
     close: bool
     cursor: int
     parameter_names: _containers.RepeatedScalarFieldContainer[str]
     parameters: _containers.RepeatedCompositeFieldContainer[Datum]
     read_only: bool
+    sends_index_changes: bool
     text: str
-    def __init__(self, text: _Optional[str] = ..., parameter_names: _Optional[_Iterable[str]] = ..., parameters: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., read_only: bool = ..., cursor: _Optional[int] = ..., close: bool = ...) -> None: ...
+    def __init__(self, text: _Optional[str] = ..., parameter_names: _Optional[_Iterable[str]] = ..., parameters: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., read_only: bool = ..., cursor: _Optional[int] = ..., close: bool = ..., sends_index_changes: bool = ...) -> None: ...
 
 class QueryPage(_message.Message):
-    __slots__ = ["anchor", "columns", "counts", "cursor", "edits", "problem", "values"]
+    __slots__ = ["anchor", "columns", "counts", "cursor", "edits", "index_change", "problem", "values"]
     class CountsEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -65,6 +68,7 @@ class QueryPage(_message.Message):
     COUNTS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     EDITS_FIELD_NUMBER: _ClassVar[int]
+    INDEX_CHANGE_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     anchor: str
@@ -72,9 +76,10 @@ class QueryPage(_message.Message):
     counts: _containers.ScalarMap[str, int]
     cursor: int
     edits: int
+    index_change: _indexes_pb2.IndexChange
     problem: QueryProblem
     values: _containers.RepeatedCompositeFieldContainer[Datum]
-    def __init__(self, columns: _Optional[_Iterable[str]] = ..., values: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., cursor: _Optional[int] = ..., edits: _Optional[int] = ..., anchor: _Optional[str] = ..., problem: _Optional[_Union[QueryProblem, _Mapping]] = ..., counts: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    def __init__(self, columns: _Optional[_Iterable[str]] = ..., values: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., cursor: _Optional[int] = ..., edits: _Optional[int] = ..., anchor: _Optional[str] = ..., problem: _Optional[_Union[QueryProblem, _Mapping]] = ..., counts: _Optional[_Mapping[str, int]] = ..., index_change: _Optional[_Union[_indexes_pb2.IndexChange, _Mapping]] = ...) -> None: ...
 
 class QueryProblem(_message.Message):
     __slots__ = ["column", "line", "message", "while_running"]

@@ -29,7 +29,7 @@ final class Conversation {
   /** More tries would only add to the load of a cluster that refuses because it is overloaded. */
   private static final int REFUSALS_MAX = 3;
 
-  private final Database database;
+  final Database database;
   private final Route route;
   private final Begin.Builder begin;
 

@@ -37,7 +37,7 @@ public final class Query {
       request.addParameterNames(Values.text("a parameter's name", parameter.getKey()));
       request.addAllParameters(QueryValues.encode(parameter.getKey(), parameter.getValue()));
     }
-    return new Query(request.build(), null, null, null);
+    return new Query(request.setSendsIndexChanges(true).build(), null, null, null);
   }
 
   /** For a query that is a transaction by itself, which is otherwise strong. */

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import org.branchgraph.api.Datum;
+import org.branchgraph.api.IndexesGrpc;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,9 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     cursor = page.getCursor();
     if (page.hasProblem()) {
       throw new InvalidArgumentException(page.getProblem().getMessage());
+    }
+    if (page.hasIndexChange()) {
+      transaction.database().call(IndexesGrpc.getChangeIndexMethod(), page.getIndexChange());
     }
     fetched.add(page);
     return page;

@@ -408,4 +408,8 @@ public final class Transaction implements AutoCloseable {
   private static InvalidArgumentException over() {
     return new InvalidArgumentException("the transaction is over; begin another");
   }
+
+  Database database() {
+    return conversation.database;
+  }
 }

@@ -137,12 +137,18 @@ public final class Credentials {
     }
   }
 
-  /** A node only reads its credentials, so it leaves the deletion to the operator. */
-  static void warnOfSecretToken(Path hostFolder) {
-    Path secret = hostFolder.resolve(SECRET_TOKEN);
-    if (Files.exists(secret)) {
-      LOG.warn(
-          "{} holds an admin's token. Delete it once the node runs without --founders", secret);
+  /** Nodes that share the folder may do this at once, and it may be read-only. */
+  static void tryToHashSecretToken(Path hostFolder) {
+    try {
+      hashSecretToken(hostFolder);
+    } catch (IOException failure) {
+      Path secret = hostFolder.resolve(SECRET_TOKEN);
+      if (Files.exists(secret)) {
+        LOG.warn(
+            "{} holds an admin's token, and cannot be replaced by its hash ({}). Delete it once the node runs without --founders",
+            secret,
+            failure.toString());
+      }
     }
   }
 
@@ -197,7 +203,8 @@ public final class Credentials {
   }
 
   private static void replaceSecret(Path file, String text) throws IOException {
-    Path partial = file.resolveSibling(file.getFileName() + ".new");
+    Path partial =
+        file.resolveSibling(file.getFileName() + ".new-" + ProcessHandle.current().pid());
     Files.deleteIfExists(partial);
     writeSecret(partial, text);
     Files.move(partial, file, ATOMIC_MOVE);

@@ -28,6 +28,7 @@ final class LiveCredentials {
 
   LiveCredentials(Path folder) throws IOException {
     this.folder = folder;
+    Credentials.tryToHashSecretToken(folder);
     forPeers = Certificates.load(folder);
     forClients = Credentials.identity(folder);
     inUse = read(folder);

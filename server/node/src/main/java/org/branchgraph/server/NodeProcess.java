@@ -53,7 +53,6 @@ public final class NodeProcess {
     // Its sampling takes stack traces, and its wrappers slow every call on a buffer.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     var credentials = new LiveCredentials(settings.credentials());
-    Credentials.warnOfSecretToken(settings.credentials());
     DataFolder folder =
         DataFolder.open(
             settings.dir(), settings.address().forPeers(), old -> requireUpgradable(old, settings));

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.server.Authorities.Step;
-import org.branchgraph.testing.KnownIssue;
 import org.branchgraph.transport.Certificates;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +67,6 @@ class CredentialsTest {
   }
 
   @Test
-  @KnownIssue(cause = "the node only warns", failsWith = "not to exist")
   void aNodeReplacesThatTokenWhenItStarts() throws IOException {
     Files.delete(host.resolve("admin.sha256"));
     Path secret = Files.writeString(host.resolve("admin.token"), adminToken() + "\n");

@@ -20,6 +20,7 @@ import org.branchgraph.core.merge.MergeApi;
 import org.branchgraph.core.merge.MergeFactory;
 import org.branchgraph.core.merge.MergeJanitor;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.query.index.IndexApi;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -57,6 +58,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
 
     new BranchApi(catalog, clock, router, views, reader).register(api);
     new SettingsApi(catalog, clock, router).register(api);
+    new IndexApi(catalog, clock).register(api, views);
     new Upgrades(catalog, router).register(api);
     new TokenApi(rpc, catalog, clock, host.secrets(), host.store()).register(api);
     new ChangeApi(catalog, clock, router, host.secrets()).register(api);

@@ -197,6 +197,10 @@ public final class Transaction extends Bag.Member {
     }
   }
 
+  public boolean readsThePast() {
+    return begin.getAt() != 0;
+  }
+
   public boolean isStrong() {
     return begin.getStrong();
   }

@@ -32,6 +32,7 @@ import org.branchgraph.core.query.parse.QueryParser;
 import org.branchgraph.core.query.plan.QueryPlanner;
 import org.branchgraph.core.query.push.RemoteSnapshot;
 import org.branchgraph.core.query.push.Sites;
+import org.branchgraph.core.query.resolve.QueryResolver;
 import org.branchgraph.core.query.run.Execution;
 import org.branchgraph.core.query.run.Rows;
 import org.branchgraph.core.query.syntax.Clause;
@@ -126,22 +127,21 @@ final class OpenQuery {
     running = true;
     return switch (compiled) {
       case Planned planned -> run(planned, alone);
-      case OnIndexes(IndexCommand command) -> run(command, request.getReadOnly());
+      case OnIndexes(IndexCommand command) -> run(command, request);
     };
   }
 
-  private QueryPage.Builder run(IndexCommand command, boolean readOnly) {
-    if (!(command instanceof IndexCommand.Show)) {
-      if (readOnly) {
-        throw new QueryError("this query may only read");
+  private QueryPage.Builder run(IndexCommand command, org.branchgraph.api.Query request) {
+    var commands = new IndexCommands(host, indexReader, clock);
+    exhausted = !(command instanceof IndexCommand.Show);
+    return switch (command) {
+      case IndexCommand.Create create -> commands.create(create, request);
+      case IndexCommand.Drop drop -> commands.drop(drop, request);
+      case IndexCommand.Show _ -> {
+        batch = commands.show().iterator();
+        yield next().addAllColumns(IndexCommands.COLUMNS);
       }
-      host.requireWriter().run();
-    }
-    transaction.fixSnapshot();
-    var commands =
-        new IndexCommands(transaction.layers().catalog(), indexReader, transaction.deadline());
-    batch = commands.run(command).iterator();
-    return next().addAllColumns(IndexCommands.columnsOf(command));
+    };
   }
 
   private QueryPage.Builder run(Planned compiled, boolean alone) {
@@ -204,7 +204,8 @@ final class OpenQuery {
     return (Compiled) outcome;
   }
 
-  private static Plans.Checked plan(Statement statement, Plans.Key key) {
+  private static Plans.Checked plan(Statement spelt, Plans.Key key) {
+    var statement = new Statement(spelt.mode(), QueryResolver.resolve(spelt.query()));
     new QueryChecker(key.parameters()).check(statement.query());
     return new Plans.Checked(statement, QueryPlanner.plan(statement.query(), key.indexes()));
   }

@@ -6,7 +6,6 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A table that a node keeps must not make a query need more of the cluster. */
@@ -14,7 +13,6 @@ class CutOffQueriesTest {
   private static final String COUNT = "MATCH (r:Reach) RETURN count(*), max(r.n)";
 
   @Test
-  @KnownIssue(cause = "updating the table waits for the catalog", failsWith = "timeout")
   void aWeakScanGoesOnAtANodeThatIsCutOff() {
     Seeds.run(
         3,

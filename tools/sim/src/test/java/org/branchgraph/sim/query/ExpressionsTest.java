@@ -5,13 +5,11 @@ import static org.branchgraph.sim.query.SmallRiver.expect;
 import static org.branchgraph.sim.query.SmallRiver.expectRefusal;
 
 import java.util.List;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Functions and subqueries at their edges. */
 class ExpressionsTest {
   @Test
-  @KnownIssue(cause = "it computes all arguments", failsWith = "divided by zero")
   void coalesceStopsAtItsFirstValue() {
     ask(
         tx ->
@@ -19,7 +17,6 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownIssue(cause = "rows without columns are all equal", failsWith = "raise a throwable")
   void aCountOfAUnionNeedsColumnsToCompare() {
     ask(
         tx -> {
@@ -32,7 +29,6 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownIssue(cause = "it is read as IS NOT NULL", failsWith = "Expecting")
   void existsOfASubqueryIsThatSubquery() {
     ask(
         tx ->
@@ -41,7 +37,6 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownIssue(cause = "all forms share one conversion", failsWith = "64 bits")
   void theLenientConversionsGiveNullForWhatDoesNotFit() {
     ask(
         tx -> {
@@ -55,7 +50,6 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownIssue(cause = "a cap on its length reads as no number", failsWith = "toFloat")
   void aLongNumeralIsStillANumber() {
     ask(
         tx -> {
@@ -70,7 +64,6 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownIssue(cause = "pieces are converted apart", failsWith = "toLower")
   void aSigmaHasItsRightFormAnywhereInALongText() {
     ask(
         tx -> {
@@ -85,7 +78,6 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownIssue(cause = "the other path is made last", failsWith = "has no value")
   void aShortestPathCanBeComparedWithAnotherOfItsClause() {
     ask(
         tx -> {

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimTransaction;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
 
@@ -32,7 +31,6 @@ class NamesTest {
           "MATCH (#1:Gauge) WITH 1 AS #0 CALL (#0) { MATCH (#2:Reach) RETURN count(#2) AS r UNION RETURN #0 AS r } RETURN r, COUNT { (#3) }");
 
   @Test
-  @KnownIssue(cause = "names are resolved three times", failsWith = "Expecting|expected")
   void renamingVariablesChangesNeitherRowsNorPlan() {
     List<String> words =
         IntStream.rangeClosed(1, Cypher25Lexer.VOCABULARY.getMaxTokenType())
@@ -73,7 +71,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "a row's columns pass for the scope", failsWith = "collect")
   void aSubqueryInACallSeesOnlyWhatWasImported() {
     ask(
         tx -> {
@@ -84,7 +81,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "the star includes the imports", failsWith = "declared already")
   void aStarAtTheEndOfACallStandsForItsNewVariables() {
     ask(
         tx ->
@@ -95,7 +91,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "the pattern declares it anew", failsWith = "raise a throwable")
   void aPatternMayNotNameAVariableThatGroupingHides() {
     ask(
         tx -> {
@@ -111,7 +106,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "equal expressions share a column", failsWith = "x = y")
   void eachCallOfRandGivesItsOwnNumber() {
     ask(
         tx -> {
@@ -122,7 +116,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "a subquery passes for constant", failsWith = "Expecting")
   void randInASubqueryIsCalledForEachRow() {
     ask(
         tx ->
@@ -133,7 +126,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "the grammar prefers the keyword", failsWith = "inf > 100")
   void aVariableIsNeverReadAsAKeyword() {
     ask(
         tx -> {
@@ -147,7 +139,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "mentions are counted by spelling", failsWith = "Walk")
   void aLaterStarOrNamesakeDoesNotMakeAWalkListAllPaths() {
     ask(
         tx -> {
@@ -163,7 +154,6 @@ class NamesTest {
   }
 
   @Test
-  @KnownIssue(cause = "a node is known only by its id", failsWith = "Dam")
   void theVariableOfWhatWasDeletedDoesNotStandForItsSuccessor() {
     ask(
         tx -> {

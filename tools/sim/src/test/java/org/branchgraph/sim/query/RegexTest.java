@@ -13,7 +13,6 @@ import org.branchgraph.api.Query;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class RegexTest {
@@ -25,7 +24,6 @@ class RegexTest {
       List.of("", "", "", "", "*", "+", "?", "{2}", "{1,2}?");
 
   @Test
-  @KnownIssue(cause = "RE2/J factors letters of unlike case", failsWith = "expected")
   void generatedExpressionsMatchWhatJavaMatches() {
     List<String> letters = List.of("", "R", "r", "i", "I", "|");
     List<String> texts =
@@ -66,7 +64,6 @@ class RegexTest {
   }
 
   @Test
-  @KnownIssue(cause = "the estimate multiplies them", failsWith = "too long")
   void countsInARowAddUpAndOnlyNestedOnesMultiply() {
     ask(
         tx -> {
@@ -80,7 +77,6 @@ class RegexTest {
   }
 
   @Test
-  @KnownIssue(cause = "any hyphen passes for a range", failsWith = "a range")
   void onlyLettersThatTheLibraryCannotFoldAreRefused() {
     ask(
         tx -> {

@@ -160,6 +160,13 @@ final class ExpressionChecker {
     Scope columns = new QueryChecker(parameters).subquery(subquery.query(), scope);
     if (subquery.use() == Expr.Use.COLLECT && columns.names().size() != 1) {
       throw subquery.at().error("COLLECT needs a query that returns one column");
+    } else if (subquery.use() == Expr.Use.COUNT
+        && subquery.query().distinct()
+        && columns.names().isEmpty()) {
+      throw subquery
+          .at()
+          .error(
+              "each part of this UNION needs a RETURN, which says what rows are equal; or use UNION ALL");
     }
     return subquery.use() == Expr.Use.EXISTS
         ? Type.BOOLEAN

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.Direction;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.Labels;
@@ -14,6 +13,7 @@ import org.branchgraph.core.query.syntax.PathPattern.Element;
 import org.branchgraph.core.query.syntax.PathPattern.LinkPattern;
 import org.branchgraph.core.query.syntax.PathPattern.NodePattern;
 import org.branchgraph.core.query.syntax.PathPattern.Repetition;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Type;
 
@@ -89,7 +89,9 @@ final class PatternChecker {
       throw element
           .at()
           .error(
-              "the relationship " + QueryError.quote(name) + " cannot stand twice in one pattern");
+              "the relationship "
+                  + VariableNames.quote(name)
+                  + " cannot stand twice in one pattern");
     } else if (scope.has(name)) {
       Set<Kind> wanted = EnumSet.of(Objects.requireNonNull(type.kind()));
       scope.typeOf(name, element.at()).require(wanted, "this place in a pattern", element.at());

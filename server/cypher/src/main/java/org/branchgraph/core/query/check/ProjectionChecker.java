@@ -5,12 +5,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.query.error.Position;
-import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.function.Functions;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.syntax.Clause;
 import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.query.value.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ final class ProjectionChecker {
     Scope columns = Scope.EMPTY;
     for (Clause.Item item : items) {
       if (columns.has(item.name())) {
-        throw item.value().at().error("two columns are named " + QueryError.quote(item.name()));
+        throw item.value().at().error("two columns are named " + VariableNames.quote(item.name()));
       }
       Type type =
           item.value().contains(Aggregates::isAggregate)
@@ -85,7 +85,7 @@ final class ProjectionChecker {
 
   private void aggregate(Expr.Call call) {
     plain.call(call, Aggregates.of(call).signature(), before);
-    if (Functions.varies(call)) {
+    if (call.contains(Functions::isVaryingCall)) {
       throw call.at()
           .error("an aggregate cannot take a random value; compute that in a WITH before");
     }

@@ -3,7 +3,7 @@ package org.branchgraph.core.query.check;
 import java.util.Set;
 import java.util.TreeSet;
 import org.branchgraph.core.query.error.Position;
-import org.branchgraph.core.query.error.QueryError;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.query.value.Type;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -29,7 +29,7 @@ final class Scope {
   Type typeOf(String name, Position at) {
     Type type = types.get(name);
     if (type == null) {
-      throw at.error("the variable " + QueryError.quote(name) + " is not defined here");
+      throw at.error("the variable " + VariableNames.quote(name) + " is not defined here");
     }
     return type;
   }
@@ -46,7 +46,7 @@ final class Scope {
   /** Refuses a name that is taken. */
   Scope declaring(String name, Type type, Position at) {
     if (has(name)) {
-      throw at.error("the variable " + QueryError.quote(name) + " is declared already");
+      throw at.error("the variable " + VariableNames.quote(name) + " is declared already");
     }
     return with(name, type);
   }

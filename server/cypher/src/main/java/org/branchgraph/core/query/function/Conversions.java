@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.value.CalendarDuration;
 import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.Type;
@@ -19,13 +20,13 @@ import org.branchgraph.core.query.value.Type;
 /** {@code toString} and its kin. A string that means no such value gives null. */
 final class Conversions {
   private static final Pattern DECIMAL =
-      Pattern.compile("[+-]?+(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?+\\d{1,4}+)?+");
+      Pattern.compile("[+-]?+(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?+\\d++)?+");
   private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
 
-  /** Longer numerals take quadratic time to read. */
+  /** Longer numerals take quadratic time to read exactly. */
   private static final int NUMERAL_CHARS_MAX = 1100;
 
-  private static final int LONG_DIGITS_MAX = 19;
+  private static final double BEYOND_LONG = 1e19;
 
   private Conversions() {}
 
@@ -48,11 +49,13 @@ final class Conversions {
         Conversions::flag);
   }
 
-  /** Also the forms that give null for a value of another kind, and that convert a list's items. */
+  /**
+   * Also the forms that give null for what they cannot convert, and that convert a list's items.
+   */
   private static void define(
       Functions table, String name, Type result, Set<Kind> from, UnaryOperator<Object> convert) {
     table.define(name, result, from, it -> convert.apply(it.get(0)));
-    table.define(name + "OrNull", result, Signature.ANY, it -> convert.apply(it.get(0)));
+    table.define(name + "OrNull", result, Signature.ANY, it -> orNull(convert, it.get(0)));
     table.define(
         name + "List",
         result.list(),
@@ -62,10 +65,18 @@ final class Conversions {
           List<Object> items = new ArrayList<>();
           for (Object item : it.list(0)) {
             it.meter().tick(2);
-            items.add(convert.apply(item));
+            items.add(orNull(convert, item));
           }
           return items;
         });
+  }
+
+  private static Object orNull(UnaryOperator<Object> convert, Object value) {
+    try {
+      return convert.apply(value);
+    } catch (ArithmeticException tooLarge) {
+      return NULL;
+    }
   }
 
   static Object text(Object value) {
@@ -84,17 +95,23 @@ final class Conversions {
       case Boolean flag -> flag ? 1L : 0L;
       case Double real when real.isNaN() -> NULL;
       case Double real when real.isInfinite() -> throw new ArithmeticException();
-      case Double real -> truncated(new BigDecimal(real));
-      case String text when isDecimal(text) -> truncated(new BigDecimal(text.strip()));
+      case Double real -> new BigDecimal(real).toBigInteger().longValueExact();
+      case String text when isDecimal(text) -> truncated(text.strip());
       default -> NULL;
     };
   }
 
-  private static long truncated(BigDecimal number) {
-    if (number.signum() != 0 && number.precision() - number.scale() > LONG_DIGITS_MAX) {
+  private static long truncated(String numeral) {
+    double size = Math.abs(Double.parseDouble(numeral));
+    if (size < 1) {
+      return 0;
+    } else if (size > BEYOND_LONG) {
       throw new ArithmeticException();
+    } else if (numeral.length() > NUMERAL_CHARS_MAX) {
+      throw new QueryError(
+          "a numeral for an integer may have " + NUMERAL_CHARS_MAX + " characters at most");
     }
-    return number.toBigInteger().longValueExact();
+    return new BigDecimal(numeral).toBigInteger().longValueExact();
   }
 
   private static Object real(Object value) {
@@ -107,7 +124,7 @@ final class Conversions {
   }
 
   private static boolean isDecimal(String text) {
-    return text.length() <= NUMERAL_CHARS_MAX && DECIMAL.matcher(text.strip()).matches();
+    return DECIMAL.matcher(text.strip()).matches();
   }
 
   private static Object flag(Object value) {

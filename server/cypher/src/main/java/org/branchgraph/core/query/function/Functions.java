@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.function;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -39,11 +40,15 @@ public final class Functions {
     return function;
   }
 
-  /** Whether it may give another value each time. A subquery is not looked into. */
+  /** Whether it may give another value each time. */
   public static boolean varies(Expr expr) {
-    return expr.contains(
-        each ->
-            each instanceof Expr.Call call && !Aggregates.isAggregate(call) && of(call).varies());
+    List<Expr> parts = new ArrayList<>();
+    VariableNames.visit(expr, parts::add);
+    return parts.stream().anyMatch(Functions::isVaryingCall);
+  }
+
+  public static boolean isVaryingCall(Expr expr) {
+    return expr instanceof Expr.Call call && !Aggregates.isAggregate(call) && of(call).varies();
   }
 
   Builtin define(

@@ -4,7 +4,6 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.MatchResult;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.value.Meter;
 
@@ -20,17 +19,6 @@ public final class Regexes {
 
   private static final int ESTIMATE_MAX = 200_000;
   private static final int INSTRUCTIONS_PER_TICK = 16;
-
-  /** A repeat count, and what shows that it may apply to more than one character. */
-  private static final java.util.regex.Pattern COUNT =
-      java.util.regex.Pattern.compile("(?:(?<=([)}E?*+]))|)\\{(?:\\d*,)?(\\d+),?}");
-
-  /** RE2/J 1.8 loops forever when it folds the case of U+1C80 to U+1C88, also within a range. */
-  private static final java.util.regex.Pattern MAY_NOT_FOLD =
-      java.util.regex.Pattern.compile("\\\\x\\{|[\\x{1c80}-\\x{1c88}]|-\\\\?[^\\x00-\\x{1c7f}]");
-
-  private static final java.util.regex.Pattern IGNORES_CASE =
-      java.util.regex.Pattern.compile("\\(\\?[a-zA-Z]*i");
 
   private static final int KEPT_MAX = 8;
 
@@ -52,14 +40,23 @@ public final class Regexes {
   }
 
   private static Pattern compile(String expression) {
-    if (expression.length() > CHARS_MAX || estimateSize(expression) > ESTIMATE_MAX) {
+    if (expression.length() > CHARS_MAX) {
       throw tooLarge();
-    } else if (IGNORES_CASE.matcher(expression).find() && MAY_NOT_FOLD.matcher(expression).find()) {
+    }
+    RegexSource source = new RegexSource(expression);
+    // Counts beyond a double give NaN, which this puts above every number.
+    if (Double.compare(source.writtenOutSize(), ESTIMATE_MAX) > 0) {
+      throw tooLarge();
+    } else if (source.foldsWhatCannotBeFolded()) {
       throw new QueryError(
-          "a regular expression with (?i) cannot have \\x{...}, U+1C80 to U+1C88, or a range that ends past them; use toLower()");
+          "a regular expression with (?i) cannot have U+1C80 to U+1C88, or a range that includes them; use toLower()");
     }
     try {
+      // The empty groups would make some malformed expressions sound.
       Pattern pattern = Pattern.compile(expression);
+      if (expression.contains("|")) {
+        pattern = Pattern.compile(source.withAlternativesApart());
+      }
       if (pattern.programSize() > INSTRUCTIONS_MAX) {
         throw tooLarge();
       }
@@ -67,18 +64,6 @@ public final class Regexes {
     } catch (PatternSyntaxException malformed) {
       throw new QueryError("the regular expression is malformed: " + malformed.getDescription());
     }
-  }
-
-  /** Compiling writes out each repetition. This assumes that all repeated groups nest. */
-  private static double estimateSize(String expression) {
-    double ofGroups = 1;
-    double ofCharacters = 1;
-    for (MatchResult count : COUNT.matcher(expression).results().toList()) {
-      double times = Math.max(1, Double.parseDouble(count.group(2)));
-      ofGroups *= count.group(1) == null ? 1 : times;
-      ofCharacters = Math.max(ofCharacters, count.group(1) == null ? times : 1);
-    }
-    return expression.length() * ofGroups * ofCharacters;
   }
 
   private static QueryError tooLarge() {

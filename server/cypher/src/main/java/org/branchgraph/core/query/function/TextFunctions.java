@@ -5,10 +5,9 @@ import static org.branchgraph.core.query.function.Signature.INTEGER;
 import static org.branchgraph.core.query.function.Signature.STRING;
 import static org.branchgraph.core.query.value.Null.NULL;
 
-import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.branchgraph.core.query.error.QueryError;
@@ -21,16 +20,13 @@ final class TextFunctions {
   /** A search that compares no more characters than this, at worst, need not give way. */
   private static final int SHORT_SEARCH = 1 << 20;
 
-  private static final int PIECE_CHARS = 256;
-  private static final CharMatcher SMALL_SIGMA = CharMatcher.anyOf("σς");
-
   private TextFunctions() {}
 
   static void defineIn(Functions table) {
-    casing(table, "toUpper", text -> text.toUpperCase(Locale.ROOT));
-    casing(table, "upper", text -> text.toUpperCase(Locale.ROOT));
-    casing(table, "toLower", text -> text.toLowerCase(Locale.ROOT));
-    casing(table, "lower", text -> text.toLowerCase(Locale.ROOT));
+    casing(table, "toUpper", LetterCase::upper);
+    casing(table, "upper", LetterCase::upper);
+    casing(table, "toLower", LetterCase::lower);
+    casing(table, "lower", LetterCase::lower);
     mapping(table, "trim", String::strip);
     mapping(table, "ltrim", String::stripLeading);
     mapping(table, "rtrim", String::stripTrailing);
@@ -71,33 +67,9 @@ final class TextFunctions {
         });
   }
 
-  private static void casing(Functions table, String name, UnaryOperator<String> function) {
-    table.define(name, Type.STRING, STRING, it -> inPieces(it.text(0), function, it.meter()));
-  }
-
-  /**
-   * Java changes the case of some letters in quadratic time. Pieces end at a space where they can,
-   * since the small sigma depends on its place in a word.
-   */
-  private static String inPieces(String text, UnaryOperator<String> function, Meter meter) {
-    StringBuilder result = new StringBuilder();
-    for (int from = 0; from < text.length(); ) {
-      int to = Math.min(text.length(), from + PIECE_CHARS);
-      if (to < text.length()) {
-        int afterSpace = text.substring(from, to).lastIndexOf(' ') + 1;
-        to =
-            afterSpace > 0
-                ? from + afterSpace
-                : Character.isLowSurrogate(text.charAt(to)) ? to + 1 : to;
-      }
-      String piece = function.apply(text.substring(from, to));
-      meter.allocateChars(3L * piece.length());
-      // For each small sigma, Java has searched the piece for the ends of its word.
-      meter.tick(piece.length() / 4 + (long) piece.length() * SMALL_SIGMA.countIn(piece));
-      result.append(piece);
-      from = to;
-    }
-    return result.toString();
+  private static void casing(
+      Functions table, String name, BiFunction<String, Meter, String> function) {
+    table.define(name, Type.STRING, STRING, it -> function.apply(it.text(0), it.meter()));
   }
 
   /** These operators give null for what is no string. */

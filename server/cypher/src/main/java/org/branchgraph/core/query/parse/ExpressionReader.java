@@ -423,7 +423,8 @@ final class ExpressionReader {
             .toLowerCase(Locale.ROOT);
     List<Expr> arguments = readAll(rule.functionArgument());
     if (name.equals("exists") && arguments.size() == 1) {
-      return arguments.getFirst() instanceof Expr.Subquery pattern && pattern.use() == Use.PATTERN
+      return arguments.getFirst() instanceof Expr.Subquery test
+              && (test.use() == Use.PATTERN || test.use() == Use.EXISTS)
           ? new Expr.Junction(true, arguments, at(rule))
           : call("is not null", at(rule), arguments.getFirst());
     }

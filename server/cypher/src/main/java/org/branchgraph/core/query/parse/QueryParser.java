@@ -98,7 +98,15 @@ public final class QueryParser {
     parser.removeErrorListeners();
     parser.addErrorListener(new Refusal());
     try {
-      return new ClauseReader().statements(mode, parser.statements());
+      int start = tokens.index();
+      Cypher25Parser.StatementsContext tree = parser.statements();
+      if (KeywordVariables.settle(tree)) {
+        tree.children = null; // Only one tree is paid for.
+        parser.reset();
+        tokens.seek(start);
+        tree = parser.statements();
+      }
+      return new ClauseReader().statements(mode, tree);
     } finally {
       if (predictions.states() > PREDICTION_STATES_MAX) {
         Shared.PREDICTIONS.compareAndSet(predictions, Predictions.none());

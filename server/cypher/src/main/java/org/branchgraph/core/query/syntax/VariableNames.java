@@ -5,18 +5,27 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.branchgraph.core.query.error.QueryError;
 import org.jspecify.annotations.Nullable;
 
 /** Counts how often parts of a tree mention each variable, be it to declare it or to use it. */
 public final class VariableNames {
-  /** Stands for all variables, where a {@code *} passes them on. */
-  public static final String ALL = hidden("*");
 
   private static final char HIDDEN = '\0';
+  private static final String LOCAL = "'";
 
   private final Multiset<String> mentions = LinkedHashMultiset.create();
 
-  private VariableNames() {}
+  private final Consumer<Expr> visitor;
+
+  private VariableNames() {
+    this(_ -> {});
+  }
+
+  private VariableNames(Consumer<Expr> visitor) {
+    this.visitor = visitor;
+  }
 
   /** A name that no query can spell. */
   public static String hidden(Object suffix) {
@@ -25,6 +34,33 @@ public final class VariableNames {
 
   public static boolean isHidden(String name) {
     return !name.isEmpty() && name.charAt(0) == HIDDEN;
+  }
+
+  /** The name of a variable after so many others of that spelling. */
+  public static String numbered(String spelling, int earlier) {
+    return earlier == 0 && spelling.lastIndexOf(HIDDEN) <= 0
+        ? spelling
+        : spelling + HIDDEN + earlier;
+  }
+
+  /** The name of a loop's variable, which differs from that of the one that it hides. */
+  public static String local(String spelling, @Nullable String around) {
+    String first = spelling + HIDDEN + LOCAL;
+    return around != null && around.startsWith(first) ? around + LOCAL : first;
+  }
+
+  /** As the query has it. */
+  public static String spelling(String name) {
+    return name.lastIndexOf(HIDDEN) > 0 ? name.substring(0, name.lastIndexOf(HIDDEN)) : name;
+  }
+
+  public static String quote(String name) {
+    return QueryError.quote(spelling(name));
+  }
+
+  /** Visits the expression and all within it, in its subqueries too. */
+  public static void visit(Expr expr, Consumer<Expr> visitor) {
+    new VariableNames(visitor).add(expr);
   }
 
   public static Multiset<String> in(Expr expr) {
@@ -46,11 +82,15 @@ public final class VariableNames {
   }
 
   private void add(@Nullable Expr expr) {
+    if (expr == null) {
+      return;
+    }
+    visitor.accept(expr);
     if (expr instanceof Expr.Variable variable) {
       mentions.add(variable.name());
     } else if (expr instanceof Expr.Subquery subquery) {
       add(subquery.query());
-    } else if (expr != null) {
+    } else {
       for (Expr child : expr.children()) {
         add(child);
       }
@@ -69,7 +109,6 @@ public final class VariableNames {
       }
       case Clause.Unwind it -> add(it.list());
       case Clause.Projection it -> {
-        mentions.add(ALL, it.star() ? 1 : 0);
         it.items().forEach(item -> add(item.value()));
         it.order().forEach(key -> add(key.value()));
         add(it.where());

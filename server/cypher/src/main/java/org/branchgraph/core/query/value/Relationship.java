@@ -7,13 +7,16 @@ import java.util.stream.Stream;
 import org.branchgraph.api.Link;
 import org.jspecify.annotations.Nullable;
 
-/** A link. Two are equal if they have the same name. */
+/** A link. Two are equal if they have the same name and life. */
 public final class Relationship {
   private final NodeValue source;
   private final String type;
   private final NodeValue target;
   private String key;
   private ByteString storedProps;
+
+  /** How many links of that name the query deleted before it made this one. */
+  private int life;
 
   /** Present while the key and the props have not been read. */
   private @Nullable Supplier<Relationship> whole;
@@ -32,6 +35,13 @@ public final class Relationship {
       NodeValue source, String type, NodeValue target, Supplier<Relationship> whole) {
     this(source, type, target, "", ByteString.EMPTY);
     this.whole = whole;
+  }
+
+  /** A new link under the name of this one. */
+  public Relationship successor() {
+    Relationship next = new Relationship(source, type, target, key(), ByteString.EMPTY);
+    next.life = life + 1;
+    return next;
   }
 
   public NodeValue source() {
@@ -96,6 +106,7 @@ public final class Relationship {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Relationship link
+        && life == link.life
         && source.equals(link.source)
         && target.equals(link.target)
         && type.equals(link.type)
@@ -105,6 +116,7 @@ public final class Relationship {
   @Override
   public int hashCode() {
     return ((source.hashCode() * 1_000_003 + target.hashCode()) * 31 + type.hashCode()) * 31
-        + key().hashCode();
+        + key().hashCode()
+        + life;
   }
 }

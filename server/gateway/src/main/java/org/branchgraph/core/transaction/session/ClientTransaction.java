@@ -403,6 +403,7 @@ final class ClientTransaction implements Task {
           queryEngines.open(
               new QueryEngine.Host(
                   open,
+                  caller,
                   new BatchReader(open, reader(open)),
                   account,
                   () -> views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline()),

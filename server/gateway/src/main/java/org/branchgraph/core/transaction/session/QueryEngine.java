@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
+import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.read.BatchReader;
@@ -25,6 +26,7 @@ public interface QueryEngine {
    */
   record Host(
       Transaction transaction,
+      Caller caller,
       BatchReader reader,
       Account account,
       Runnable requireWriter,

@@ -50,6 +50,9 @@ public final class EditedGraph implements Graph, Elements {
   private final Map<NodeValue, NodeChange> nodes = new LinkedHashMap<>();
   private final Map<Relationship, LinkChange> links = new LinkedHashMap<>();
 
+  /** By id, the last node that was made in place of a deleted one. */
+  private final Map<String, NodeValue> successors = new HashMap<>();
+
   /** The created links, at each of their ends. */
   private final SetMultimap<NodeValue, Relationship> newLinks = LinkedHashMultimap.create();
 
@@ -80,6 +83,16 @@ public final class EditedGraph implements Graph, Elements {
     return shown(
         Iterators.concat(
             Iterators.filter(stored.scan(type, span), node -> !newlyTyped.contains(node)), added));
+  }
+
+  /** The nodes that now have the ids of these. */
+  @Override
+  public Iterator<NodeValue> existing(List<NodeValue> named) {
+    return Graph.super.existing(Lists.transform(named, this::latest));
+  }
+
+  private NodeValue latest(NodeValue node) {
+    return successors.getOrDefault(node.id(), node);
   }
 
   /** Those of the nodes that a scan would list. */
@@ -262,16 +275,19 @@ public final class EditedGraph implements Graph, Elements {
 
   /** Call {@link #verifyIds} after a batch of these. */
   public NodeValue createNode(@Nullable String id, String type) {
-    NodeValue node = new NodeValue(id == null ? randomName() + randomName() : id);
+    String name = id == null ? randomName() + randomName() : id;
     QueryError.checking(
         () -> {
-          Limits.checkId(node.id());
+          Limits.checkId(name);
           Limits.checkName("label", type);
         });
-    NodeChange earlier = nodes.get(node);
-    if (earlier != null && earlier.exists) {
+    NodeValue node = latest(new NodeValue(name));
+    if (isDeleted(node)) {
+      node = new NodeValue(name, node.life() + 1);
+      successors.put(name, node);
+    } else if (nodes.containsKey(node)) {
       throw taken(node);
-    } else if (earlier == null && id != null) {
+    } else if (id != null) {
       unverified.add(node);
     }
     NodeChange change = change(node);
@@ -280,6 +296,15 @@ public final class EditedGraph implements Graph, Elements {
     change.type = type;
     newlyTyped.add(node);
     return node;
+  }
+
+  private Relationship unspent(Relationship first) {
+    Relationship link = first;
+    while (links.containsKey(link) && isDeleted(link)) {
+      meter.tick(1);
+      link = link.successor();
+    }
+    return link;
   }
 
   /** Refuses the ids given to new nodes that stored entities have. */
@@ -298,7 +323,9 @@ public final class EditedGraph implements Graph, Elements {
   public Relationship createLink(
       NodeValue source, String type, NodeValue target, @Nullable String key) {
     Relationship link =
-        new Relationship(source, type, target, key == null ? randomKey() : key, ByteString.EMPTY);
+        unspent(
+            new Relationship(
+                source, type, target, key == null ? randomKey() : key, ByteString.EMPTY));
     QueryError.checking(
         () -> {
           Limits.checkName("relationship type", type);

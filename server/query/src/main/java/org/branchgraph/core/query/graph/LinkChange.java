@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a query has done to one link. */
 final class LinkChange {
-  /** The stored link is deleted. It stays so if the query creates one of its name. */
+  /** The stored link is deleted. */
   boolean deletesStored;
 
   boolean created;

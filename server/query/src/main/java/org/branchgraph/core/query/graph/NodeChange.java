@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a query has done to one node. */
 final class NodeChange {
-  /** The stored entity is deleted. It stays so if the query creates the id again. */
+  /** The stored entity is deleted. */
   boolean deletesStored;
 
   /** The stored links go with it. */

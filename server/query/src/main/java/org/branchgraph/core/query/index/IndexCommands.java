@@ -1,107 +1,85 @@
 package org.branchgraph.core.query.index;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
+import org.branchgraph.api.IndexChange;
+import org.branchgraph.api.Query;
+import org.branchgraph.api.QueryPage;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.graph.Limits;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.syntax.IndexCommand;
-import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.shard.index.IndexRow;
-import org.branchgraph.core.shard.index.IndexService;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.session.QueryEngine;
 
-/** Creates, drops and lists indexes. A change takes effect at once, and is no part of a commit. */
-public record IndexCommands(Catalog catalog, IndexReader reader, Deadline deadline) {
-  private static final int INDEXES_MAX = 64;
-  private static final int PROPS_MAX = 8;
-
+/** Runs the statements about indexes within a transaction. */
+public record IndexCommands(QueryEngine.Host host, IndexReader reader, Clock clock) {
   /** Named as in Neo4j, whose tools read them. */
-  private static final List<String> COLUMNS =
+  public static final List<String> COLUMNS =
       List.of("name", "type", "entityType", "labelsOrTypes", "properties");
 
-  public static List<String> columnsOf(IndexCommand command) {
-    return command instanceof IndexCommand.Show ? COLUMNS : List.of();
-  }
-
-  /** Returns the rows. */
-  public List<Object[]> run(IndexCommand command) {
+  public List<Object[]> show() {
+    Transaction transaction = host.transaction();
+    transaction.fixSnapshot();
     List<Object[]> rows = new ArrayList<>();
-    switch (command) {
-      case IndexCommand.Create create -> create(create);
-      case IndexCommand.Drop drop -> drop(drop);
-      case IndexCommand.Show _ ->
-          Indexes.in(catalog.refresh(deadline))
-              .rows()
-              .forEach(
-                  (name, row) ->
-                      rows.add(
-                          new Object[] {
-                            name,
-                            "RANGE",
-                            "NODE",
-                            List.of(row.getType()),
-                            List.copyOf(row.getPropsList())
-                          }));
-    }
+    Indexes.in(transaction.layers().catalog().refresh(transaction.deadline()))
+        .rows()
+        .forEach(
+            (name, row) ->
+                rows.add(
+                    new Object[] {
+                      name, "RANGE", "NODE", List.of(row.getType()), List.copyOf(row.getPropsList())
+                    }));
     return rows;
   }
 
-  private void create(IndexCommand.Create create) {
-    for (String name : Iterables.concat(List.of(create.name(), create.type()), create.props())) {
-      if (name.isEmpty() || !Limits.fitsName(name)) {
-        throw new QueryError("a name needs 1 to " + Limits.NAME_BYTES_MAX + " bytes");
-      }
-    }
-    if (create.props().size() > PROPS_MAX) {
-      throw new QueryError("an index may have " + PROPS_MAX + " properties at most");
-    } else if (create.props().contains("~id")) {
-      throw new QueryError("ids need no index");
-    }
-    String refusal = catalog.update(deadline, update -> define(create, update));
-    if (!refusal.isEmpty()) {
-      throw new QueryError(refusal);
-    }
-    // A search for nothing has the lists of this branch made, so that the first real one is fast.
+  public QueryPage.Builder create(IndexCommand.Create create, Query request) {
+    IndexChange change =
+        permitted(request)
+            .setName(create.name())
+            .setType(create.type())
+            .addAllProps(create.props())
+            .setLenient(create.lenient())
+            .build();
+    QueryError.checking(() -> IndexApi.check(change));
+    // A search for nothing has this branch's lists made. Nothing may fail after the change.
     create.props().forEach(reader::prepare);
+    return make(change, request);
   }
 
-  /** Returns why not, or else an empty text. */
-  private static String define(IndexCommand.Create create, Catalog.Update update) {
-    IndexRow row = IndexRow.newBuilder().setType(create.type()).addAllProps(create.props()).build();
-    SortedMap<String, IndexRow> rows = Indexes.in(update).rows();
-    for (Map.Entry<String, IndexRow> other : rows.entrySet()) {
-      if (other.getKey().equals(create.name()) || other.getValue().equals(row)) {
-        return create.lenient()
-            ? ""
-            : "the index "
-                + QueryError.quote(other.getKey())
-                + " exists already; drop it, or add IF NOT EXISTS";
-      }
-    }
-    if (rows.size() >= INDEXES_MAX) {
-      return "a cluster may have " + INDEXES_MAX + " indexes at most; drop one";
-    }
-    update.put(IndexService.INDEXES, create.name(), row);
-    return "";
+  public QueryPage.Builder drop(IndexCommand.Drop drop, Query request) {
+    return make(
+        permitted(request).setName(drop.name()).setDrops(true).setLenient(drop.lenient()).build(),
+        request);
   }
 
-  private void drop(IndexCommand.Drop drop) {
-    boolean existed =
-        catalog.update(
-            deadline,
-            update -> {
-              boolean exists = Indexes.in(update).rows().containsKey(drop.name());
-              if (exists) {
-                update.remove(IndexService.INDEXES, drop.name());
-              }
-              return exists;
-            });
-    if (!existed && !drop.lenient()) {
-      throw new QueryError(
-          "there is no index " + QueryError.quote(drop.name()) + "; SHOW INDEXES lists them");
+  private IndexChange.Builder permitted(Query request) {
+    if (request.getReadOnly()) {
+      throw new QueryError("this query may only read");
     }
+    Transaction transaction = host.transaction();
+    host.requireWriter().run();
+    // A partner may have no other branch than its mirrors to send the command to.
+    if (transaction.readsThePast()) {
+      throw new QueryError("a transaction at a stamp is read-only");
+    }
+    transaction.fixSnapshot();
+    BranchRef branch = BranchRef.of(transaction.branch());
+    return IndexChange.newBuilder().setBranch(branch.id()).setGeneration(branch.generation());
+  }
+
+  private QueryPage.Builder make(IndexChange change, Query request) {
+    Catalog catalog = host.transaction().layers().catalog();
+    if (request.getSendsIndexChanges()
+        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
+      return QueryPage.newBuilder().setIndexChange(change);
+    }
+    QueryError.checking(
+        () ->
+            new IndexApi(catalog, clock)
+                .make(host.caller(), change, host.transaction().deadline()));
+    return QueryPage.newBuilder();
   }
 }

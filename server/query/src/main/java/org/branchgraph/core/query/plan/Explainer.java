@@ -97,7 +97,8 @@ public final class Explainer {
   }
 
   private static String variable(String name) {
-    return VariableNames.isHidden(name) ? "_" + name.substring(1) : name;
+    String spelling = VariableNames.spelling(name);
+    return VariableNames.isHidden(spelling) ? "_" + spelling.substring(1) : spelling;
   }
 
   private static String text(Expr expr) {
@@ -130,11 +131,12 @@ public final class Explainer {
       case Expr.HasLabels it -> text(it.subject()) + ":" + labels(it.labels());
       case Expr.Case _ -> "CASE ... END";
       case Expr.Let it -> text(it.body());
-      case Expr.Comprehension it -> "[" + it.variable() + " IN " + text(it.list()) + " ...]";
+      case Expr.Comprehension it ->
+          "[" + variable(it.variable()) + " IN " + text(it.list()) + " ...]";
       case Expr.Quantified it ->
           it.quantifier()
               + "("
-              + it.variable()
+              + variable(it.variable())
               + " IN "
               + text(it.list())
               + " WHERE "

@@ -81,8 +81,15 @@ final class MatchPlanner {
       }
     }
     all.forEach(this::require);
-    for (ShortestPaths search : searches) {
+    while (!searches.isEmpty()) {
       bindAll();
+      ShortestPaths search =
+          searches.stream()
+              .filter(each -> searches.stream().noneMatch(each::needs))
+              .findFirst()
+              .orElse(searches.getFirst());
+      searches.remove(search);
+      Sets.intersection(paths.keySet(), search.mentioned()).forEach(this::bindPath);
       search.enumerate(pipeline, mentions);
     }
     bindAll();
@@ -137,8 +144,7 @@ final class MatchPlanner {
   }
 
   private boolean isUsed(String variable, int ownMentions) {
-    return mentions.count(variable) > ownMentions
-        || (mentions.contains(VariableNames.ALL) && !VariableNames.isHidden(variable));
+    return mentions.count(variable) > ownMentions;
   }
 
   private void bindAll() {

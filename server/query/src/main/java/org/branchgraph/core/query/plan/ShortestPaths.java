@@ -73,6 +73,15 @@ final class ShortestPaths {
     return variables;
   }
 
+  /** The variables in the clause's conditions that it tests. */
+  Set<String> mentioned() {
+    return VariableNames.in(Conditions.allOf(onPath)).elementSet();
+  }
+
+  boolean needs(ShortestPaths other) {
+    return !other.equals(this) && !Collections.disjoint(mentioned(), other.variables());
+  }
+
   /** Recognises {@code all(x IN nodes(p) WHERE ...)} and its kin, and says whether it did. */
   private boolean testOnEachStep(Expr condition) {
     if (!(condition

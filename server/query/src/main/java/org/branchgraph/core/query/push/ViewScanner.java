@@ -30,6 +30,9 @@ final class ViewScanner {
 
   private static final int ENTITIES_PER_READ = 1024;
 
+  /** For one call. If it fails, the query scans as it would without tables, which needs less. */
+  private static final long STEP_MILLIS = 2000;
+
   private final ViewReader reader;
   private final Changes changes;
   private final Catalog catalog;
@@ -76,7 +79,12 @@ final class ViewScanner {
   /** With tombstones, and with the collector's records of all layers. */
   private List<Page> read(ViewName view, List<Span> spans, Deadline deadline) {
     deadline.giveWay("reading a table");
-    return reader.fold(ViewNames.view(view), ViewScanner::spec, spans, Pages::overlay, deadline);
+    return reader.fold(
+        ViewNames.view(view),
+        ViewScanner::spec,
+        spans,
+        Pages::overlay,
+        deadline.within(STEP_MILLIS));
   }
 
   private static ScanSpec spec(Layer layer) {
@@ -156,17 +164,18 @@ final class ViewScanner {
     // The versions of a mirror or a restored branch arrived long after their stamps.
     if (one.getSettledAt() != 0
         || other.getSettledAt() != 0
+        || !catalog.isInReach()
         || !note(later.spec(0, false).setUncached(true).setSince(since), span, changed, deadline)) {
       return false;
     }
-    CatalogView current = catalog.refresh(deadline);
+    CatalogView current = catalog.refresh(deadline.within(STEP_MILLIS));
     return ViewNames.isRetained(one, current) && ViewNames.isRetained(other, current);
   }
 
   private boolean note(ScanSpec.Builder spec, Span span, ChangedKeys changed, Deadline deadline) {
 
     for (Span rest = span; rest != null; ) {
-      Page page = changes.read(spec.build(), rest, deadline);
+      Page page = changes.read(spec.build(), rest, deadline.within(STEP_MILLIS));
       if (page.getCount() > 0 && !workers.compute(() -> changed.add(page))) {
         return false;
       }

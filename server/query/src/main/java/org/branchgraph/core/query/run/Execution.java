@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.run;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.branchgraph.core.query.index.Indexes;
 import org.branchgraph.core.query.plan.Explainer;
 import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.syntax.Statement;
+import org.branchgraph.core.query.syntax.VariableNames;
 import org.branchgraph.core.query.value.Meter;
 
 /** One run of a statement. Make it on any thread, and then use it on the query's lane. */
@@ -37,7 +39,7 @@ public final class Execution {
 
   public List<String> columns() {
     return switch (mode) {
-      case RUN -> plan.columns();
+      case RUN -> Lists.transform(plan.columns(), VariableNames::spelling);
       case EXPLAIN -> List.of("step", "details");
       case PROFILE -> List.of("step", "details", "rows");
     };

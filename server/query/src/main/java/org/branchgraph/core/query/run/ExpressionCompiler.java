@@ -153,6 +153,13 @@ final class ExpressionCompiler {
       InPredicate membership =
           new InPredicate(operands -> function.apply(operands, context.environment()), meter);
       return row -> membership.test(values(arguments, row));
+    } else if (call.name().equals("coalesce")) {
+      return row ->
+          arguments.stream()
+              .map(each -> each.apply(row))
+              .filter(value -> value != NULL)
+              .findFirst()
+              .orElse(NULL);
     }
     return row -> function.apply(values(arguments, row), context.environment());
   }

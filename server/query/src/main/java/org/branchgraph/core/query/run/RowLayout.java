@@ -3,14 +3,11 @@ package org.branchgraph.core.query.run;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.query.error.Position;
 import org.branchgraph.core.query.error.QueryError;
-import org.branchgraph.core.query.function.Aggregates;
 import org.branchgraph.core.query.syntax.Expr;
 import org.branchgraph.core.query.syntax.VariableNames;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RowLayout {
   static final RowLayout EMPTY = new RowLayout(null, false, 0);
 
-  /**
-   * @param rebinds whether it gives a variable a new value, so that what was computed from the old
-   *     one means something else
-   */
-  private record Column(Expr content, boolean rebinds, int slot, @Nullable Column previous) {}
+  private record Column(Expr content, int slot, @Nullable Column previous) {}
 
   private final @Nullable Column last;
 
@@ -51,20 +44,12 @@ final class RowLayout {
     if (!isVariable && !hasComputed) {
       return -1;
     }
-    Set<String> rebound = new HashSet<>();
+
     for (Column column = last;
         column != null && (isVariable || column.slot() >= firstOfScope);
         column = column.previous()) {
       if (column.content().equals(expr)) {
-        return isVariable
-                || Aggregates.isAggregate(expr)
-                || Collections.disjoint(rebound, VariableNames.in(expr))
-            ? column.slot()
-            : -1;
-      } else if (!isVariable
-          && column.rebinds()
-          && column.content() instanceof Expr.Variable variable) {
-        rebound.add(variable.name());
+        return column.slot();
       }
     }
     return -1;
@@ -117,20 +102,20 @@ final class RowLayout {
 
   RowLayout with(List<String> variables) {
     return new RowLayout(
-        append(Lists.transform(variables, name -> new Expr.Variable(name, Position.START)), true),
+        append(Lists.transform(variables, name -> new Expr.Variable(name, Position.START))),
         hasComputed,
         firstOfScope);
   }
 
   RowLayout withComputed(List<? extends Expr> exprs) {
-    return new RowLayout(append(exprs, false), hasComputed || !exprs.isEmpty(), firstOfScope);
+    return new RowLayout(append(exprs), hasComputed || !exprs.isEmpty(), firstOfScope);
   }
 
-  private @Nullable Column append(List<? extends Expr> contents, boolean rebinds) {
+  private @Nullable Column append(List<? extends Expr> contents) {
     Column column = last;
     int slot = width();
     for (Expr content : contents) {
-      column = new Column(content, rebinds, slot++, column);
+      column = new Column(content, slot++, column);
     }
     return column;
   }
