@@ -29,11 +29,24 @@ class ExpressionsTest {
   }
 
   @Test
-  void existsOfASubqueryIsThatSubquery() {
+  void existsTakesAPropOrAPattern() {
     ask(
-        tx ->
-            expect(
-                tx, "RETURN exists(EXISTS { (:Lake) }), exists(EXISTS { () })", "[[false, true]]"));
+        tx -> {
+          expect(tx, "RETURN exists(EXISTS { (:Lake) }), exists(EXISTS { () })", "[[false, true]]");
+          expect(tx, "MATCH (g:Gauge) RETURN exists(g.flow), exists(g['name'])", "[[false, true]]");
+          expectRefusal(tx, "MATCH (r) WHERE exists((r)-->() OR (r)<--()) RETURN 1", "IS NOT NULL");
+        });
+  }
+
+  @Test
+  void foreachRunsItsWholeBodyForEachItem() {
+    ask(
+        tx -> {
+          tx.query(
+              "MATCH (d {name: 'd'}) FOREACH (i IN [7, 8, 9] | SET d.flow = d.flow + 1 MERGE (w:Well {serial: d.flow}) SET w.i = i)");
+          expect(
+              tx, "MATCH (w:Well) RETURN w.serial, w.i ORDER BY w.i", "[[1, 7], [2, 8], [3, 9]]");
+        });
   }
 
   @Test

@@ -423,12 +423,21 @@ final class ExpressionReader {
             .toLowerCase(Locale.ROOT);
     List<Expr> arguments = readAll(rule.functionArgument());
     if (name.equals("exists") && arguments.size() == 1) {
-      return arguments.getFirst() instanceof Expr.Subquery test
-              && (test.use() == Use.PATTERN || test.use() == Use.EXISTS)
-          ? new Expr.Junction(true, arguments, at(rule))
-          : call("is not null", at(rule), arguments.getFirst());
+      return exists(arguments.getFirst(), at(rule));
     }
     return new Expr.Call(name, rule.DISTINCT() != null, arguments, at(rule));
+  }
+
+  private static Expr exists(Expr subject, Position at) {
+    return switch (subject) {
+      case Expr.Subquery test when test.use() == Use.PATTERN || test.use() == Use.EXISTS ->
+          new Expr.Junction(true, List.of(test), at);
+      case Expr.Property _, Variable _, Expr.Parameter _ -> call("is not null", at, subject);
+      case Expr.Call lookup when lookup.name().equals("[]") -> call("is not null", at, subject);
+      default ->
+          throw at.error(
+              "exists() takes a prop or one pattern; leave it out around a condition, or use IS NOT NULL");
+    };
   }
 
   private Expr trim(TrimFunctionContext rule) {

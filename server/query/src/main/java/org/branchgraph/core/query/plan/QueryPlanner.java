@@ -105,9 +105,18 @@ public final class QueryPlanner {
       case Clause.Update it -> pipeline.add(new Step.Update(it.assignments()));
       case Clause.Delete it -> pipeline.add(new Step.Delete(it.targets(), it.detach()));
       case Clause.Foreach it -> {
-        Pipeline body = pipeline.nested();
-        body.add(new Step.Unwind(it.list(), it.variable()), it.variable());
-        forEffects(new QueryPlanner(it.body(), body, Set.of(), false).plan(), true);
+        Pipeline items = pipeline.nested();
+        items.add(new Step.Unwind(it.list(), it.variable()), it.variable());
+        // A step that writes takes all its rows first, so several need a plan for each item.
+        if (it.body().size() > 1) {
+          items.apply(
+              new QueryPlanner(it.body(), items.nested(), Set.of(), false).plan(), null, true);
+        }
+        forEffects(
+            it.body().size() > 1
+                ? items.finish(List.of())
+                : new QueryPlanner(it.body(), items, Set.of(), false).plan(),
+            true);
       }
     }
   }
