@@ -1,0 +1,195 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.core.catalog.Rebases;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A rebase of a branch that is being written ends soon, and gives what one at an instant would. */
+class RebaseBesideWritersTest {
+  @Test
+  @KnownIssue(
+      cause = "a commit during a rebase freezes the branch for two minutes",
+      failsWith = "the writer's refusal")
+  void itEndsSoonAndRefusesNoCommit() {
+    Site.play(
+        4,
+        site -> {
+          site.branch("main").fork("wet");
+          site.populate("wet", "r", 20);
+          site.populate("main", "a", 1);
+          SimBranch old = site.branch("wet");
+          AtomicLong flow = new AtomicLong();
+          long began = site.world.millis();
+
+          rebaseBeside(
+              site,
+              Side.NEITHER,
+              () -> {
+                old.write(tx -> tx.set("r0", Map.of("flow", flow.get() + 1)));
+                flow.incrementAndGet();
+              });
+
+          assertThat(site.world.millis() - began).as("the rebase's time").isLessThan(10_000);
+          assertThat(site.branch("wet").<Long>read(tx -> tx.number("r0", "flow")))
+              .isEqualTo(flow.get());
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a commit during a rebase freezes the branch for two minutes",
+      failsWith = "the writer's refusal")
+  void aValueThatIsChangedBackMeanwhileIsNoChange() {
+    Site.play(
+        12,
+        site -> {
+          Names names = new Names(site);
+          site.populate("main", "r", 1);
+          SimBranch old = site.branch("main").fork("wet");
+          site.populate("wet", "dam", 3);
+          names.setFlow("main", "r0", 2);
+          Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
+
+          MergeResult result =
+              rebaseBeside(
+                  site,
+                  prefer,
+                  () ->
+                      old.write(
+                          tx -> tx.set("r0", Map.of("flow", site.world.random().nextInt(3)))));
+
+          assertAsAtOneInstant(site, prefer, result);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a commit during a rebase freezes the branch for two minutes",
+      failsWith = "the writer's refusal")
+  void anyEditsGiveWhatAMergeOfTheLastStateWould() {
+    Site.play(
+        16,
+        site -> {
+          site.scramble("main", 20, true);
+          SimBranch old = site.branch("main").fork("wet");
+          site.scramble("wet", 4);
+          site.scramble("main", site.world.random().nextInt(1, 5));
+          Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
+
+          MergeResult result =
+              rebaseBeside(site, prefer, () -> site.scramble(old.info().getRef(), 1));
+
+          assertAsAtOneInstant(site, prefer, result);
+          site.assertSound();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a commit during a rebase freezes the branch for two minutes",
+      failsWith = "the writer's refusal")
+  void writersOfALargeBranchWaitOnlyForItsLastMoment() {
+    Site.play(
+        2,
+        site -> {
+          SimBranch old = site.branch("main").fork("wet");
+          site.populate("wet", "r", 1500);
+          site.populate("main", "a", 1);
+          List<Long> commitTimes = new ArrayList<>();
+          long began = site.world.millis();
+
+          rebaseBeside(
+              site,
+              request -> request.setPieceRecords(100),
+              () -> {
+                long asked = site.world.millis();
+                old.write(tx -> tx.set("r0", Map.of("flow", asked)));
+                commitTimes.add(site.world.millis());
+              });
+
+          long took = site.world.millis() - began;
+          assertThat(commitTimes.getLast() - began)
+              .as("the time of the last commit")
+              .isGreaterThan(took / 2);
+        });
+  }
+
+  @Test
+  void callsOutlastTheDeathOfItsNodeDuringTheFreeze() {
+    Site.play(
+        3,
+        site -> {
+          SimBranch old = site.branch("main").fork("wet");
+          site.populate("wet", "r", 1);
+          SimNode driver = site.cluster.bystander();
+          SimBranch wet = site.cluster.client(site.cluster.leaderOf(0)).branch(old);
+          MergeRequest request = new Merges(site).request("wet", "wet").setRebaseAt(0).build();
+          site.world.start(
+              () ->
+                  ClientError.codeOf(
+                      () ->
+                          site.cluster
+                              .client(driver)
+                              .callOnce(MergesGrpc.getMergeMethod(), request)));
+          while (!Rebases.isInDoubt(driver.gateway().catalog().view(), old.id(), Long.MAX_VALUE)) {
+            site.world.sleep(1);
+          }
+          site.world.sleep(1);
+          driver.crash();
+          long died = site.world.millis();
+
+          var fork = site.world.start(() -> wet.fork("wetter"));
+          wet.write(tx -> tx.set("r0", Map.of("flow", 1)));
+          fork.await();
+
+          assertThat(site.world.millis() - died).isLessThan(10_000);
+        });
+  }
+
+  private static MergeResult rebaseBeside(Site site, Side prefer, Runnable commit) {
+    return rebaseBeside(site, request -> request.setPrefer(prefer), commit);
+  }
+
+  /** The writer goes on until its branch is replaced. */
+  private static MergeResult rebaseBeside(
+      Site site, UnaryOperator<MergeRequest.Builder> options, Runnable commit) {
+    var rebase =
+        site.world
+            .lane()
+            .spawn(
+                () ->
+                    new Commits(site)
+                        .run("wet", "wet", request -> options.apply(request.setRebaseAt(0))));
+    ErrorCode refusal = null;
+    while (refusal == null && !rebase.isDone()) {
+      refusal = ClientError.codeOf(commit);
+      site.world.sleep(site.world.random().nextInt(20));
+    }
+    assertThat(refusal).as("the writer's refusal").isIn(null, ErrorCode.NOT_FOUND);
+    return rebase.await();
+  }
+
+  private static void assertAsAtOneInstant(Site site, Side prefer, MergeResult rebase) {
+    site.branch("wet").forkAt("last", rebase.getStamp() - 1);
+    site.branch("main").fork("twin");
+    MergeResult merge = new Merges(site).merge("last", "twin", prefer);
+    assertThat(site.graph("wet")).isEqualTo(site.graph("twin"));
+    assertThat(rebase.getConflictsList())
+        .containsExactlyInAnyOrderElementsOf(merge.getConflictsList());
+  }
+}
