@@ -119,10 +119,11 @@ public final class ClusterApi {
     catalog.change(
         deadline,
         update ->
-            request.getBranchesList().stream()
-                .flatMap(pattern -> matching(update, pattern).stream())
-                .filter(Quarantine::covers)
-                .forEach(branch -> Quarantine.accept(update, branch)));
+            Quarantine.accept(
+                update,
+                request.getBranchesList().stream()
+                    .flatMap(pattern -> matching(update, pattern).stream())
+                    .toList()));
     LOG.warn("User '{}' accepts what is left of {}", caller.user(), request.getBranchesList());
     return Accepted.getDefaultInstance();
   }

@@ -120,7 +120,12 @@ public final class Views {
     }
     if (Quarantine.covers(row) && stamp > row.getQuarantinedAbove()) {
       catalog.refreshIfReachable(deadline.within(QUARANTINE_REFRESH_MILLIS));
-      Quarantine.requireWhole(branch(BranchRef.of(branch), deadline), stamp);
+      // One that a rebase has replaced is deleted, and read all the same.
+      Branch current =
+          branch.getDeletedAt() == 0
+              ? branch(BranchRef.of(branch), deadline)
+              : BranchRef.of(branch).in(catalog.view());
+      Quarantine.requireWhole(Objects.requireNonNullElse(current, row), stamp);
     }
   }
 

@@ -18,7 +18,6 @@ import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NoBranch;
-import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
@@ -71,6 +70,18 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     return update -> fork.apply(update).getBranches(0);
   }
 
+  /** Deletes a draft, and returns the id of an empty one with the same fork point. */
+  public int replaceDraft(Catalog.Update update, Branch draft) {
+    new Lifecycle(catalog, clock, router).markDeleted(update, draft);
+    Branch empty = draft.toBuilder().setIdFreeSince(idFreeSince(draft.getForkedAt())).build();
+    return add(update, empty, List.of(""), 0).getBranches(0);
+  }
+
+  private long idFreeSince(long forkedAt) {
+    long since = Ages.now(catalog, clock).ago(ID_FREE_MIN);
+    return since > forkedAt ? since : 0;
+  }
+
   private ClientChange.Body prepare(Caller caller, ForkRequest request, Deadline deadline) {
     long ttl = Lifecycle.ttl(request.getTtlMillis());
     Branch asked =
@@ -82,10 +93,9 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     if (parent.getMirror()) {
       overtake(caller, request, parent, point.stamp(), deadline);
     }
-    long idFreeSince = Ages.now(catalog, clock).ago(ID_FREE_MIN);
     Branch fork =
         Branch.newBuilder()
-            .setIdFreeSince(idFreeSince > point.stamp() ? idFreeSince : 0)
+            .setIdFreeSince(idFreeSince(point.stamp()))
             .setOwner(caller.user())
             .setParent(parent.getId())
             .setForkedAt(point.stamp())
@@ -195,9 +205,7 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     boolean kept =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : stamp >= update.horizon()
-                || Retention.holds(update, branch, stamp)
-                || Pins.hold(update, holder, stamp);
+            : Retention.spares(update, branch, stamp);
     if (!kept && stamp != branch.getForkedAt()) {
       throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");
     }

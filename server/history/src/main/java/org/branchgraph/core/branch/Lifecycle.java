@@ -25,6 +25,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
@@ -113,7 +114,9 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
             update -> {
               Branch branch =
                   change.requireUnchanged(update, lastDeleted(update, request.getName()));
-              update.put(branch.toBuilder().setDeletedAt(1));
+              for (Branch each : Rebases.lines(update.unguarded(), List.of(branch))) {
+                update.put(each.toBuilder().setDeletedAt(1).clearTagHolders());
+              }
               Figure.PURGES.set(update, Figure.PURGES.in(update) + 1);
               return Receipt.newBuilder().addBranches(branch.getId());
             });
@@ -134,6 +137,7 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
         .unguarded()
         .branches()
         .filter(branch -> branch.getName().equals(name) && branch.getDeletedAt() > oldest)
+        .filter(Rebases.lastOfTheirLines(update.unguarded()))
         .max(Comparator.comparingLong(Branch::getDeletedAt))
         .orElseThrow(
             () -> NOT_FOUND.because("no branch '" + name + "' was deleted within retention"));
@@ -196,11 +200,7 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
   }
 
   public void setLife(Catalog.Update update, Branch.Builder branch, LayerState.Life life) {
-    long epoch = Math.max(branch.getEpoch() + 1, clock.now());
-    update.put(branch.setEpoch(epoch));
-    LayerState state =
-        LayerState.newBuilder().setLayer(branch.getId()).setLife(life).setEpoch(epoch).build();
-    update.put(LayerStates.UNTOLD, Integer.toString(branch.getId()), state);
+    LayerStates.setLife(update, branch, life, clock.now());
   }
 
   Receipt awaitShards(Receipt receipt, Deadline deadline) {

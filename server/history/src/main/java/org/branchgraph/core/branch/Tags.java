@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.branchgraph.api.FindStampRequest;
 import org.branchgraph.api.Tag;
 import org.branchgraph.api.TagList;
@@ -72,8 +71,9 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks fork
         throw ALREADY_EXISTS.because(
             "'%s' has a tag '%s' already; delete it first".formatted(branch.getName(), name));
       }
-      if (holders(present).noneMatch(id -> id == holder.getId())) {
-        update.put(present.toBuilder().addTagHolders(holder.getId()));
+      Branch.Builder keeping = present.toBuilder();
+      if (Rebases.keepHolder(keeping, holder.getId())) {
+        update.put(keeping);
       }
       update.put(CatalogTable.PINS, key(pin.getBranch(), name), pin);
       return Receipt.newBuilder().setStamp(stamp);
@@ -103,7 +103,7 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks fork
 
   /** A branch that a rebase has replaced is kept only for its tags. */
   private static void releaseIfLast(Catalog.Update update, Branch branch, int holder) {
-    if (holder != branch.getId() && Pins.tags(update, holder).size() == 1) {
+    if (holder != branch.getId() && Pins.named(update, holder).size() == 1) {
       List<Integer> others =
           branch.getTagHoldersList().stream().filter(id -> id != holder).toList();
       update.put(branch.toBuilder().clearTagHolders().addAllTagHolders(others));
@@ -126,7 +126,7 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks fork
     CatalogView current = catalog.refresh(deadline);
     Branch branch = BranchNames.require(current, branchName);
     SortedMap<String, Pin> byName = new TreeMap<>();
-    holders(branch)
+    Rebases.tagHolders(branch)
         .forEach(
             id ->
                 Pins.tags(current, id)
@@ -210,15 +210,11 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks fork
   }
 
   private static @Nullable Pin find(CatalogView view, Branch branch, String name) {
-    return holders(branch)
+    return Rebases.tagHolders(branch)
         .map(id -> view.get(CatalogTable.PINS, key(id, name)))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
-  }
-
-  private static Stream<Integer> holders(Branch branch) {
-    return Stream.concat(Stream.of(branch.getId()), branch.getTagHoldersList().stream());
   }
 
   private static String key(int branch, String name) {

@@ -320,7 +320,7 @@ final class LargeMerge {
   }
 
   /** A header bears on all of its entity's records, and each of them on the header. */
-  private static Stream<Span> affected(RecordChange change) {
+  static Stream<Span> affected(RecordChange change) {
     String id = Keys.entity(change.key());
     return change.part() == Part.HEADER
         ? Stream.of(Spans.entity(id, Part.HEADER, Part.IN))

@@ -7,11 +7,13 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Iterables;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
@@ -31,6 +33,7 @@ import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.usage.Tabs;
 import org.branchgraph.core.usage.Task;
 import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,21 +100,23 @@ public final class MergeApi {
 
   private MergeResult merge(Caller caller, MergeRequest request, Deadline deadline) {
     if (request.getRequestId() != 0) {
-      return advance(caller, request, deadline);
+      return advance(caller, request, null, deadline);
     }
     // A caller that gives no id cannot ask again, so it is kept waiting.
     MergeRequest named = request.toBuilder().setRequestId(rpc.lane().random().nextLong()).build();
-    MergeResult result = advance(caller, named, deadline);
+    MergeResult result = advance(caller, named, null, deadline);
     while (result.hasProgress()) {
       if (deadline.millisLeft() < REPORT_MILLIS) {
         throw OUTCOME_UNKNOWN.because("the merge is still under way; run it again to wait for it");
       }
-      result = advance(caller, named, deadline);
+      result = advance(caller, named, null, deadline);
     }
     return result;
   }
 
-  private MergeResult advance(Caller caller, MergeRequest request, Deadline deadline) {
+  /** A rebase supplies the snapshot of the source that it has chosen. */
+  private MergeResult advance(
+      Caller caller, MergeRequest request, @Nullable Supplier<Snapshot> chosen, Deadline deadline) {
     Branch target;
     try {
       target = views.branch(request.getTarget(), deadline);
@@ -143,7 +148,8 @@ public final class MergeApi {
       Optional<MergeResult> result =
           request.hasRebaseAt()
               ? beginRebase(caller, request, target, deadline)
-              : smallMerges.pass(deadline, () -> begin(caller, request, source, target, deadline));
+              : smallMerges.pass(
+                  deadline, () -> begin(caller, request, source, chosen, target, deadline));
       if (result.isPresent()) {
         return result.get();
       }
@@ -205,12 +211,17 @@ public final class MergeApi {
 
   /** Empty if the merge is large and has been begun, or if it has to wait for another. */
   private Optional<MergeResult> begin(
-      Caller caller, MergeRequest asked, Branch source, Branch target, Deadline deadline) {
+      Caller caller,
+      MergeRequest asked,
+      Branch source,
+      @Nullable Supplier<Snapshot> chosen,
+      Branch target,
+      Deadline deadline) {
     Replay replay = factory.replay(asked, source, deadline);
     String message = replay == null ? "Merge " + source.getName() : replay.message();
     MergeRequest request =
         asked.getMessage().isEmpty() ? asked.toBuilder().setMessage(message).build() : asked;
-    SourcePin from = factory.pin(source, target, replay, deadline);
+    SourcePin from = factory.pin(source, chosen, target, replay, deadline);
     // The caller may have had its answer from another node, and changed the source since.
     if (deadline.abandoned().getAsBoolean()) {
       throw UNAVAILABLE.because("the caller left before the merge began");
@@ -257,7 +268,10 @@ public final class MergeApi {
             driver -> {
               Rebase rebase =
                   factory.rebase(
-                      driver, caller, request, (merge, step) -> advance(caller, merge, step));
+                      driver,
+                      caller,
+                      request,
+                      (merge, chosen, step) -> advance(caller, merge, chosen, step));
               show(driver, caller, "rebase", rpc.lane().start(rebase::run));
             });
     return Optional.empty();

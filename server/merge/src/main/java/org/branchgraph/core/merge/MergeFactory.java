@@ -1,8 +1,9 @@
 package org.branchgraph.core.merge;
 
-import java.util.function.BiFunction;
+import java.util.List;
+import java.util.function.Supplier;
 import org.branchgraph.api.MergeRequest;
-import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Forks;
 import org.branchgraph.core.catalog.Branch;
@@ -55,9 +56,32 @@ public final class MergeFactory {
     return Replay.of(new Snapshots(catalog, views), logs, request, source, deadline);
   }
 
-  SourcePin pin(Branch source, Branch target, @Nullable Replay replay, Deadline deadline) {
+  SourcePin pin(
+      Branch source,
+      @Nullable Supplier<Snapshot> chosen,
+      Branch target,
+      @Nullable Replay replay,
+      Deadline deadline) {
+    Supplier<Snapshot> latest =
+        chosen != null
+            ? chosen
+            : () ->
+                new Snapshots(catalog, views)
+                    .latest(List.of(source), deadline)
+                    .getFirst()
+                    .getSnapshot();
     return new SourcePin(
-        catalog, clock, router, views, reader, transactions, source, target, replay, deadline);
+        catalog,
+        clock,
+        router,
+        views,
+        reader,
+        transactions,
+        source,
+        latest,
+        target,
+        replay,
+        deadline);
   }
 
   void settleAbandonedPins(Deadline deadline) {
@@ -119,12 +143,8 @@ public final class MergeFactory {
     return new Forks(catalog, clock, router, views, reader);
   }
 
-  Rebase rebase(
-      JobLease driver,
-      Caller caller,
-      MergeRequest request,
-      BiFunction<MergeRequest, Deadline, MergeResult> merges) {
+  Rebase rebase(JobLease driver, Caller caller, MergeRequest request, Rebase.MergeStep merges) {
     return new Rebase(
-        catalog, clock, router, views, landing(driver, 0), driver, caller, request, merges);
+        catalog, clock, router, views, reader, landing(driver, 0), driver, caller, request, merges);
   }
 }

@@ -5,14 +5,13 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
-import com.google.common.collect.Iterables;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.branchgraph.api.MergeProgress;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Forks;
 import org.branchgraph.core.branch.Lifecycle;
@@ -24,9 +23,9 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Rebases;
-import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.commits.LayerLog;
+import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -35,17 +34,28 @@ import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a fork onto a later snapshot of its parent. What a branch inherits never changes, so this
  * makes a <em>draft</em>, a fork without a name, merges the old branch into it, and swaps the two.
  *
  * <p>It is a {@link Job} on the old branch, which it freezes for the swap as a large merge does. If
- * commits came in before the freeze, they are merged too. The shards hear of the deletion before
- * they thaw, so none follows. If the node dies, the janitor thaws them and drops the draft.
+ * commits came in before the freeze, it merges anew into an empty draft. A large branch would be
+ * frozen too long for that, so its late commits are merged on top, where {@link ParentChanges}
+ * allows. The shards hear of the deletion before they thaw, so no commit follows. If the node dies,
+ * the janitor thaws them and drops the draft.
  */
 final class Rebase {
+  private static final int SMALL_CHANGES_MAX = 2000;
+
+  /** One step of a merge, as a client's call would make it, but from the snapshot supplied. */
+  interface MergeStep {
+    MergeResult advance(MergeRequest request, Supplier<Snapshot> source, Deadline deadline);
+  }
+
   private final JobLease driver;
   private final Catalog catalog;
   private final Clock clock;
@@ -55,19 +65,25 @@ final class Rebase {
   private final MergeRequest request;
   private final Landing landing;
 
-  /** One step of a merge, as a client's call would make it. */
-  private final BiFunction<MergeRequest, Deadline, MergeResult> merges;
+  private final ViewReader reader;
+  private final MergeStep merges;
+
+  /** The stamp of the old branch that was merged last. */
+  private long merged;
+
+  private @Nullable ParentChanges parentChanges;
 
   Rebase(
       Catalog catalog,
       Clock clock,
       Router router,
       Views views,
+      ViewReader reader,
       Landing landing,
       JobLease driver,
       Caller caller,
       MergeRequest request,
-      BiFunction<MergeRequest, Deadline, MergeResult> merges) {
+      MergeStep merges) {
     this.driver = driver;
     this.caller = caller;
     this.request = request;
@@ -76,6 +92,7 @@ final class Rebase {
     this.clock = clock;
     this.router = router;
     this.views = views;
+    this.reader = reader;
     this.landing = landing;
   }
 
@@ -96,9 +113,8 @@ final class Rebase {
 
   /** If that has been rebased itself, the branch that has taken its place. */
   private static Branch parent(CatalogView catalog, Branch child) {
-    Branch parent = Snapshots.branch(catalog, child.getParent());
-    Branch named = catalog.branchNamed(parent.getName());
-    if (named == null || !Rebases.firstOfLine(named).equals(Rebases.firstOfLine(parent))) {
+    Branch named = Rebases.liveOfLine(catalog, Snapshots.branch(catalog, child.getParent()));
+    if (named == null) {
       throw NOT_FOUND.because(
           "the parent of '%s' has been deleted; fork another branch, and merge into that"
               .formatted(child.getName()));
@@ -130,14 +146,8 @@ final class Rebase {
   private void decide() {
     driver.report(MergeProgress.Phase.COMPARING, () -> 0f);
     long revivals = Figure.REVIVALS.in(catalog.view());
-    long merged = landing.latest();
-    MergeResult result = merge();
-    if (result.getStamp() != 0) {
-      landing.freeze();
-      if (mayHaveCommitsAbove(merged)) {
-        result = followedBy(result, merge());
-      }
-    }
+    MergeResult first = merge();
+    MergeResult result = first.getStamp() == 0 ? first : freezeAndComplete(first);
     long mergedAt = result.getStamp();
     MergeResult.Builder ending = result.toBuilder().setStamp(mergedAt == 0 ? 0 : handOver());
     driver.change(
@@ -150,6 +160,68 @@ final class Rebase {
           }
           job.setCopied(true).getEndingBuilder().setResult(ending);
         });
+  }
+
+  private MergeResult freezeAndComplete(MergeResult first) {
+    MergeResult result = isLarge(first) ? withLateCommits(first) : first;
+    landing.freeze();
+    if (result != null && withLateCommits(result) instanceof MergeResult complete) {
+      return complete;
+    }
+    Forks forks = new Forks(catalog, clock, router, views, reader);
+    driver.change(
+        (update, job) ->
+            job.setDraft(forks.replaceDraft(update, Snapshots.branch(update, job.getDraft()))));
+    return merge();
+  }
+
+  private boolean isLarge(MergeResult result) {
+    return result.getEntities() + result.getLinks()
+        > Math.min(SMALL_CHANGES_MAX, SmallMerge.recordsMax(request));
+  }
+
+  /** Null if the branch has to be merged anew. */
+  private @Nullable MergeResult withLateCommits(MergeResult sofar) {
+    long earlier = merged;
+    if (!mayHaveCommitsAbove(earlier)) {
+      return sofar;
+    } else if (!isLarge(sofar)) {
+      return null;
+    }
+    MergeResult late = merge();
+    return late.getConflictCount() > 0 || meetsParentsChanges(earlier, sofar.getConflictCount() > 0)
+        ? null
+        : sofar.toBuilder()
+            .setStamp(late.getStamp())
+            .setEntities(sofar.getEntities() + late.getEntities())
+            .setLinks(sofar.getLinks() + late.getLinks())
+            .build();
+  }
+
+  private boolean meetsParentsChanges(long since, boolean disputed) {
+    CatalogView catalogView = catalog.view();
+    Branch old = Snapshots.branch(catalogView, driver.job().getTarget());
+    if (parentChanges == null) {
+      Branch draft = Snapshots.branch(catalogView, driver.job().getDraft());
+      parentChanges =
+          new ParentChanges(
+              router,
+              reader,
+              Snapshots.inherited(catalogView, old),
+              Snapshots.inherited(catalogView, draft),
+              driver::step);
+    }
+    return parentChanges.bearOn(
+            Snapshots.view(catalogView, old, since),
+            Snapshots.view(catalogView, old, merged),
+            disputed)
+        || !new Retained(catalog.refresh(driver.step())).holds(old, since);
+  }
+
+  /** Any other job's snapshot would wait for the outcome of this one. */
+  private Snapshot snapshotToMerge() {
+    merged = landing.latest();
+    return Snapshots.of(driver.job().getTarget(), merged);
   }
 
   /** A stamp above every snapshot of the old branch, and below every later commit of the new. */
@@ -176,7 +248,7 @@ final class Rebase {
             .setRequestId(router.lane().random().nextLong())
             .build();
     while (true) {
-      MergeResult result = merges.apply(merge, driver.step());
+      MergeResult result = merges.advance(merge, this::snapshotToMerge, driver.step());
       if (!result.hasProgress()) {
         return result;
       }
@@ -197,20 +269,6 @@ final class Rebase {
         || Math.max(found.getReached(), found.getForgottenUntil()) > stamp;
   }
 
-  private static MergeResult followedBy(MergeResult first, MergeResult second) {
-    return second.getStamp() == 0
-        ? second
-        : first.toBuilder()
-            .setStamp(second.getStamp())
-            .setEntities(first.getEntities() + second.getEntities())
-            .setLinks(first.getLinks() + second.getLinks())
-            .setConflictCount(first.getConflictCount() + second.getConflictCount())
-            .addAllConflicts(
-                Iterables.limit(
-                    second.getConflictsList(), Conflicts.LISTED_MAX - first.getConflictsCount()))
-            .build();
-  }
-
   /** Returns the ref of the branch that has the name from now on. */
   private String swap(Catalog.Update update, Job.Builder job, long mergedAt, long handedOverAt) {
     Branch old = Snapshots.branch(update, job.getTarget());
@@ -225,16 +283,11 @@ final class Rebase {
             .setRebasedAt(handedOverAt)
             .setRebaseMergedAt(mergedAt)
             .setReplaces(BranchRef.of(old).text())
-            .setName(old.getName())
-            .setOwner(old.getOwner())
-            .addAllWriters(old.getWritersList())
-            .setExpiresAt(old.getExpiresAt())
-            .setUnseenBeforeExpiry(old.getUnseenBeforeExpiry())
             .setRebasedFrom(Rebases.firstOfLine(old));
-    Stream.concat(old.getTagHoldersList().stream(), Stream.of(old.getId()))
-        .filter(id -> !Pins.tags(update, id).isEmpty())
-        .forEach(heir::addTagHolders);
-    Retention.setOwn(update, draft.getId(), Retention.own(update, old.getId()));
+    Rebases.passName(update, old, heir);
+    if (!Pins.tags(update, old.getId()).isEmpty()) {
+      heir.addTagHolders(old.getId());
+    }
     Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
     lifecycle.markDeleted(update, old);
     Rebases.endHandover(update, old.getId());

@@ -3,8 +3,8 @@ package org.branchgraph.core.merge;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Sets;
-import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
@@ -68,6 +68,7 @@ final class SourcePin {
       ViewReader reader,
       Transactions transactions,
       Branch source,
+      Supplier<Snapshot> latest,
       Branch target,
       @Nullable Replay replay,
       Deadline deadline) {
@@ -86,13 +87,7 @@ final class SourcePin {
         Sets.difference(
             before.rows(CatalogTable.PINS, opposite).keySet(),
             before.rows(TRIALS, opposite).keySet());
-    snapshot =
-        replay != null
-            ? replay.source()
-            : new Snapshots(catalog, views)
-                .latest(List.of(source), deadline)
-                .getFirst()
-                .getSnapshot();
+    snapshot = replay != null ? replay.source() : latest.get();
     this.target = target.getId();
     key = new BasePin(source.getId(), snapshot.getStamp(), target.getId(), 0).key();
   }

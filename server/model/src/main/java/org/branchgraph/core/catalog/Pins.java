@@ -1,8 +1,10 @@
 package org.branchgraph.core.catalog;
 
+import java.util.List;
 import java.util.SortedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads {@link CatalogTable#PINS}, the stamps that are kept readable beyond retention. */
@@ -12,6 +14,9 @@ public final class Pins {
 
   /** The owner of tags. */
   public static final String TAG = "/tag/";
+
+  /** The key, after its branch, of the stamp up to which a revival has left that whole. */
+  static final String REVIVAL = "/revival/kept";
 
   /** The owner of what is kept for partners, exports and backups. */
   public static final String SYNC = "/sync/";
@@ -59,6 +64,15 @@ public final class Pins {
   /** By key. */
   public static SortedMap<String, Pin> tags(CatalogView catalog, int branch) {
     return catalog.rows(CatalogTable.PINS, branch + TAG);
+  }
+
+  /** One stamp for each pin that users know of: the tags, and what a revival has kept. */
+  public static List<Long> named(CatalogView catalog, int branch) {
+    return Stream.concat(
+            tags(catalog, branch).values().stream(),
+            Stream.ofNullable(catalog.get(CatalogTable.PINS, branch + REVIVAL)))
+        .map(Pin::getStamp)
+        .toList();
   }
 
   /** See {@link #FORGOTTEN}; 0 if no such partner had the branch. */

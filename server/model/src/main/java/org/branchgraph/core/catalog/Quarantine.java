@@ -6,7 +6,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -21,36 +20,9 @@ public final class Quarantine {
   /** For a branch that has no whole snapshot left. */
   static final long NO_STAMP = 1;
 
-  private static final long NO_LOSS = Long.MAX_VALUE;
-  private static final String PIN = "/revival/kept";
-
   private Quarantine() {}
 
-  /**
-   * Takes the revived shards, each with the stamp up to which it has lost nothing. Mirrors have
-   * other stamps, and are left to {@link RevivedMirrors}.
-   */
-  public static void impose(Catalog.Update update, Map<Shard, Long> kept) {
-    RevivedMirrors shards = new RevivedMirrors(update.unguarded(), kept);
-    Map<Integer, Long> known = new HashMap<>();
-    boolean spoolIsHit =
-        update.branches().anyMatch(each -> isSpool(each) && shards.keptOf(each.getId()) != NO_LOSS);
-    for (Branch branch : update.branches().filter(each -> !each.getMirror()).toList()) {
-      long stamp = wholeUntil(update.unguarded(), shards, branch, known);
-      if (spoolIsHit && branch.getReadableUntil() != 0) {
-        // A large merge into it is committed, and may still have to be copied from that spool.
-        stamp = Math.min(stamp, branch.getReadableUntil());
-      }
-      if (stamp != NO_LOSS && (!covers(branch) || stamp < branch.getQuarantinedAbove())) {
-        update.put(branch.toBuilder().setQuarantinedAbove(stamp));
-        if (branch.getDeletedAt() == 0 && stamp != NO_STAMP && stamp >= update.horizon()) {
-          update.put(CatalogTable.PINS, branch.getId() + PIN, Pins.of(branch.getId(), stamp));
-        }
-      }
-    }
-  }
-
-  /** As {@link #impose}, for only the branches that inherit a mirror's damaged snapshot. */
+  /** As {@link KeptStamps}, for only the branches that inherit a mirror's damaged snapshot. */
   public static void imposeBelowMirrors(Catalog.Update update, Map<Shard, Long> kept) {
     RevivedMirrors shards = new RevivedMirrors(update.unguarded(), kept);
     List<Branch> writable = update.branches().filter(each -> !each.getMirror()).toList();
@@ -63,40 +35,27 @@ public final class Quarantine {
     }
   }
 
-  private static boolean isForkOfDamaged(CatalogView catalog, RevivedMirrors shards, Branch fork) {
+  static boolean isForkOfDamaged(CatalogView catalog, RevivedMirrors shards, Branch fork) {
     return catalog.branch(fork.getParent()) instanceof Branch parent
         && parent.getMirror()
         && shards.mayLack(parent, fork.getSettledAt());
   }
 
-  private static boolean isSpool(Branch layer) {
-    return layer.getMirror() && layer.getEpoch() == 0 && layer.getDeletedAt() == 0;
-  }
-
-  /** Works from the oldest ancestor down, since forks can be thousands deep. */
-  private static long wholeUntil(
-      CatalogView catalog, RevivedMirrors shards, Branch branch, Map<Integer, Long> known) {
-    Deque<Branch> line = new ArrayDeque<>();
-    for (Branch each = branch;
-        each != null && !each.getMirror() && !known.containsKey(each.getId());
-        each = catalog.branch(each.getParent())) {
-      line.push(each);
+  /** Frees the branches, with their past from before their rebases. */
+  public static void accept(Catalog.Update update, List<Branch> branches) {
+    for (Branch seen : Rebases.lines(update.unguarded(), branches)) {
+      if (update.get(CatalogTable.PINS, seen.getId() + Pins.REVIVAL) != null) {
+        update.remove(CatalogTable.PINS, seen.getId() + Pins.REVIVAL);
+      }
+      if (covers(seen) && update.branch(seen.getId()) instanceof Branch branch) {
+        List<Integer> tagged =
+            branch.getTagHoldersList().stream()
+                .filter(id -> !Pins.tags(update, id).isEmpty())
+                .toList();
+        update.put(
+            branch.toBuilder().clearQuarantinedAbove().clearTagHolders().addAllTagHolders(tagged));
+      }
     }
-    for (Branch each : line) {
-      long own = shards.keptOf(each.getId());
-      long inherited = known.getOrDefault(each.getParent(), NO_LOSS);
-      boolean copyIsPartial =
-          (each.getRestoredAt() != 0 && own < each.getSettledAt())
-              || isForkOfDamaged(catalog, shards, each);
-      long stamp = inherited < each.getForkedAt() ? inherited : Math.max(own, each.getForkedAt());
-      known.put(each.getId(), copyIsPartial ? NO_STAMP : Math.max(NO_STAMP, stamp));
-    }
-    return known.getOrDefault(branch.getId(), NO_LOSS);
-  }
-
-  public static void accept(Catalog.Update update, Branch branch) {
-    update.put(branch.toBuilder().clearQuarantinedAbove());
-    update.remove(CatalogTable.PINS, branch.getId() + PIN);
   }
 
   /** A mirror that a sync has replaced cannot be accepted itself, but its forks still need it. */

@@ -4,12 +4,20 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Int64Value;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.core.runtime.Failure;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the branch that a user means by a branch and a stamp. A rebase gives a name to a new fork,
  * whose own past is its parent's. So a stamp from before it is read on the branch that had the name
- * then, or is refused.
+ * then, or is refused. The branches that have had a name in turn are its <em>line</em>, which users
+ * see as one branch. Only this class follows a line.
  */
 public final class Rebases {
   /** By the id of a branch that a rebase has frozen: a stamp up to which it keeps its name. */
@@ -41,16 +49,79 @@ public final class Rebases {
 
   /** The branch itself, unless a rebase had given its name to another by that stamp. */
   public static Branch successorAt(CatalogView catalog, Branch branch, long stamp) {
-    Branch holder = catalog.branchNamed(branch.getName());
-    if (holder == null
-        || holder.getId() == branch.getId()
-        || !firstOfLine(holder).equals(firstOfLine(branch))) {
+    Branch holder = liveOfLine(catalog, branch);
+    if (holder == null) {
       return branch;
     }
     while (stamp < holder.getRebasedAt() && holder.getId() != branch.getId()) {
       holder = replacedBy(catalog, holder, stamp);
     }
     return holder.getRebasedAt() > branch.getRebasedAt() ? holder : branch;
+  }
+
+  /** The branch itself, or the one that rebases have put in its place; null if that is deleted. */
+  public static @Nullable Branch liveOfLine(CatalogView catalog, Branch branch) {
+    Branch named = catalog.branchNamed(branch.getName());
+    return named != null && firstOfLine(named).equals(firstOfLine(branch)) ? named : null;
+  }
+
+  /** The branches, and all of their lines that are still stored. */
+  public static List<Branch> lines(CatalogView catalog, List<Branch> branches) {
+    Set<String> firsts = branches.stream().map(Rebases::firstOfLine).collect(Collectors.toSet());
+    // After a restore, only their tags may tie them to their line.
+    Set<Integer> tagged =
+        branches.stream().flatMap(Rebases::tagHolders).collect(Collectors.toSet());
+    return catalog
+        .branches()
+        .filter(each -> tagged.contains(each.getId()) || firsts.contains(firstOfLine(each)))
+        .toList();
+  }
+
+  /** Tells the branches that live, or that users have deleted, from those that were replaced. */
+  public static Predicate<Branch> lastOfTheirLines(CatalogView catalog) {
+    Set<Integer> replaced = new HashSet<>();
+    for (Branch heir : catalog.branches().toList()) {
+      replaced.addAll(heir.getTagHoldersList());
+      if (replacedIfListed(catalog, heir) instanceof Branch earlier) {
+        replaced.add(earlier.getId());
+      }
+    }
+    return branch -> !replaced.contains(branch.getId());
+  }
+
+  /**
+   * Gives another branch of the line all that belongs to the name, but for the former's own tags.
+   */
+  public static void passName(Catalog.Update update, Branch from, Branch.Builder to) {
+    to.setName(from.getName())
+        .setOwner(from.getOwner())
+        .setDeletedAt(from.getDeletedAt())
+        .clearWriters()
+        .addAllWriters(from.getWritersList())
+        .setExpiresAt(from.getExpiresAt())
+        .setUnseenBeforeExpiry(from.getUnseenBeforeExpiry())
+        .clearTagHolders();
+    for (int id : from.getTagHoldersList()) {
+      if (update.branch(id) instanceof Branch holder
+          && holder.getRebasedAt() <= to.getRebasedAt()) {
+        keepHolder(to, id);
+      }
+    }
+    Retention.setOwn(update, to.getId(), Retention.own(update, from.getId()));
+  }
+
+  /** The ids of the branches whose tags count as this one's, its own first. */
+  public static Stream<Integer> tagHolders(BranchOrBuilder branch) {
+    return Stream.concat(Stream.of(branch.getId()), branch.getTagHoldersList().stream());
+  }
+
+  /** Keeps a branch of the line stored for as long as this one is. Returns whether that is news. */
+  public static boolean keepHolder(Branch.Builder branch, int holder) {
+    boolean isNew = tagHolders(branch).noneMatch(id -> id == holder);
+    if (isNew) {
+      branch.addTagHolders(holder);
+    }
+    return isNew;
   }
 
   /** The same for a branch and all that rebases have put in its place. */
@@ -63,8 +134,7 @@ public final class Rebases {
   public static Branch holderOf(CatalogView catalog, Branch branch, long stamp) {
     for (int id : branch.getTagHoldersList()) {
       Branch tagged = catalog.branch(id);
-      if (tagged != null
-          && Pins.tags(catalog, id).values().stream().anyMatch(tag -> tag.getStamp() == stamp)) {
+      if (tagged != null && Pins.named(catalog, id).contains(stamp)) {
         return tagged;
       }
     }
@@ -72,17 +142,41 @@ public final class Rebases {
       return branch;
     }
     Branch holder = branch;
-    while (stamp < holder.getRebasedAt()) {
+    while (isBeforeRebase(holder, stamp)) {
       holder = replacedBy(catalog, holder, stamp);
     }
     requireOwnPast(catalog, holder, stamp);
     return holder;
   }
 
-  private static Branch replacedBy(CatalogView catalog, Branch heir, long stamp) {
+  /** As {@link #holderOf}; null where that refuses. */
+  static @Nullable Branch holderIfKept(CatalogView catalog, Branch branch, long stamp) {
+    try {
+      return holderOf(catalog, branch, stamp);
+    } catch (Failure expired) {
+      return null;
+    }
+  }
+
+  /** Whether the name meant an earlier branch of the line at that stamp. */
+  public static boolean isBeforeRebase(Branch branch, long stamp) {
+    return stamp < branch.getRebasedAt();
+  }
+
+  /** The branch that had the name before this one; null if there is none, or it may be erased. */
+  public static @Nullable Branch replacedIfKept(CatalogView catalog, Branch heir) {
+    Branch replaced = replacedIfListed(catalog, heir);
+    return replaced == null || mayBeErased(replaced, catalog) ? null : replaced;
+  }
+
+  private static @Nullable Branch replacedIfListed(CatalogView catalog, Branch heir) {
     BranchRef ref = BranchRef.parse(heir.getReplaces());
-    Branch replaced = ref == null ? null : ref.in(catalog);
-    if (replaced == null || mayBeErased(replaced, catalog)) {
+    return ref == null ? null : ref.in(catalog);
+  }
+
+  private static Branch replacedBy(CatalogView catalog, Branch heir, long stamp) {
+    Branch replaced = replacedIfKept(catalog, heir);
+    if (replaced == null) {
       throw EXPIRED.because(
           "stamp %s is from before '%s' was rebased, and its state of then is no longer kept; choose a later one, or a tag"
               .formatted(stamp, heir.getName()));
@@ -98,7 +192,7 @@ public final class Rebases {
   private static void requireOwnPast(CatalogView catalog, Branch branch, long stamp) {
     Branch each = branch;
     while (each != null && !Pins.hold(catalog, each.getId(), stamp)) {
-      if (stamp < each.getRebasedAt()) {
+      if (isBeforeRebase(each, stamp)) {
         throw EXPIRED.because(
             "stamp %s is from before '%s' was rebased, and '%s' was forked later; read '%2$s' at it"
                 .formatted(stamp, each.getName(), branch.getName()));

@@ -77,6 +77,14 @@ public final class Retention {
         && stamp >= own.getHorizon();
   }
 
+  /** Whether pruning has left all that the branch, which is no mirror, showed at the stamp. */
+  public static boolean spares(CatalogView catalog, Branch branch, long stamp) {
+    return stamp >= catalog.horizon()
+        || stamp == branch.getForkedAt()
+        || holds(catalog, branch, stamp)
+        || Pins.hold(catalog, branch.getId(), stamp);
+  }
+
   public static void setForCluster(Catalog.Update update, long length) {
     Figure.SHORTEST_RETENTION.set(update, shortestEver(update));
     Figure.RETENTION.set(update, length);

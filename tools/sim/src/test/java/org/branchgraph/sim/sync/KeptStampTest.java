@@ -17,7 +17,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The stamp that a revival names for a branch can be read, and the branch has all up to it. */
@@ -25,9 +24,6 @@ class KeptStampTest {
   private static final int RETENTION_MILLIS = 60_000;
 
   @Test
-  @KnownIssue(
-      cause = "a revival whose survivor missed a rebase loses the branch's commits",
-      failsWith = "the fork's refusal")
   void aSurvivorThatMissedRebasesStillHasTheBranchsCommits() {
     play(
         3,
@@ -64,9 +60,6 @@ class KeptStampTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a revival whose survivor missed a rebase loses the branch's commits",
-      failsWith = "no longer kept")
   void aBranchThatWasRebasedOntoLostCommitsKeepsItsStateOfBefore() {
     play(
         3,
@@ -92,7 +85,6 @@ class KeptStampTest {
   }
 
   @Test
-  @KnownIssue(cause = "a revival can name a kept stamp that expires", failsWith = "past retention")
   void aBranchThatIsUndeletedAfterwardsKeepsIt() {
     play(
         3,
@@ -109,7 +101,6 @@ class KeptStampTest {
   }
 
   @Test
-  @KnownIssue(cause = "a revival can name a kept stamp that expires", failsWith = "past retention")
   void itIsThereHoweverLateTheRevivalComes() {
     play(
         6,

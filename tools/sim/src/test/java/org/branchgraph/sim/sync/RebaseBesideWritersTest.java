@@ -16,15 +16,11 @@ import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A rebase of a branch that is being written ends soon, and gives what one at an instant would. */
 class RebaseBesideWritersTest {
   @Test
-  @KnownIssue(
-      cause = "a commit during a rebase freezes the branch for two minutes",
-      failsWith = "the writer's refusal")
   void itEndsSoonAndRefusesNoCommit() {
     Site.play(
         4,
@@ -51,9 +47,6 @@ class RebaseBesideWritersTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a commit during a rebase freezes the branch for two minutes",
-      failsWith = "the writer's refusal")
   void aValueThatIsChangedBackMeanwhileIsNoChange() {
     Site.play(
         12,
@@ -78,9 +71,6 @@ class RebaseBesideWritersTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a commit during a rebase freezes the branch for two minutes",
-      failsWith = "the writer's refusal")
   void anyEditsGiveWhatAMergeOfTheLastStateWould() {
     Site.play(
         16,
@@ -100,9 +90,6 @@ class RebaseBesideWritersTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a commit during a rebase freezes the branch for two minutes",
-      failsWith = "the writer's refusal")
   void writersOfALargeBranchWaitOnlyForItsLastMoment() {
     Site.play(
         2,

@@ -25,9 +25,6 @@ import org.junit.jupiter.api.Test;
 /** To its users a rebased branch is one branch, though it is stored as several. */
 class RebasedNameTest {
   @Test
-  @KnownIssue(
-      cause = "purge and undelete take a replaced branch for a deleted one",
-      failsWith = "expected: NOT_FOUND")
   void nothingBringsBackAPurgedOne() {
     play(
         names -> {
@@ -44,9 +41,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "purge and undelete take a replaced branch for a deleted one",
-      failsWith = "expected: NOT_FOUND")
   void aLiveOneCannotBePurged() {
     play(
         names -> {

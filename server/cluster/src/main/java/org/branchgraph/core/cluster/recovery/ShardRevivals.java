@@ -13,8 +13,8 @@ import org.branchgraph.api.Revival;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.StrayHolds;
@@ -111,6 +111,10 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     }
   }
 
+  private static LayerState.Life lifeOf(Branch.Builder branch) {
+    return branch.getDeletedAt() == 0 ? LayerState.Life.LIVE : LayerState.Life.RETIRED;
+  }
+
   void write(Catalog.Update update, long now) {
     long revival = Figure.REVIVALS.in(update) + 1;
     for (Plan plan : plans) {
@@ -121,7 +125,8 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     Map<Shard, Long> kept = kept();
     LostCommits.after(update, kept);
     RevivedMirrors.mark(update, kept, now);
-    Quarantine.impose(update, kept);
+    new KeptStamps(update, kept, branch -> LayerStates.setLife(update, branch, lifeOf(branch), now))
+        .quarantine();
     lastEpochs(ReplicaInventory::getHoldsMap)
         .forEach((layer, epoch) -> StrayHolds.note(update, layer, epoch));
     lastEpochs(ReplicaInventory::getRetiredMap)

@@ -3,6 +3,7 @@ package org.branchgraph.core.collector.prune;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,8 +60,14 @@ public final class Horizons {
     Fences.Poll poll = fences.poll();
     release(lingering, poll);
     raiseOwn(catalogView, ages, Math.min(catalogView.horizon(), poll.oldestSnapshot()));
+    // A shard that has lost its majority may be revived, and its branches then read where it
+    // stopped.
     long horizon =
-        Math.min(Math.min(limit, ages.ago(catalogView.retention())), poll.oldestSnapshot());
+        Longs.min(
+            limit,
+            ages.ago(catalogView.retention()),
+            poll.oldestSnapshot(),
+            decidedEverywhere(poll));
     if (horizon - catalogView.horizon() <= catalogView.retention() / STEPS_PER_RETENTION) {
       return;
     }

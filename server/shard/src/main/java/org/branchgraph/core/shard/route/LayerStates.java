@@ -1,6 +1,8 @@
 package org.branchgraph.core.shard.route;
 
 import java.util.List;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Deadline;
@@ -17,6 +19,16 @@ public final class LayerStates {
       new CatalogTable<>("untold", LayerState.parser());
 
   private LayerStates() {}
+
+  /** Stores the branch, with a reminder to tell its shards whether it lives. */
+  public static void setLife(
+      Catalog.Update update, Branch.Builder branch, LayerState.Life life, long now) {
+    long epoch = Math.max(branch.getEpoch() + 1, now);
+    update.put(branch.setEpoch(epoch));
+    LayerState state =
+        LayerState.newBuilder().setLayer(branch.getId()).setLife(life).setEpoch(epoch).build();
+    update.put(UNTOLD, Integer.toString(branch.getId()), state);
+  }
 
   /** Returns once every shard of the layer has logged it, with what each then said of itself. */
   public static List<ReplicaStatus> tell(Router router, LayerState state, Deadline deadline) {
