@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.InvalidArgumentException;
@@ -47,7 +49,12 @@ public final class PartExporter {
       throw new InvalidArgumentException(
           "an export in parts needs a tag to keep its snapshot; make one with 'tag create', and pass it to every part with --at");
     }
-    var folder = new ExportFolder(dir, branch.id(), stamp, part);
+    // A rebase gives the name another id, and leaves the tag where it is.
+    Snapshot tagged =
+        Retry.patiently(() -> branch.database().inspector().snapshots(List.of(branch.ref()), stamp))
+            .get(0)
+            .getSnapshot();
+    var folder = new ExportFolder(dir, tagged.getBranch(), stamp, part);
     return new PartExporter(branch, stamp, part, folder).writeAll(new Progress(progressLines));
   }
 

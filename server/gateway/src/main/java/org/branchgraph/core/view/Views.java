@@ -5,8 +5,13 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -176,6 +181,22 @@ public final class Views {
   public long barrier(List<Branch> branches, Deadline deadline) {
     clock.requireAgreed();
     return barriers.close(branches, 1, false, deadline);
+  }
+
+  /**
+   * As {@link #latestToFork}, a stamp that no commit or other snapshot has. Those bear the bits of
+   * a shard or of a clock, or lie just beside such a stamp.
+   */
+  public long unusedStamp(Branch branch, Deadline deadline) {
+    clock.requireAgreed();
+    long closed = barriers.close(List.of(branch), Stamps.ISSUERS, true, deadline);
+    NavigableSet<Integer> issuers = new TreeSet<>(List.of(Stamps.ISSUERS));
+    catalog.view().shards().forEach(shard -> issuers.add(Stamps.issuerOf(shard.getId())));
+    ToIntFunction<Integer> gapBelow =
+        issuer -> issuer - Objects.requireNonNullElse(issuers.lower(issuer), 0);
+    int end = Collections.max(issuers, Comparator.comparingInt(gapBelow));
+    int bits = end - gapBelow.applyAsInt(end) / 2;
+    return closed - Math.floorMod(closed - bits, Stamps.ISSUERS);
   }
 
   /** A mirror at the newest stamp that the given row has. */

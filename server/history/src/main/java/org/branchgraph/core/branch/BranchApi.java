@@ -18,6 +18,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
@@ -136,6 +137,7 @@ public final class BranchApi {
     CatalogView view = catalog.view();
     int id = branch.getId();
     Branch parent = view.branch(branch.getParent());
+    Branch liveParent = parent == null ? null : Rebases.liveOfLine(view, parent);
     List<Shard> shards = view.shardsOf(id);
     List<String> nodes =
         shards.size() > 1
@@ -151,7 +153,7 @@ public final class BranchApi {
         .setName(branch.getName())
         .setOwner(branch.getOwner())
         .setParent(parent == null ? "" : parent.getName())
-        .setParentId(branch.getParent())
+        .setParentId(liveParent == null ? branch.getParent() : liveParent.getId())
         .setForkedAt(branch.getForkedAt())
         .setMirror(branch.getMirror())
         .setRetentionMillis(Retention.own(view, id) / Stamps.MILLISECOND)

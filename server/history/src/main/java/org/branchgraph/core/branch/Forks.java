@@ -17,6 +17,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
@@ -51,22 +52,27 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
             .prepareAndMake(
                 () -> {
                   check(request);
-                  return prepare(caller, request, deadline);
+                  return prepare(caller, request, Branch.newBuilder(), deadline);
                 });
     return new Lifecycle(catalog, clock, router).awaitShards(receipt, deadline);
   }
 
   /** Returns what adds a fork without a name to the catalog, and gives its id. */
   public ToIntFunction<Catalog.Update> prepareDraft(
-      Caller caller, Branch parent, long at, Deadline deadline) {
+      Caller caller, Branch old, Branch parent, long at, Deadline deadline) {
     ForkRequest request =
         ForkRequest.newBuilder()
             .setParent(parent.getId())
             .setParentGeneration(BranchRef.of(parent).generation())
-            .setAt(at)
+            .setAt(at != 0 || parent.getMirror() ? at : views.unusedStamp(parent, deadline))
             .addNames("")
             .build();
-    ClientChange.Body fork = prepare(caller, request, deadline);
+    Branch.Builder draft =
+        Branch.newBuilder()
+            .addAllWriters(old.getWritersList())
+            .setForkPointIsOwn(
+                at == 0 && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()));
+    ClientChange.Body fork = prepare(caller, request, draft, deadline);
     return update -> fork.apply(update).getBranches(0);
   }
 
@@ -82,7 +88,8 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     return since > forkedAt ? since : 0;
   }
 
-  private ClientChange.Body prepare(Caller caller, ForkRequest request, Deadline deadline) {
+  private ClientChange.Body prepare(
+      Caller caller, ForkRequest request, Branch.Builder row, Deadline deadline) {
     long ttl = Lifecycle.ttl(request.getTtlMillis());
     Branch asked =
         views.branch(
@@ -94,8 +101,7 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
       overtake(caller, request, parent, point.stamp(), deadline);
     }
     Branch fork =
-        Branch.newBuilder()
-            .setIdFreeSince(idFreeSince(point.stamp()))
+        row.setIdFreeSince(idFreeSince(point.stamp()))
             .setOwner(caller.user())
             .setParent(parent.getId())
             .setForkedAt(point.stamp())

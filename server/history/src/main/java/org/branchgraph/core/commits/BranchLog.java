@@ -36,7 +36,6 @@ import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommit;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.route.Router;
-import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
@@ -127,7 +126,26 @@ public final class BranchLog {
         request.getUntil() == 0
             ? views.latest(branch, deadline).stamp()
             : views.at(branch, request.getUntil(), deadline).stamp();
-    return read(request, until);
+    CatalogView catalogView = catalog.view();
+    Branch named = Rebases.namedAt(catalogView, branch, until);
+    boolean beginsEarlier =
+        request.getSince() != 0
+            && Rebases.namedAfter(catalogView, named, request.getSince()).size() > 1;
+    LogPage page = of(named).read(request, until);
+    return beginsEarlier && !page.hasRest()
+        ? page.toBuilder().setRest(request.toBuilder().setUntil(named.getRebasedAt() - 1)).build()
+        : page;
+  }
+
+  /** A page ends where a rebase gave the name to another branch. */
+  private LogPage readForward(LogRequest request, long until) {
+    List<Branch> line = Rebases.namedAfter(catalog.view(), branch, request.getSince());
+    return of(line.getFirst())
+        .read(request, line.size() == 1 ? until : line.get(1).getRebasedAt() - 1);
+  }
+
+  private BranchLog of(Branch other) {
+    return new BranchLog(catalog, clock, router, views, reader, heap, other, deadline);
   }
 
   LogPage follow(LogRequest request, Gate pages) {
@@ -144,7 +162,7 @@ public final class BranchLog {
       // Unlike a barrier, a read at the clock adds nothing to the shards' logs.
       long until = branch.getMirror() ? views.published(row()).stamp() : clock.now();
       LogRequest next = rest;
-      LogPage page = pages.pass(deadline, () -> read(next, until));
+      LogPage page = pages.pass(deadline, () -> readForward(next, until));
       if (page.getCommitsCount() > 0) {
         return page;
       }
@@ -182,7 +200,7 @@ public final class BranchLog {
     }
     List<IndexedCommit> commits =
         found.getCommitsList().stream().filter(each -> each.getStamp() > forgotten).toList();
-    List<CommitInfo> described = describe(commits);
+    List<CommitInfo> described = describe(commits, request);
     LogPage.Builder page = LogPage.newBuilder();
     if (request.getFollow()) {
       page.addAllCommits(
@@ -220,8 +238,8 @@ public final class BranchLog {
     }
     return request.getId().isEmpty()
         ? new LayerLog(router).read(query.build(), deadline)
-        : new EntityLog(router, reader, request.getId())
-            .read(View.layer(branch, query.getUntil(), true), query.build(), deadline);
+        : new EntityLog(catalog.view(), router, reader, request.getId())
+            .read(branch, query.build(), deadline);
   }
 
   private static IndexedCommits none(long reached) {
@@ -260,11 +278,21 @@ public final class BranchLog {
     return Snapshots.branch(catalog.view(), branch.getId());
   }
 
+  /**
+   * Whoever follows from a rebase's fork point has the parent's changes, and lacks the branch's.
+   */
+  private long stampBefore(long stamp, LogRequest request) {
+    boolean fromForkPoint = request.getFollow() && request.getSince() == branch.getForkedAt();
+    return fromForkPoint && stamp == branch.getRebasedAt()
+        ? branch.getForkedAt()
+        : stampBefore(stamp);
+  }
+
   private long stampBefore(long stamp) {
     return branch.getMirror() ? requireNonNullElse(published().lower(stamp), stamp - 1) : stamp - 1;
   }
 
-  private List<CommitInfo> describe(List<IndexedCommit> commits) {
+  private List<CommitInfo> describe(List<IndexedCommit> commits, LogRequest request) {
     if (commits.isEmpty()) {
       return List.of();
     }
@@ -280,7 +308,7 @@ public final class BranchLog {
             commit ->
                 CommitInfo.newBuilder()
                     .setStamp(commit.getStamp())
-                    .setStampBefore(stampBefore(commit.getStamp()))
+                    .setStampBefore(stampBefore(commit.getStamp(), request))
                     .setUnixMicros(time.applyAsLong(commit.getStamp()))
                     .setAuthor(users.getOrDefault(commit.getAuthor(), ""))
                     .setMessage(commit.getMessage())

@@ -5,6 +5,9 @@ import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.compare.RebaseChanges;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
@@ -19,17 +22,22 @@ import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 
 /**
  * The commits that wrote one entity or its outgoing links, newest first. Its own versions give
  * their stamps, so the branch's other commits cost nothing.
  */
-record EntityLog(Router router, ViewReader reader, String id) {
+record EntityLog(CatalogView catalog, Router router, ViewReader reader, String id) {
   private static final int RECORD_BYTES = 1 << 20;
 
-  IndexedCommits read(Layer layer, CommitsQuery query, Deadline deadline) {
+  IndexedCommits read(Branch branch, CommitsQuery query, Deadline deadline) {
+    Layer layer = View.layer(branch, query.getUntil(), true);
     NavigableSet<Long> stamps = new TreeSet<>();
+    if (query.getSince() < branch.getRebaseMergedAt() && mayDifferByRebase(branch, deadline)) {
+      stamps.add(branch.getRebaseMergedAt());
+    }
     long reached = query.getSince();
     int versionsMax = Math.max(query.getLimit(), BranchLog.LIMIT_MAX);
     ScanSpec spec =
@@ -37,7 +45,7 @@ record EntityLog(Router router, ViewReader reader, String id) {
             .spec(versionsMax, false)
             .setHistory(true)
             .setHistoryBytes(RECORD_BYTES)
-            .setSince(query.getSince())
+            .setSince(Math.max(query.getSince(), branch.getRebasedAt()))
             .build();
     for (Span span = Spans.entity(id, Part.HEADER, Part.OUT); span != null; ) {
       Page page = reader.layers().scan(spec, span, deadline);
@@ -60,5 +68,14 @@ record EntityLog(Router router, ViewReader reader, String id) {
     CommitsQuery these =
         query.toBuilder().setSince(reached).addStamps(0).addAllStamps(stamps).build();
     return new LayerLog(router).readAt(Keys.position(layer.id(), Keys.header(id)), these, deadline);
+  }
+
+  /**
+   * The versions that a rebase writes are the branch's own changes, but its changes are the rest.
+   */
+  private boolean mayDifferByRebase(Branch heir, Deadline deadline) {
+    RebaseChanges rebase = RebaseChanges.of(catalog, router, reader, heir);
+    return rebase == null
+        || rebase.firstIn(Spans.entity(id, Part.HEADER, Part.OUT), deadline).isPresent();
   }
 }

@@ -1,17 +1,18 @@
 package org.branchgraph.core.compare;
 
 import com.google.protobuf.UInt32Value;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Revision;
-import org.branchgraph.api.Revisions;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Deadline;
@@ -55,10 +56,11 @@ public final class Attribution {
     update.put(UNJOURNALED, stamp + "/" + layer, UInt32Value.of(author));
   }
 
-  Revisions of(Revisions revisions, View view, Deadline deadline) {
+  List<Revision> of(List<Revision> revisions, View view, Deadline deadline) {
+    Branch branch = Snapshots.branch(catalogView, view.top().id());
     Map<Integer, List<Long>> byIssuer =
-        revisions.getRevisionsList().stream()
-            .map(Revision::getStamp)
+        revisions.stream()
+            .map(revision -> storedAt(branch, revision.getStamp()))
             .collect(Collectors.groupingBy(stamp -> Stamps.issuerOf(stamp.intValue())));
     Deadline patience = deadline.within(Math.min(PATIENCE_MILLIS, deadline.millisLeft() / 2));
     List<Integer> shards =
@@ -73,17 +75,29 @@ public final class Attribution {
         id -> ask(id, byIssuer.getOrDefault(Stamps.issuerOf(id), List.of()), patience));
 
     Map<Integer, String> users = Tokens.usersByAuthor(catalogView);
-    Branch branch = Snapshots.branch(catalogView, view.top().id());
-    Revisions.Builder named = revisions.toBuilder();
-    for (Revision.Builder revision : named.getRevisionsBuilderList()) {
-      Branch maker = Retention.makerOf(catalogView, branch, revision.getStamp());
-      revision.setFolded(revision.getStamp() < Retention.horizon(catalogView, maker.getId()));
+    List<Revision> named = new ArrayList<>();
+    for (Revision revision : revisions) {
+      boolean folded = isFolded(branch, revision.getStamp());
       // A folded one may show values that others wrote before the commit whose stamp it bears.
-      if (!revision.getFolded()) {
-        revision.setAuthor(users.getOrDefault(authorOf(revision.getStamp(), view), ""));
-      }
+      String author =
+          folded
+              ? ""
+              : users.getOrDefault(authorOf(storedAt(branch, revision.getStamp()), view), "");
+      named.add(revision.toBuilder().setFolded(folded).setAuthor(author).build());
     }
-    return named.build();
+    return named;
+  }
+
+  /** Once the branch that it replaced is gone, a rebase stands for all commits of that. */
+  private boolean isFolded(Branch branch, long stamp) {
+    Branch maker = Retention.makerOf(catalogView, branch, stamp);
+    return stamp < Retention.horizon(catalogView, maker.getId())
+        || (stamp == maker.getRebasedAt() && Rebases.replacedIfKept(catalogView, maker) == null);
+  }
+
+  private long storedAt(Branch branch, long stamp) {
+    Branch maker = Retention.makerOf(catalogView, branch, stamp);
+    return stamp == maker.getRebasedAt() ? maker.getRebaseMergedAt() : stamp;
   }
 
   private int authorOf(long stamp, View view) {

@@ -177,7 +177,7 @@ public final class Snapshots {
       // Each walks down all its ancestors.
       deadline.giveWay("looking up the branches");
       Branch heir = successorAt(branch, stamp, deadline);
-      Branch holder = Rebases.holderOf(catalog.view(), heir, stamp);
+      Branch holder = Rebases.holderToCompare(catalog.view(), heir, stamp);
       views.at(holder, stamp, deadline);
       found.add(named(holder, stamp).toBuilder().setName(branch.getName()).build());
     }

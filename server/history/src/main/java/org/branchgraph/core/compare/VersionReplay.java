@@ -127,7 +127,7 @@ final class VersionReplay {
     for (List<Version> versions = first; ; ) {
       long stamp = 0;
       for (Version version : versions) {
-        stamp = firstReadable(branch, version.getStamp());
+        stamp = firstReadable(branch, Math.max(version.getStamp(), branch.getRebasedAt()));
         if (stamp < before) {
           newest = Math.max(newest, stamp);
           commits.add(stamp, copyOf(version));
@@ -210,23 +210,26 @@ final class VersionReplay {
         .anyMatch(each -> stamp <= each.getStamp() && each.getStamp() < next);
   }
 
+  static Revision revision(CatalogView catalog, Branch branch, long stamp, EntityChange change) {
+    long micros =
+        branch.getMirror()
+            ? Stamps.firstUnixMicrosWith(stamp)
+            : new WallTimes(catalog).firstUnixMicrosWith(stamp);
+    return Revision.newBuilder()
+        .setStamp(stamp)
+        .setUnixMillis(Math.ceilDiv(micros, 1000))
+        .setUnixMicros(micros)
+        .setBranch(branch.getName())
+        .setChange(change)
+        .build();
+  }
+
   private void note(Branch branch, long stamp) {
     EntityState former = state;
     state = Entities.state(List.copyOf(live.values()));
     EntityChange change = Entities.change(id, former, state);
     if (change != null) {
-      long micros =
-          branch.getMirror()
-              ? Stamps.firstUnixMicrosWith(stamp)
-              : new WallTimes(catalog.view()).firstUnixMicrosWith(stamp);
-      newestFirst.addFirst(
-          Revision.newBuilder()
-              .setStamp(stamp)
-              .setUnixMillis(Math.ceilDiv(micros, 1000))
-              .setUnixMicros(micros)
-              .setBranch(branch.getName())
-              .setChange(change)
-              .build());
+      newestFirst.addFirst(revision(catalog.view(), branch, stamp, change));
       revisionsBytes += newestFirst.getFirst().getSerializedSize();
       statesWeight += Entities.weight(change.getAfter());
       while (newestFirst.size() > (revisionsBytes > REVISIONS_BYTES ? 1 : versionsMax)) {

@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
 import org.branchgraph.core.compare.ChangePage;
@@ -13,6 +12,7 @@ import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a parent has changed between a branch's old and new fork points. The branch's late commits
@@ -26,22 +26,13 @@ final class ParentChanges {
   private final ViewReader reader;
   private final Supplier<Deadline> deadline;
   private final ViewDiff changes;
-  private final Supplier<Boolean> undoesStructure;
+  private @Nullable Boolean undoesStructure;
 
   ParentChanges(Router router, ViewReader reader, View from, View to, Supplier<Deadline> deadline) {
     this.router = router;
     this.reader = reader;
     this.deadline = deadline;
     changes = new ViewDiff(router, reader, from, to, Part::isMerged).withRemains();
-    undoesStructure =
-        Suppliers.memoize(
-            () ->
-                Merge.pages(changes, deadline)
-                    .flatMap(page -> page.list().stream())
-                    .anyMatch(
-                        change ->
-                            isStructure(change)
-                                && (change.before() != null || change.hasRemains())));
   }
 
   /**
@@ -58,11 +49,24 @@ final class ParentChanges {
     // A merge moves the base. Routes and reachability depend on links that may lie anywhere.
     if (late.stream().anyMatch(change -> change.part() == Part.MERGED)
         || (late.stream().anyMatch(ParentChanges::isStructure)
-            && (disputed || undoesStructure.get()))) {
+            && (disputed || undoesStructure()))) {
       return true;
     }
     List<Span> affected = late.stream().flatMap(LargeMerge::affected).distinct().toList();
     return Parallel.map(router.lane(), affected, SPANS_AT_ONCE, this::mayTouch).contains(true);
+  }
+
+  /** Not by a memoizing supplier, since a fiber must not wait while it holds a monitor. */
+  private boolean undoesStructure() {
+    if (undoesStructure == null) {
+      undoesStructure =
+          Merge.pages(changes, deadline)
+              .flatMap(page -> page.list().stream())
+              .anyMatch(
+                  change ->
+                      isStructure(change) && (change.before() != null || change.hasRemains()));
+    }
+    return undoesStructure;
   }
 
   private boolean mayTouch(Span span) {

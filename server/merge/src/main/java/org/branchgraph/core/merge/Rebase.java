@@ -108,7 +108,7 @@ final class Rebase {
               .formatted(old.getName(), at));
     }
     Lifecycle.requireMayDelete(caller, old);
-    return forks.prepareDraft(caller, parent(catalog.refresh(deadline), old), at, deadline);
+    return forks.prepareDraft(caller, old, parent(catalog.refresh(deadline), old), at, deadline);
   }
 
   /** If that has been rebased itself, the branch that has taken its place. */

@@ -58,15 +58,26 @@ public final class Quarantine {
     }
   }
 
-  /** A mirror that a sync has replaced cannot be accepted itself, but its forks still need it. */
-  public static boolean isAcceptedWithFork(CatalogView catalog, Branch mirror, long stamp) {
-    return covers(mirror)
-        && mirror.getMirror()
-        && mirror.getDeletedAt() != 0
-        && catalog
-            .branches()
-            .filter(fork -> fork.getParent() == mirror.getId() && fork.getForkedAt() == stamp)
-            .anyMatch(fork -> !fork.getMirror() && !covers(fork));
+  /**
+   * A deleted branch or a replaced mirror cannot be accepted itself, but its forks still need it.
+   */
+  public static boolean isAcceptedWithFork(CatalogView catalog, Branch parent, long stamp) {
+    if (!covers(parent) || parent.getDeletedAt() == 0) {
+      return false;
+    }
+    ListMultimap<Integer, Branch> forks =
+        Multimaps.index(
+            catalog.branches().filter(each -> !each.getMirror()).toList(), Branch::getParent);
+    Deque<Branch> heirs = new ArrayDeque<>(forks.get(parent.getId()));
+    heirs.removeIf(fork -> fork.getForkedAt() != stamp);
+    while (heirs.poll() instanceof Branch heir) {
+      if (!covers(heir)) {
+        return true;
+      } else if (heir.getDeletedAt() != 0) {
+        heirs.addAll(forks.get(heir.getId()));
+      }
+    }
+    return false;
   }
 
   public static boolean covers(Branch branch) {

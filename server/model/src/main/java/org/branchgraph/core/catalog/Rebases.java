@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Int64Value;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -141,12 +142,34 @@ public final class Rebases {
     if (stamp <= 0) {
       return branch;
     }
+    Branch holder = namedAt(catalog, branch, stamp);
+    requireOwnPast(catalog, holder, stamp);
+    return holder;
+  }
+
+  /** As {@link #holderOf}, but a fork also has the state just before a rebase that it inherits. */
+  public static Branch holderToCompare(CatalogView catalog, Branch branch, long stamp) {
+    Branch next = holderIfKept(catalog, branch, stamp + 1);
+    Branch maker = next == null ? branch : Retention.makerOf(catalog, next, stamp + 1);
+    return holderOf(catalog, maker.getRebasedAt() == stamp + 1 ? maker : branch, stamp);
+  }
+
+  /** The branch of the line, up to the given one, that had the name at the stamp. */
+  public static Branch namedAt(CatalogView catalog, Branch branch, long stamp) {
     Branch holder = branch;
     while (isBeforeRebase(holder, stamp)) {
       holder = replacedBy(catalog, holder, stamp);
     }
-    requireOwnPast(catalog, holder, stamp);
     return holder;
+  }
+
+  /** Those of the line, up to the given one, that had the name after the stamp; oldest first. */
+  public static List<Branch> namedAfter(CatalogView catalog, Branch branch, long stamp) {
+    List<Branch> line = new ArrayList<>(List.of(branch));
+    while (stamp < line.getLast().getRebasedAt() - 1 && isBeforeRebase(line.getLast(), stamp)) {
+      line.add(replacedBy(catalog, line.getLast(), stamp));
+    }
+    return line.reversed();
   }
 
   /** As {@link #holderOf}; null where that refuses. */
@@ -159,8 +182,9 @@ public final class Rebases {
   }
 
   /** Whether the name meant an earlier branch of the line at that stamp. */
-  public static boolean isBeforeRebase(Branch branch, long stamp) {
-    return stamp < branch.getRebasedAt();
+  private static boolean isBeforeRebase(Branch branch, long stamp) {
+    return stamp < branch.getRebasedAt()
+        && !(branch.getForkPointIsOwn() && stamp == branch.getForkedAt());
   }
 
   /** The branch that had the name before this one; null if there is none, or it may be erased. */

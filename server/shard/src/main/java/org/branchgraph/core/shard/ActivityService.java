@@ -52,8 +52,7 @@ public record ActivityService(Replicas replicas, Clock clock) {
 
   private static Authorships authors(Replica replica, Authorships request) {
     Journal journal = new Journal(replica.store(), new MetaKeys(replica.id()));
-    // Below the horizon of reads, pruning may have folded others' commits into this one.
-    long kept = Math.max(replica.horizon().getJournal(), replica.horizon().getReads());
+    long kept = replica.horizon().getJournal();
     return replica.lane().offload(() -> authors(journal, kept, request)).await();
   }
 

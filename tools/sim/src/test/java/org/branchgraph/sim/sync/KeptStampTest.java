@@ -132,6 +132,27 @@ class KeptStampTest {
         });
   }
 
+  @Test
+  void anAcceptedForkOfDeletedBranchesCanBeBackedUp() {
+    play(
+        3,
+        site -> {
+          reviveWithout(
+              site,
+              shard -> true,
+              () -> {
+                site.branch("wet").fork("wetter");
+                site.populate("wetter", "weir", 1);
+                site.branch("wetter").fork("wettest");
+                site.client.deleteBranch("wet");
+                site.client.deleteBranch("wetter");
+              });
+          Admin.at(site.cluster).accept("*");
+
+          assertThat(site.restoredAs("heir").graph("wettest")).isEqualTo(site.graph("wettest"));
+        });
+  }
+
   private static void play(int nodes, Consumer<Site> script) {
     Seeds.run(
         2,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.branchgraph.api.ErrorCode;
@@ -12,10 +13,15 @@ import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.MergesGrpc;
+import org.branchgraph.api.TokenRole;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimUser;
 import org.junit.jupiter.api.Test;
 
 /** A rebase of a branch that is being written ends soon, and gives what one at an instant would. */
@@ -146,6 +152,48 @@ class RebaseBesideWritersTest {
 
           assertThat(site.world.millis() - died).isLessThan(10_000);
         });
+  }
+
+  @Test
+  void aUserWhoMayNotWriteTheBranchCannotWriteItsDraft() {
+    Site.play(
+        1,
+        site -> {
+          site.branch("main").fork("wet");
+          site.populate("wet", "r", 300);
+          site.client.protect("wet", "admin");
+          SimClient olga =
+              SimUser.create(site.client, "olga", TokenRole.WRITER).via(site.cluster.nodes());
+          var rebase =
+              site.world.start(
+                  () ->
+                      new Commits(site)
+                          .run(
+                              "wet", "wet", request -> request.setRebaseAt(0).setPieceRecords(10)));
+          SimBranch draft = olga.branch(BranchRef.of(awaitDraft(site)).text());
+
+          assertThat(ClientError.codeOf(() -> draft.write(tx -> tx.create("hers", "", Map.of()))))
+              .isEqualTo(ErrorCode.DENIED);
+          rebase.await();
+        });
+  }
+
+  private static Branch awaitDraft(Site site) {
+    while (true) {
+      Optional<Branch> draft =
+          site.cluster
+              .node(0)
+              .gateway()
+              .catalog()
+              .view()
+              .branches()
+              .filter(each -> each.getName().isEmpty() && !each.getMirror())
+              .findAny();
+      if (draft.isPresent()) {
+        return draft.get();
+      }
+      site.world.sleep(1);
+    }
   }
 
   private static MergeResult rebaseBeside(Site site, Side prefer, Runnable commit) {

@@ -19,7 +19,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** To its users a rebased branch is one branch, though it is stored as several. */
@@ -54,7 +53,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(cause = "a resumed watch skips the commits before a rebase", failsWith = "the watch")
   void aWatchAndALogGoOnAcrossRebases() {
     play(
         names -> {
@@ -79,9 +77,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a resumed watch skips the commits before a rebase",
-      failsWith = "expected: EXPIRED")
   void aWatchFromBeforeARebaseIsRefusedOnceThatPastIsGone() {
     play(
         names -> {
@@ -99,9 +94,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "an entity's log and history show a rebase as the branch's own changes",
-      failsWith = "the log of r0")
   void theLogOfAnEntityHasTheRebaseOnlyIfThatChangedIt() {
     play(
         names -> {
@@ -120,9 +112,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "an entity's log and history show a rebase as the branch's own changes",
-      failsWith = "the history")
   void historyKeepsItsRevisionsAndTheirAuthors() {
     play(
         names -> {
@@ -156,9 +145,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "an entity's log and history show a rebase as the branch's own changes",
-      failsWith = "the history")
   void historyFoldsTheRevisionsOfAReplacedBranchThatIsGone() {
     play(
         names -> {
@@ -178,9 +164,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "history drops authors within a branch's own retention",
-      failsWith = "the authors")
   void historyNamesAuthorsWithinABranchsOwnRetention() {
     play(
         names -> {
@@ -198,9 +181,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a fork cannot show or revert an inherited rebase",
-      failsWith = "was forked later")
   void aForkShowsAndRevertsARebaseThatItInherits() {
     play(
         names -> {
@@ -220,9 +200,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a rebased branch's fork point shows the replaced branch",
-      failsWith = "the fork point")
   void itsForkPointShowsTheParentForAsLongAsItLives() {
     play(
         names -> {
@@ -246,9 +223,6 @@ class RebasedNameTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a rebase by glob does not wait for a parent that was rebased before",
-      failsWith = "the parent")
   void itsForksNameItAsTheirParent() {
     play(
         names -> {

@@ -57,6 +57,13 @@ export async function snapshotOf(branch, when) {
   return snapshots[0];
 }
 
+/** The same, for `read`. The node finds the branch that had the name before a rebase. */
+export async function readableAt(branch, when) {
+  const { name, snapshot } = await snapshotOf(branch, when);
+  const { id, generation } = await call('GetBranch', { name });
+  return { name, snapshot: { branch: id, generation, stamp: snapshot.stamp } };
+}
+
 export function read({ branch, generation, stamp }, operation) {
   return call('Read', { begin: { branch, generation, at: stamp }, ...operation });
 }

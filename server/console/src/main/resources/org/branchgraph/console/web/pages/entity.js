@@ -1,5 +1,5 @@
 // One entity: its props, its neighbourhood and its history, all as of one snapshot.
-import { call, read, snapshotOf } from '../lib/api.js';
+import { call, read, readableAt } from '../lib/api.js';
 import { changedFields, kindBadge, kindOf } from '../lib/changes.js';
 import { h, href, link } from '../lib/dom.js';
 import { count, orNone, stampTime, time, value } from '../lib/format.js';
@@ -17,10 +17,9 @@ export function entity({ branch = 'main', id, at }) {
     ['at', 'At', 'now, or a stamp, tag or time'],
   ]);
   const content = later(async () => {
-    const { name, snapshot } = await snapshotOf(branch, at);
-    const { generation } = await call('GetBranch', { name });
+    const { name, snapshot } = await readableAt(branch, at);
     const hrefOf = (other) => href('entity', { branch, id: other, at });
-    const place = { name, snapshot: { ...snapshot, generation }, hrefOf };
+    const place = { name, snapshot, hrefOf };
     return id ? details(place, id) : sample(place);
   });
   return [form, content];

@@ -1,5 +1,5 @@
 // A query that only reads, with its rows as a table and its entities and links as a drawing.
-import { call, read, snapshotOf } from '../lib/api.js';
+import { call, read, readableAt } from '../lib/api.js';
 import { h, href } from '../lib/dom.js';
 import { count, counted, stampTime, value } from '../lib/format.js';
 import { drawNetwork } from '../lib/network.js';
@@ -25,10 +25,9 @@ export function query({ branch = 'main', at, text }) {
 }
 
 async function run(branch, at, text) {
-  const { name, snapshot } = await snapshotOf(branch, at);
-  const { generation } = await call('GetBranch', { name });
+  const { name, snapshot } = await readableAt(branch, at);
   const request = { query: { text }, timeoutMillis: TIMEOUT_MILLIS };
-  const page = (await read({ ...snapshot, generation }, request)).query;
+  const page = (await read(snapshot, request)).query;
   if (page.problem) throw new Error(page.problem.message);
 
   const hrefOf = (id) => href('entity', { branch, id, at });
