@@ -12,7 +12,7 @@
 ## Rebase
 
 - **It is a job on the old branch.** A client that forked, merged and swapped by itself could not stop commits between the last two steps. The job freezes the old layer, asks its log for late commits, and merges again if there are any. So it does not fail on a busy branch.
-  Without that second merge, `RebaseTest` loses acknowledged commits in 10 of 10 seeds.
+  Without that second merge, `RebaseTest` loses acknowledged commits in 10 of 10 seeds. Two merges [do not always equal one](../bugs/merge/rebase-merges-twice.md), so most branches are now merged anew.
 - **The new fork has no name until the swap,** so no list, glob or sync meets it.
 - **Tags stay on the old branch, and the new one lists who holds them.** A tag moved to the new branch would have named its parent's past. Committing each tagged state into the new branch would copy the parent's changes backwards.
   With the pins where they were, pruning needs no change, and a backup only names the holders.
