@@ -1,0 +1,95 @@
+package org.branchgraph.cli;
+
+import java.util.Optional;
+import org.branchgraph.client.Database;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.branchgraph.client.Entity;
+import org.branchgraph.local.LocalCluster;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.branchgraph.client.Link;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.function.Consumer;
+import java.io.StringWriter;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.branchgraph.client.Branch;
+import static org.branchgraph.client.Isolation.STRONG;
+import java.io.PrintWriter;
+import java.util.stream.Stream;
+import java.nio.file.Files;
+/** A real node with a fresh branch for each test, and ways to act at chosen points of an import. */
+abstract class Imports {
+  private static LocalCluster cluster;
+  private static Database db;
+  Branch branch;
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void start() {
+    cluster = LocalCluster.temporary(ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)));
+    db = cluster.connect();
+  }
+
+  @AfterAll
+  static void stop() {
+    db.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void takeEmptyBranch() {
+    branch = db.branch("main").fork(UUID.randomUUID().toString());
+  }
+
+  Path file(String text) {
+    return assertDoesNotThrow(() -> Files.writeString(Files.createTempFile(dir, "rows", ".csv"), text));
+  }
+
+  /** Each argument may hold several words. */
+  Cli run(Object... command) {
+    return runWith(_ -> {}, command);
+  }
+
+  /** The command waits while the listener hears of its progress. */
+  Cli runWith(Consumer<String> listener, Object... command) {
+    var out = new StringWriter();
+    var err =
+        new StringWriter() {
+          @Override
+          public void write(String text, int from, int length) {
+            super.write(text, from, length);
+            listener.accept(text);
+          }
+        };
+    String[] words =
+        Stream.concat(Stream.of(command), Stream.of("--json --branch", branch, "--config", cluster.clientConfig()))
+            .flatMap(each -> each instanceof String text ? Stream.of(text.split(" ")) : Stream.of(each.toString()))
+            .toArray(String[]::new);
+    int code = Main.run(new PrintWriter(out), new PrintWriter(err), words);
+    return new Cli(code, out.toString(), err.toString());
+  }
+
+  JsonNode succeed(Object... command) {
+    return documentOf(run(command));
+  }
+
+  static JsonNode documentOf(Cli command) {
+    assertThat(command.exitCode()).as(command.err()).isZero();
+    return command.document();
+  }
+
+  List<Link> linksFrom(String id) {
+    return branch.run(STRONG, tx -> tx.linksFrom(id).toList());
+  }
+
+  Optional<Entity> entity(String id) {
+    return branch.run(STRONG, tx -> tx.get(id));
+  }
+}

@@ -1,0 +1,138 @@
+package org.branchgraph.cli;
+
+import org.branchgraph.testing.KnownIssue;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+/** An import in parts gives the graph of a whole one, or a refusal. */
+class PartsLikeWholeTest extends Imports {
+  private static final String WHOLE = "import --no-attach";
+  private static final String IN_PARTS = WHOLE + " --part 1/1";
+
+  @Test
+  @KnownIssue(cause = "An import in parts skips a cell with two ends", failsWith = "split-ends")
+  void aCellWithTwoEndsIsRefused() {
+    for (String way : List.of(WHOLE, IN_PARTS)) {
+      for (String missing : List.of("skip", "refuse")) {
+        takeEmptyBranch();
+        Cli refused = run(way, "--missing", missing, "--entities", file("id\nr1\nr2\nr3\n"), "--links", file("source,target\nr1,r2 r3\n"));
+        assertThat(refused.err()).contains("--split-ends");
+      }
+    }
+  }
+
+  @Test
+  @KnownIssue(cause = "An export whose root has another type is refused", failsWith = "--retype")
+  void onlyAnExportGivesRootAnotherType() {
+    succeed("put root --type Basin");
+    succeed("export --out", dir);
+    String digest = branch.digest().digest();
+    for (String way : List.of(WHOLE, IN_PARTS)) {
+      takeEmptyBranch();
+      succeed(way, "--entities", dir.resolve("entities.jsonl"));
+      assertThat(branch.digest().digest()).isEqualTo(digest);
+      takeEmptyBranch();
+      assertThat(run(way, "--type Reach --entities", file("id\nroot\n")).err()).contains("has the type 'Root'");
+    }
+  }
+
+  @Test
+  @KnownIssue(cause = "An import in parts mixes two exports", failsWith = "began with the export")
+  void partsThatReadDifferentExportsAreRefused() {
+    for (String night : List.of("first", "second")) {
+      succeed("put a night=" + night);
+      branch.tag(night);
+      succeed("export --part 1/1 --at", night, "--out", dir.resolve(night));
+    }
+    takeEmptyBranch();
+    untilItWaits(WHOLE, "--part 1/2 --entities", dir.resolve("first/entities"));
+    assertThat(untilItWaits(WHOLE, "--part 2/2 --entities", dir.resolve("second/entities")).err()).contains("began with the export");
+  }
+
+  @Test
+  @KnownIssue(cause = "A part misses a change that leaves a file's size and time", failsWith = "written to during")
+  void aFileThatIsRewrittenWithItsSizeAndTimeIsRefused() throws IOException {
+    Path first = file("id\na\nb\n");
+    FileTime time = Files.getLastModifiedTime(first);
+    String command = "%s --entities %s --entities %s --part".formatted(WHOLE, first, file("id\nc\n"));
+    Cli refused =
+        runWith(
+            line -> {
+              if (line.startsWith("waiting for")) {
+                assertDoesNotThrow(() -> Files.setLastModifiedTime(Files.writeString(first, "id\nabc\n"), time));
+                untilItWaits(command, "2/2");
+              }
+            },
+            command, "1/2");
+    assertThat(refused.err()).contains("written to during the import");
+  }
+
+  @Test
+  @KnownIssue(cause = "An import in parts loads what a whole one refuses", failsWith = "seed")
+  void randomTablesGiveTheSameGraphOrAreRefusedBothWays() {
+    int loaded = 0;
+    for (int seed = 0; seed < 24; seed++) {
+      String command = WHOLE + randomTables(new Random(seed));
+      takeEmptyBranch();
+      Optional<String> whole = outcome(run(command));
+      takeEmptyBranch();
+      Cli part;
+      int turn = 0;
+      do {
+        part = untilItWaits(command, "--part", turn++ % 2 + 1 + "/2");
+      } while (part.err().contains("waiting for"));
+      assertThat(outcome(part)).as("seed %s: %s", seed, part.err()).isEqualTo(whole);
+      loaded += whole.isPresent() ? 1 : 0;
+    }
+    assertThat(loaded).isBetween(6, 22);
+  }
+
+  private String randomTables(Random random) {
+    List<String> oddEntities = List.of("root,Reach,1", "root,,1");
+    List<String> oddLinks = List.of("r0,r1 r2", "r0,ghost", "ghost,", "r1 r2,", "r1,", "root,r3");
+    var options = new StringBuilder(random.nextBoolean() ? " --missing skip" : "");
+    int oddFile = random.nextInt(2);
+    int oddity = random.nextInt(oddLinks.size() + oddEntities.size());
+    for (int file = 0; file < 2; file++) {
+      var entities = new StringBuilder("id,type,km\n");
+      var links = new StringBuilder("source,target\n");
+      for (int id = 3 * file; id < 3 * file + 3; id++) {
+        entities.append("r%s,Reach,%s\n".formatted(id, random.nextInt(9)));
+        links.append("r%s,r%s\n".formatted(id, random.nextInt(6)));
+      }
+      if (file == oddFile && oddity < oddLinks.size()) {
+        links.append(oddLinks.get(oddity));
+      } else if (file == oddFile) {
+        entities.append(oddEntities.get(oddity - oddLinks.size()));
+      }
+      options.append(" --entities %s --links %s".formatted(file(entities.toString()), file(links.toString())));
+    }
+    return options.toString();
+  }
+
+  private Optional<String> outcome(Cli command) {
+    if (command.exitCode() == 0) {
+      return Optional.of(branch.digest().digest());
+    }
+    assertThat(command.document().get("error").asText()).as(command.err()).isEqualTo("BadFile");
+    return Optional.empty();
+  }
+
+  private Cli untilItWaits(Object... command) {
+    return runWith(
+        line -> {
+          if (line.startsWith("waiting for")) {
+            throw new CancellationException();
+          }
+        },
+        command);
+  }
+}
