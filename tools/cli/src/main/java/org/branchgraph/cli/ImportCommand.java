@@ -40,9 +40,6 @@ final class ImportCommand extends BulkCommand {
 
   private final ImportOptions options = new ImportOptions();
 
-  /** The import's commits lie above the first stamp, and up to the second. */
-  private record Document(@JsonUnwrapped Importer.Result result, long stampBefore, long stamp) {}
-
   private record PartDocument(@JsonUnwrapped PartImporter.Result result, long stamp) {}
 
   @Spec private CommandSpec spec;
@@ -373,10 +370,10 @@ final class ImportCommand extends BulkCommand {
       runPart(target, Part.parse(part));
       return;
     }
-    long before = target.latestStamp();
+    options.message = message.text;
     Importer.Result result = Importer.run(target, options, output::progress);
     output.result(
-        new Document(result, before, target.latestStamp()),
+        result,
         String.format(
             Locale.ROOT,
             "Imported %s and %s, and attached %,d to root.%s%s%s",

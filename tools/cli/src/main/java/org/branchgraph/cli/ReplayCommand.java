@@ -44,15 +44,21 @@ abstract class ReplayCommand extends ClientCommand {
         description = "One commit, or those after A and up to B, which are stamps, tags or times.")
     private String commits;
 
+    @Option(
+        names = "--all",
+        description = "If the range is an import's, also undo what others committed while it ran.")
+    private boolean all;
+
     @Mixin private BranchOption branch;
 
     @Override
     MergeRequest.Builder request(Database db) {
       Branch target = branch.in(db);
-      return options
-          .request(target.name(), target.name())
-          .setSource(target.ref())
-          .setRevert(range(target, commits));
+      CommitRange range = range(target, commits);
+      if (range.hasAfter() && !all) {
+        ImportRange.requireNoOthers(target, range.getAfter(), range.getLast());
+      }
+      return options.request(target.name(), target.name()).setSource(target.ref()).setRevert(range);
     }
   }
 

@@ -1,22 +1,23 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.testing.KnownIssue;
-import java.util.concurrent.CancellationException;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.branchgraph.client.Entity;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
-import java.util.UUID;
-import org.branchgraph.client.Link;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.branchgraph.client.Branch;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** Imports into a branch that others write to, imports that are stopped, and undoing both. */
 class ImportBesideOthersTest extends Imports {
   /** Leaves out a stored link, and so makes an import print a note between planning and writing. */
@@ -24,31 +25,36 @@ class ImportBesideOthersTest extends Imports {
 
   @BeforeEach
   void addBystander() {
-    succeed("import --entities", file("id\na\nb\nc\nd\nx\ny\nz\n"), "--links", file("source,type,target\nx,by,y\nx,by,z\n"));
+    succeed(
+        "import --entities",
+        file("id\na\nb\nc\nd\nx\ny\nz\n"),
+        "--links",
+        file("source,type,target\nx,by,y\nx,by,z\n"));
     bystander = file("source,type,target\nx,by,y\n");
   }
 
   @Test
-  @KnownIssue(cause = "An import erases the props that a link gets while it runs", failsWith = "weir")
   void aLinkKeepsThePropThatItGetsMeanwhile() {
     succeed("import --links", file("source,target\na,b\nc,d\n"));
-    importAround(() -> succeed("link a link b --key 0 weir=true"), "--links", file("source,target,km\na,b,2\nc,d,3\n"));
+    importAround(
+        () -> succeed("link a link b --key 0 weir=true"),
+        "--links",
+        file("source,target,km\na,b,2\nc,d,3\n"));
     assertThat(linksFrom("a")).map(Link::props).containsExactly(Map.of("km", 2L, "weir", true));
     assertThat(linksFrom("c")).map(Link::props).containsExactly(Map.of("km", 3L));
   }
 
   @Test
-  @KnownIssue(cause = "Two imports at once overwrite each other's new links", failsWith = "width")
   void twoTablesThatAddOneLinkShareIt() {
     importAround(
         () -> succeed("import --table canals --links", file("source,target,width\na,b,1\n")),
-        "--links", file("source,target,km\na,b,2\n"));
+        "--links",
+        file("source,target,km\na,b,2\n"));
     assertThat(linksFrom("a")).map(Link::props).containsExactly(Map.of("km", 2L, "width", 1L));
     assertThat(linksFrom("a").getFirst().origins()).hasSize(2);
   }
 
   @Test
-  @KnownIssue(cause = "Two corrections at once fork a river", failsWith = "not expected")
   void twoCorrectionsLeaveAReachOneWayDown() {
     succeed("import", river("a,b\nb,\n"));
     importAround(() -> succeed("import", river("a,c\nb,c\nnew,c\n")), river("a,d\nb,d\n"));
@@ -59,7 +65,6 @@ class ImportBesideOthersTest extends Imports {
   }
 
   @Test
-  @KnownIssue(cause = "An import removes a link that another table has just listed", failsWith = "could not find")
   void aLinkThatAnotherTableListsMeanwhileStays() {
     succeed("import", river("a,b\n"));
     importAround(() -> succeed("import --links", file("source,target\na,b\n")), river("a,c\n"));
@@ -67,20 +72,25 @@ class ImportBesideOthersTest extends Imports {
   }
 
   @Test
-  @KnownIssue(cause = "An import retypes an entity that is made while it runs", failsWith = "Junction")
   void anEntityThatIsMadeOrTypedMeanwhileKeepsItsType() {
     for (String id : List.of("new", "a")) {
-      Cli refused = runAround(() -> succeed("put", id, "--type Junction"), "--entities", file("id,type\n" + id + ",Pipe\n"));
+      Cli refused =
+          runAround(
+              () -> succeed("put", id, "--type Junction"),
+              "--entities",
+              file("id,type\n" + id + ",Pipe\n"));
       assertThat(entity(id).map(Entity::type)).contains("Junction");
       assertThat(refused.err()).contains("--retype");
     }
   }
 
   @Test
-  @KnownIssue(cause = "Undoing an import undoes other commits too", failsWith = "was empty")
   void undoingAnImportStopsAtOtherCommits() {
     var other = new AtomicLong();
-    JsonNode done = importAround(() -> other.set(succeed("put gauge -m Survey").get("stamp").asLong()), "-m Survey --entities", file("id\nnew\n"));
+    JsonNode done =
+        documentOf(
+            runBetweenCommits(
+                () -> other.set(succeed("put gauge").get("stamp").asLong()), command("id\nnew\n")));
     Cli refused = run("revert", rangeOf(done));
     assertThat(entity("gauge")).isPresent();
     assertThat(refused.exitCode()).isOne();
@@ -96,7 +106,6 @@ class ImportBesideOthersTest extends Imports {
   }
 
   @Test
-  @KnownIssue(cause = "Undoing an import that wrote nothing undoes other commits", failsWith = "was empty")
   void undoingAnImportThatWroteNothingChangesNothing() {
     succeed("revert", rangeOf(importAround(() -> succeed("put gauge"))));
     assertThat(entity("gauge")).isPresent();
@@ -113,35 +122,27 @@ class ImportBesideOthersTest extends Imports {
   }
 
   @Test
-  @KnownIssue(cause = "Undoing a resumed import leaves its first run", failsWith = "1 other commit")
   void undoingAResumedImportUndoesAllItsRuns() {
-    JsonNode done = importInTwoRuns("--entities", file("id\nnew\n"));
+    JsonNode done = importInTwoRuns("id,km\nnew,1\na,2\n");
     assertThat(branch.tags()).isEmpty();
-    assertThat(run("revert", rangeOf(done)).err()).contains("1 other commit");
-    succeed("revert --all", rangeOf(done));
+    succeed("revert", rangeOf(done));
+    assertThat(entity("a").orElseThrow().props()).isEmpty();
     assertThat(entity("new")).isEmpty();
   }
 
   @Test
-  @KnownIssue(cause = "A resumed import stores other types", failsWith = "7.0")
   void aResumedImportChoosesTheTypesThatItBeganWith() {
     succeed("put b level=1");
-    importInTwoRuns("--entities", file("id,level\nnew,0.5\na,7\n"));
+    importInTwoRuns("id,level\nnew,0.5\na,7\n");
     assertThat(entity("a").orElseThrow().props()).containsEntry("level", 7L);
   }
 
-  /** The first run stops once it has created its entities, when it finds a link's end deleted. */
-  private JsonNode importInTwoRuns(String option, Path file) {
-    succeed("import --no-attach --entities", file("{\"id\":\"gone\",\"props\":{},\"kept\":true}"));
-    Object[] command = {"import --missing skip", option, file, "--links", bystander, "--links", file("source,target\nc,gone\n")};
+  private JsonNode importInTwoRuns(String entities) {
+    String command = command(entities);
     Cli stopped =
-        runWith(
-            line -> {
-              if (line.contains("do not list stay")) {
-                branch.query("MATCH (n {`~id`: 'gone'}) DETACH DELETE n", Map.of());
-              } else if (line.contains("starting over")) {
-                throw new CancellationException();
-              }
+        runBetweenCommits(
+            () -> {
+              throw new CancellationException();
             },
             command);
     assertThat(stopped.exitCode()).isOne();
@@ -149,12 +150,34 @@ class ImportBesideOthersTest extends Imports {
     return succeed(command);
   }
 
+  private String command(String entities) {
+    return "import --missing skip --entities %s --links %s --links %s"
+        .formatted(file(entities), bystander, file("source,target\nc,gone\n"));
+  }
+
+  /**
+   * The other acts once the import has created its entities, and has found a link's end deleted.
+   */
+  private Cli runBetweenCommits(Runnable other, String command) {
+    succeed("import --entities", file("id\ngone\n"));
+    return runWith(
+        line -> {
+          if (line.contains("do not list stay")) {
+            branch.query("MATCH (n {`~id`: 'gone'}) DETACH DELETE n", Map.of());
+          } else if (line.contains("starting over")) {
+            other.run();
+          }
+        },
+        command);
+  }
+
   private static String rangeOf(JsonNode imported) {
     return imported.get("stamp_before") + ".." + imported.get("stamp");
   }
 
   private String river(String rows) {
-    return "--entities %1$s --links %1$s --source-column id --target-column down".formatted(file("id,down\n" + rows));
+    return "--entities %1$s --links %1$s --source-column id --target-column down"
+        .formatted(file("id,down\n" + rows));
   }
 
   private JsonNode importAround(Runnable other, Object... options) {

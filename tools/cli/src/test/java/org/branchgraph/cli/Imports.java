@@ -1,29 +1,31 @@
 package org.branchgraph.cli;
 
-import java.util.Optional;
-import org.branchgraph.client.Database;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.branchgraph.client.Entity;
-import org.branchgraph.local.LocalCluster;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Path;
-import java.util.UUID;
-import org.branchgraph.client.Link;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.branchgraph.local.ClusterSpec;
-import org.branchgraph.local.Ports;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.function.Consumer;
-import java.io.StringWriter;
-import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
-import org.branchgraph.client.Branch;
 import static org.branchgraph.client.Isolation.STRONG;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
-import java.util.stream.Stream;
+import java.io.StringWriter;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.branchgraph.client.Branch;
+import org.branchgraph.client.Database;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
+import org.branchgraph.local.ClusterSpec;
+import org.branchgraph.local.LocalCluster;
+import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A real node with a fresh branch for each test, and ways to act at chosen points of an import. */
 abstract class Imports {
   private static LocalCluster cluster;
@@ -33,7 +35,8 @@ abstract class Imports {
 
   @BeforeAll
   static void start() {
-    cluster = LocalCluster.temporary(ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)));
+    cluster =
+        LocalCluster.temporary(ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)));
     db = cluster.connect();
   }
 
@@ -49,7 +52,8 @@ abstract class Imports {
   }
 
   Path file(String text) {
-    return assertDoesNotThrow(() -> Files.writeString(Files.createTempFile(dir, "rows", ".csv"), text));
+    return assertDoesNotThrow(
+        () -> Files.writeString(Files.createTempFile(dir, "rows", ".csv"), text));
   }
 
   /** Each argument may hold several words. */
@@ -69,8 +73,14 @@ abstract class Imports {
           }
         };
     String[] words =
-        Stream.concat(Stream.of(command), Stream.of("--json --branch", branch, "--config", cluster.clientConfig()))
-            .flatMap(each -> each instanceof String text ? Stream.of(text.split(" ")) : Stream.of(each.toString()))
+        Stream.concat(
+                Stream.of(command),
+                Stream.of("--json --branch", branch, "--config", cluster.clientConfig()))
+            .flatMap(
+                each ->
+                    each instanceof String text
+                        ? Stream.of(text.split(" "))
+                        : Stream.of(each.toString()))
             .toArray(String[]::new);
     int code = Main.run(new PrintWriter(out), new PrintWriter(err), words);
     return new Cli(code, out.toString(), err.toString());

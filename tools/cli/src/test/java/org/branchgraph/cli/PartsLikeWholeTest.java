@@ -1,36 +1,43 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.testing.KnownIssue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.attribute.FileTime;
+
 /** An import in parts gives the graph of a whole one, or a refusal. */
 class PartsLikeWholeTest extends Imports {
   private static final String WHOLE = "import --no-attach";
   private static final String IN_PARTS = WHOLE + " --part 1/1";
 
   @Test
-  @KnownIssue(cause = "An import in parts skips a cell with two ends", failsWith = "split-ends")
   void aCellWithTwoEndsIsRefused() {
     for (String way : List.of(WHOLE, IN_PARTS)) {
       for (String missing : List.of("skip", "refuse")) {
         takeEmptyBranch();
-        Cli refused = run(way, "--missing", missing, "--entities", file("id\nr1\nr2\nr3\n"), "--links", file("source,target\nr1,r2 r3\n"));
+        Cli refused =
+            run(
+                way,
+                "--missing",
+                missing,
+                "--entities",
+                file("id\nr1\nr2\nr3\n"),
+                "--links",
+                file("source,target\nr1,r2 r3\n"));
         assertThat(refused.err()).contains("--split-ends");
       }
     }
   }
 
   @Test
-  @KnownIssue(cause = "An export whose root has another type is refused", failsWith = "--retype")
   void onlyAnExportGivesRootAnotherType() {
     succeed("put root --type Basin");
     succeed("export --out", dir);
@@ -40,12 +47,12 @@ class PartsLikeWholeTest extends Imports {
       succeed(way, "--entities", dir.resolve("entities.jsonl"));
       assertThat(branch.digest().digest()).isEqualTo(digest);
       takeEmptyBranch();
-      assertThat(run(way, "--type Reach --entities", file("id\nroot\n")).err()).contains("has the type 'Root'");
+      assertThat(run(way, "--type Reach --entities", file("id\nroot\n")).err())
+          .contains("has the type 'Root'");
     }
   }
 
   @Test
-  @KnownIssue(cause = "An import in parts mixes two exports", failsWith = "began with the export")
   void partsThatReadDifferentExportsAreRefused() {
     for (String night : List.of("first", "second")) {
       succeed("put a night=" + night);
@@ -54,29 +61,31 @@ class PartsLikeWholeTest extends Imports {
     }
     takeEmptyBranch();
     untilItWaits(WHOLE, "--part 1/2 --entities", dir.resolve("first/entities"));
-    assertThat(untilItWaits(WHOLE, "--part 2/2 --entities", dir.resolve("second/entities")).err()).contains("began with the export");
+    assertThat(untilItWaits(WHOLE, "--part 2/2 --entities", dir.resolve("second/entities")).err())
+        .contains("began with the export");
   }
 
   @Test
-  @KnownIssue(cause = "A part misses a change that leaves a file's size and time", failsWith = "written to during")
   void aFileThatIsRewrittenWithItsSizeAndTimeIsRefused() throws IOException {
     Path first = file("id\na\nb\n");
     FileTime time = Files.getLastModifiedTime(first);
-    String command = "%s --entities %s --entities %s --part".formatted(WHOLE, first, file("id\nc\n"));
+    String command =
+        "%s --entities %s --entities %s --part".formatted(WHOLE, first, file("id\nc\n"));
     Cli refused =
         runWith(
             line -> {
               if (line.startsWith("waiting for")) {
-                assertDoesNotThrow(() -> Files.setLastModifiedTime(Files.writeString(first, "id\nabc\n"), time));
+                assertDoesNotThrow(
+                    () -> Files.setLastModifiedTime(Files.writeString(first, "id\nabc\n"), time));
                 untilItWaits(command, "2/2");
               }
             },
-            command, "1/2");
+            command,
+            "1/2");
     assertThat(refused.err()).contains("written to during the import");
   }
 
   @Test
-  @KnownIssue(cause = "An import in parts loads what a whole one refuses", failsWith = "seed")
   void randomTablesGiveTheSameGraphOrAreRefusedBothWays() {
     int loaded = 0;
     for (int seed = 0; seed < 24; seed++) {
@@ -113,7 +122,8 @@ class PartsLikeWholeTest extends Imports {
       } else if (file == oddFile) {
         entities.append(oddEntities.get(oddity - oddLinks.size()));
       }
-      options.append(" --entities %s --links %s".formatted(file(entities.toString()), file(links.toString())));
+      options.append(
+          " --entities %s --links %s".formatted(file(entities.toString()), file(links.toString())));
     }
     return options.toString();
   }

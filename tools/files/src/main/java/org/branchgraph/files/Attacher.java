@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.client.Traversal;
 
@@ -32,11 +34,13 @@ final class Attacher {
   private static final int DOUBTFUL_MAX = 500_000;
 
   private final Workspace workspace;
+  private final ImportCommits commits;
   private final Progress progress;
   private final LongAdder attached = new LongAdder();
   private final Set<String> doubtful = new TreeSet<>();
 
-  Attacher(Workspace workspace, Progress progress) {
+  Attacher(Workspace workspace, ImportCommits commits, Progress progress) {
+    this.commits = commits;
     this.workspace = workspace;
     this.progress = progress;
   }
@@ -117,7 +121,26 @@ final class Attacher {
   }
 
   private void link(List<String> heads) {
-    workspace.commit(Lists.transform(heads, head -> Edits.link(LinkKeys.attaching(head))));
-    attached.add(heads.size());
+    if (!heads.isEmpty()) {
+      commits.commit(
+          Isolation.STRONG,
+          strong ->
+              unattached(strong, heads)
+                  .forEach(head -> strong.edit(Edits.link(LinkKeys.attaching(head)))));
+      attached.add(heads.size());
+    }
+  }
+
+  /** A link that root has got meanwhile may have the same key, and must keep its props. */
+  private static Stream<String> unattached(Transaction strong, List<String> heads) {
+    return followRoot(strong, heads)
+        ? heads.stream().filter(head -> !followRoot(strong, List.of(head)))
+        : heads.stream();
+  }
+
+  private static boolean followRoot(Transaction strong, List<String> ids) {
+    return strong
+        .traverse(Traversal.in(ids.getFirst()).alsoFrom(ids).maxDepth(1))
+        .anyMatch(ROOT::equals);
   }
 }

@@ -137,10 +137,14 @@ final class EntityPlanner {
     List<Fact> betweenJunctions = new ArrayList<>();
     batch.values().forEach(subject -> findRivers(subject, betweenJunctions));
     boolean all = options.existing == Existing.REPLACE_ALL;
-    graph.linksFrom(
+    plan.premises.read(
+        graph,
+        Premises.View.OUTGOING,
         existing(each -> each.isSource || each.isDescribed || all),
         link -> judge(link, requireNonNull(batch.get(link.source())), Role.SOURCE));
-    graph.linksTo(
+    plan.premises.read(
+        graph,
+        Premises.View.INCOMING,
         existing(each -> each.isDeleted || each.rivers.containsKey(Role.TARGET)),
         link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET));
     batch.values().forEach(subject -> subject.rivers.values().forEach(ReachLinks::settle));
@@ -278,12 +282,15 @@ final class EntityPlanner {
   /** For a link whose source the table describes. */
   private Tag fateOfDescribed(Link link, Subject source, LinkTable table) {
     boolean own = table.owns(link, "");
+    if (own) {
+      table.hasStoredLinks = true;
+    }
     if (!options.existing.replaces()) {
       boolean mayBeOwn =
           own || staging.mayHaveMade(link, table) || staging.mayBeUnderAnotherName(link, table);
       return mayBeOwn && options.existing == Existing.ASK ? Tag.RIVAL : Tag.STAYS;
-    } else if (own && !table.isNamed && !table.types.contains(link.type())) {
-      return Tag.IN_DOUBT; // Another river with a column of types may share the default name.
+    } else if (table.mayShareNameWith(link) && (own || options.existing == Existing.REPLACE_ALL)) {
+      return Tag.IN_DOUBT;
     } else if (own) {
       return source.rows.isEmpty() && options.existing == Existing.REPLACE ? Tag.UNLISTED : Tag.OWN;
     }
@@ -297,12 +304,14 @@ final class EntityPlanner {
   }
 
   private void write(Subject subject, Edit edit) {
-    if (edit.hasPut() && subject.sheets.stream().anyMatch(Sheet::isRiver)) {
-      plan.reachChanges.add(Fact.ofReach(subject.id, edit));
-      return;
+    Entity old = stored.get(subject.id);
+    if (old == null || edit.hasKeep()) {
+      plan.newEntities.add(Fact.of(Fact.place(subject.id), edit));
+    } else if (edit.hasPut() && subject.sheets.stream().anyMatch(Sheet::isRiver)) {
+      plan.reachChanges.add(Fact.ofReach(subject.id, edit).restingOn(old));
+    } else {
+      plan.entityChanges.add(Fact.of(Fact.place(subject.id), edit).restingOn(old));
     }
-    Sorter step = edit.hasCreate() || edit.hasKeep() ? plan.newEntities : plan.entityChanges;
-    step.add(Fact.of(Fact.place(subject.id), edit));
   }
 
   private List<String> existing(Predicate<Subject> wanted) {

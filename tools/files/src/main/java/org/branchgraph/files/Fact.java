@@ -23,7 +23,8 @@ import org.branchgraph.client.LoadOrder;
  * @param place what it is sorted by first
  * @param name an id, or the ends and type of a link
  * @param file the number of the file that says it, if one does
- * @param number that of the link or entity in the {@link Outline}, or -1
+ * @param number that of the link or entity in the {@link Outline}, the {@link Premises} of an edit,
+ *     or -1
  * @param body an encoded entity or link, or some edits
  * @param reach the reach whose link it is, or else an empty text. A row's link has it only between
  *     junctions.
@@ -103,6 +104,12 @@ record Fact(
                 new Link(link.source(), link.type(), link.target(), link.key(), Map.of()))));
   }
 
+  /** The same, for a put or a delete that is right only while the entity is as it was read. */
+  Fact restingOn(Entity stored) {
+    return new Fact(
+        place, name, tag, file, line, Premises.of(stored, edits().getFirst()), body, reach);
+  }
+
   Fact forReach(String id) {
     return new Fact(place, name, tag, file, line, number, body, id);
   }
@@ -154,8 +161,9 @@ record Fact(
     return LoadOrder.ofEntity(id);
   }
 
+  /** By its source alone, so that commits which run at once read none of each other's links. */
   static int place(Link link) {
-    return LoadOrder.ofLink(link.source(), link.target());
+    return place(link.source());
   }
 
   Entity entity() {

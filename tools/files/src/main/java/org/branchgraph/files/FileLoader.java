@@ -101,8 +101,8 @@ final class FileLoader {
     for (Pending row : window) {
       long size = row.fact().body().byteSize();
       if (batches.isEmpty()
-          || batches.getLast().size() == Importer.COMMIT_EDITS
-          || bytes + size > Importer.COMMIT_BYTES) {
+          || batches.getLast().size() == PlanWriter.COMMIT_EDITS
+          || bytes + size > PlanWriter.COMMIT_BYTES) {
         batches.add(new ArrayList<>());
         bytes = 0;
       }

@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import static java.nio.file.StandardOpenOption.CREATE;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -86,6 +87,9 @@ public final class ImportOptions {
   public Missing missing = Missing.REFUSE;
   public Existing existing = Existing.ASK;
   public boolean attach = true;
+
+  /** What the log is to say of the commits. */
+  public String message = "";
 
   /** The name that the links store as their origin. See {@link LinkTable} for the default. */
   public @Nullable String table;

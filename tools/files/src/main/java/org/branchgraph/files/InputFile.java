@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.CharSource;
 import com.google.common.io.MoreFiles;
 import java.io.BufferedInputStream;
@@ -11,6 +12,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PushbackReader;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
@@ -188,6 +190,14 @@ record InputFile(
         return reader;
       }
     };
+  }
+
+  String checksum() {
+    try {
+      return MoreFiles.asByteSource(path).hash(Hashing.crc32c()).toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   BadFileException error(long line, String cause) {

@@ -35,6 +35,7 @@ final class JunctionLinks {
 
   private final Staging staging;
   private final Graph graph;
+  private final Premises premises;
 
   /** The rows whose links are still sought, and then the links that may be theirs. */
   private final Sorter byReach;
@@ -46,7 +47,8 @@ final class JunctionLinks {
   /** Sorted, they are read by many threads, and each batch from few shards. */
   private final Sorter allEntities;
 
-  JunctionLinks(Staging staging, Graph graph, Scratch scratch) {
+  JunctionLinks(Staging staging, Graph graph, Premises premises, Scratch scratch) {
+    this.premises = premises;
     this.staging = staging;
     this.graph = graph;
     this.byReach = new Sorter(scratch);
@@ -66,7 +68,9 @@ final class JunctionLinks {
       }
     }
     Set<Fact> found = new HashSet<>();
-    graph.linksFrom(
+    premises.read(
+        graph,
+        Premises.View.FROM_JUNCTIONS,
         junctions.stream().filter(Names::isValid).toList(),
         link ->
             reaches(link)
@@ -96,7 +100,8 @@ final class JunctionLinks {
     allEntities.forEachRange(
         range ->
             Iterators.partition(Iterators.transform(range, Fact::name), BATCH_IDS)
-                .forEachRemaining(ids -> graph.linksFrom(ids, this::sort)));
+                .forEachRemaining(
+                    ids -> premises.read(graph, Premises.View.FROM_JUNCTIONS, ids, this::sort)));
     byReach.forEachRange(
         facts -> {
           while (facts.hasNext()) {

@@ -60,7 +60,7 @@ final class LinkKeys {
     return key.matches()
         && Stream.of(link.props(), Maps.filterKeys(link.props(), isColumn::test))
             .flatMap(props -> Stream.of(props, meanings(props)))
-            .anyMatch(props -> hash(props).equals(key.group("hash")));
+            .anyMatch(props -> Long.toHexString(hashOf(props)).equals(key.group("hash")));
   }
 
   /** The link that attaches an entity to root. It belongs to no table. */
@@ -75,11 +75,11 @@ final class LinkKeys {
         && link.origins().isEmpty();
   }
 
-  private static String hash(Map<String, Object> props) {
-    return Long.toHexString(
-        Values.encode(props).stream()
-            .mapToLong(prop -> HASH.hashBytes(prop.toByteArray()).asLong())
-            .sum());
+  /** The same in any order. */
+  static long hashOf(Map<String, Object> props) {
+    return Values.encode(props).stream()
+        .mapToLong(prop -> HASH.hashBytes(prop.toByteArray()).asLong())
+        .sum();
   }
 
   /** The second release hashed one value for 1, 1.0 and "1", and none for a gap. */

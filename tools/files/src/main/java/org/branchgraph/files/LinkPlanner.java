@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toCollection;
 import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.PeekingIterator;
@@ -16,12 +17,10 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Link;
@@ -40,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * does not show that nobody else needs it, and goes only when the user names it.
  */
 final class LinkPlanner {
-  /** Of one source's links, how many are remembered to find a key whose target has changed. */
-  private static final int KEYS_MAX = 10_000;
 
   /** The store's limit. */
   private static final int ORIGINS_MAX = 100;
@@ -85,9 +82,9 @@ final class LinkPlanner {
   private final Set<String> named = new HashSet<>();
   private int parallels;
 
-  // Of the present source and type, by key: the new links, and those that they may correct.
-  private final Map<String, Fact> added = new LinkedHashMap<>();
-  private final Map<String, Link> doubtful = new LinkedHashMap<>();
+  // Of the present source and type: the first new link, and one that it may correct.
+  private @Nullable Fact added;
+  private @Nullable Link doubtful;
   private boolean removedAny;
   private @Nullable Fact corrected;
   private @Nullable Link unlisted;
@@ -131,7 +128,10 @@ final class LinkPlanner {
         old.link = link;
         old.trimmed = true;
       }
-      old.fates.merge(fact.tag(), fact, (one, other) -> one.reach().isEmpty() ? other : one);
+      boolean isQuestion = fact.tag() == Tag.FOREIGN || fact.tag() == Tag.RIVAL;
+      if (!(isQuestion && staging.table(fact).isKnownApartFrom(link))) {
+        old.fates.merge(fact.tag(), fact, (one, other) -> one.reach().isEmpty() ? other : one);
+      }
       if (fact.tag() == Tag.OWN || fact.tag() == Tag.UNLISTED) {
         old.released.addAll(staging.table(fact).originsIn(link, fact.reach()));
       }
@@ -351,11 +351,11 @@ final class LinkPlanner {
       link = Edits.with(link, freeKey(), link.props());
     }
     plan.addForRow(row.fact, link, plan.newLinks, write(row, link, row.origins));
-    if (added.size() < KEYS_MAX && !staging.sheet(row.fact).isRiver()) {
-      added.merge(
-          row.fact.tag() == Tag.KEYED ? link.key() : "",
-          row.fact,
-          BinaryOperator.minBy(Fact.IN_FILE_ORDER));
+    if (!staging.sheet(row.fact).isRiver()) {
+      added = added == null ? row.fact : Comparators.min(added, row.fact, Fact.IN_FILE_ORDER);
+      if (row.fact.tag() == Tag.KEYED) {
+        plan.movedKeys.addNew(row.fact, link);
+      }
     }
   }
 
@@ -432,24 +432,19 @@ final class LinkPlanner {
     if (mayBeMade) {
       plan.unlisted.offer(fate, "that " + ends(link));
     }
-    if (doubtful.size() < KEYS_MAX) {
-      if (mayBeMade) {
-        doubtful.putIfAbsent("", link);
-      }
-      doubtful.putIfAbsent(made ? "" : link.key(), link);
+    if (doubtful == null && (mayBeMade || link.key().isEmpty())) {
+      doubtful = link;
+    }
+    if (!made && !link.key().isEmpty()) {
+      plan.movedKeys.addStored(link);
     }
   }
 
   private void findRivals() {
-    doubtful.forEach(
-        (key, old) -> {
-          if (!key.isEmpty() && added.containsKey(key)) {
-            plan.refusals.offer(requireNonNull(added.get(key)), mayCorrect(old));
-          } else if (key.isEmpty() && !removedAny) {
-            added.values().forEach(row -> plan.rivals.offer(row, mayCorrect(old)));
-          }
-        });
-    if (corrected != null && unlisted != null && added.isEmpty()) {
+    if (doubtful != null && added != null && !removedAny) {
+      plan.rivals.offer(added, mayCorrect(doubtful));
+    }
+    if (corrected != null && unlisted != null && added == null) {
       plan.partial.offer(
           corrected,
           ("the files have only rows that changed, so the link %s may be left out because it is right;"
@@ -458,8 +453,8 @@ final class LinkPlanner {
     }
     corrected = null;
     unlisted = null;
-    added.clear();
-    doubtful.clear();
+    added = null;
+    doubtful = null;
     removedAny = false;
   }
 
@@ -471,7 +466,7 @@ final class LinkPlanner {
     return key;
   }
 
-  private static String mayCorrect(Link old) {
+  static String mayCorrect(Link old) {
     return ("this link may correct the link %s that is on the branch, or be another;"
             + " pass --replace if the files have all of that source's links, --update to change only those that they list, or --add to keep both")
         .formatted(ends(old));

@@ -40,8 +40,11 @@ final class LinkTable {
 
   final Shape shape;
 
-  /** Whether the user gave the name. */
+  /** Whether the name is its own. A default one is shared, also when the user has typed it. */
   final boolean isNamed;
+
+  private final boolean isNameGiven;
+  private final String defaultName;
 
   final boolean hasTypeColumn;
   final boolean hasKeyColumn;
@@ -55,11 +58,15 @@ final class LinkTable {
   /** Whether it has a stored reach between junctions whose link is not known. */
   volatile boolean hasLostLink;
 
+  volatile boolean hasStoredLinks;
+
   LinkTable(Sheet sheet, int file) {
     String given = sheet.file.options().table;
     this.shape = shapeOf(sheet);
-    this.name = given != null ? given : defaultName(sheet, shape);
-    this.isNamed = given != null;
+    this.defaultName = defaultName(sheet, shape);
+    this.name = given != null ? given : defaultName;
+    this.isNameGiven = given != null;
+    this.isNamed = isNameGiven && !name.equals(PLAIN) && !isRiversDefault(name);
     this.hasTypeColumn = sheet.namesLinkTypes();
     this.hasKeyColumn = sheet.hasKeys;
     this.file = file;
@@ -74,6 +81,38 @@ final class LinkTable {
       return !isRiversDefault(name) && !isRiversDefault(other);
     }
     return isRiversDefault(name) || isRiversDefault(other);
+  }
+
+  /**
+   * Whether a link that it does not own may be its own from before it had this name: any if the
+   * name follows the columns, and else one with the name that it would have without {@code
+   * --table}.
+   */
+  boolean mayHaveListed(Link link) {
+    return link.origins().stream()
+        .anyMatch(origin -> !isNameGiven || (isNamed && origin.table().equals(defaultName)));
+  }
+
+  /**
+   * All unnamed tables of links are {@code links}, so a named one is asked about them only once.
+   */
+  boolean isKnownApartFrom(Link link) {
+    return isNamed
+        && shape == Shape.LINKS
+        && hasStoredLinks
+        && !link.origins().isEmpty()
+        && !owns(link, "");
+  }
+
+  /**
+   * A link with its default name, of a type that no row has, may be a lost row's or another
+   * table's.
+   */
+  boolean mayShareNameWith(Link link) {
+    return !isNamed
+        && hasTypeColumn
+        && !types.contains(link.type())
+        && link.origins().stream().anyMatch(origin -> origin.table().equals(name));
   }
 
   private static boolean isRiversDefault(String name) {
@@ -94,7 +133,8 @@ final class LinkTable {
 
   /** Whether a link of this type that the rows leave out is one that they may have given up. */
   boolean speaksOf(String type) {
-    return types.contains(type) || (hasTypeColumn && (isNamed || shape != Shape.LINKS));
+    return types.contains(type)
+        || (hasTypeColumn && (isNamed || (shape != Shape.LINKS && name.equals(defaultName))));
   }
 
   /**

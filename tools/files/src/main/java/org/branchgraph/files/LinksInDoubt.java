@@ -63,6 +63,10 @@ final class LinksInDoubt {
       cause =
           "which the table %s has too, and the branch does not show whether that is this one under another name"
               .formatted(quote(other));
+    } else if (staging.table(at).isNamed) {
+      cause =
+          "which came from the table %s, and the branch does not show whether that is this one before it was named"
+              .formatted(quote(other));
     } else {
       cause =
           "which came from the table %s; pass --table with that name if the files correct that table, or with their own, %s, if they are another"

@@ -6,7 +6,6 @@ import static org.branchgraph.files.BadValue.quote;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -201,7 +200,7 @@ public final class PartImporter {
   private void checkFile(Share share) {
     InputFile file = share.file();
     String mark = CHECKED + "/file/" + share.number();
-    String checksum = checksum(file);
+    String checksum = file.checksum();
     String checked = ledger.get(mark).orElse(null);
     if (checked == null) {
       rowsOf(share).check().forEach((question, answer) -> agree(file, question, answer));
@@ -344,13 +343,5 @@ public final class PartImporter {
 
   private static String hash(String text) {
     return Hashing.farmHashFingerprint64().hashString(text, UTF_8).toString();
-  }
-
-  private static String checksum(InputFile file) {
-    try {
-      return MoreFiles.asByteSource(file.path()).hash(Hashing.crc32c()).toString();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

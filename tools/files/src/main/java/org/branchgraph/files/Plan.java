@@ -23,6 +23,8 @@ final class Plan {
 
   final Staging staging;
   final Outline outline;
+  final Premises premises;
+  final MovedKeys movedKeys;
   final JunctionLinks junctionLinks;
   final LinksInDoubt linksInDoubt;
   final JoinedEnds joinedEnds = new JoinedEnds();
@@ -86,7 +88,9 @@ final class Plan {
     this.reachChanges = new Sorter(scratch);
     this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
-    this.junctionLinks = new JunctionLinks(staging, graph, scratch);
+    this.premises = new Premises(staging, scratch);
+    this.movedKeys = new MovedKeys(scratch);
+    this.junctionLinks = new JunctionLinks(staging, graph, premises, scratch);
     this.linksInDoubt = new LinksInDoubt(staging, scratch);
     linksInDoubt.readNamed();
     this.ids = new Sorter(scratch);
@@ -113,6 +117,7 @@ final class Plan {
     }
     junctionLinks.findFar();
     staging.byEnds.forEachRange(facts -> new LinkPlanner(this).run(facts));
+    movedKeys.forEach((row, old) -> refusals.offer(row, LinkPlanner.mayCorrect(old)));
     refusals.ifAny(this::refuse);
     if (overlaps && !resumed) {
       rivals.ifAny(this::refuse);

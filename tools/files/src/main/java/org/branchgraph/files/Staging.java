@@ -56,7 +56,12 @@ final class Staging {
   private List<Row> rows = new ArrayList<>();
   private long rowBytes;
 
-  Staging(ImportOptions options, Graph graph, Scratch scratch, Progress progress)
+  /**
+   * Reads the files.
+   *
+   * @param before the branch without what the import has written, which decides the types
+   */
+  Staging(ImportOptions options, Graph graph, Graph before, Scratch scratch, Progress progress)
       throws IOException {
     this.options = options;
     this.graph = graph;
@@ -75,7 +80,7 @@ final class Staging {
     }
     Sheet.pool(sheets);
     findTables();
-    Typing.settle(sheets, graph, progress);
+    Typing.settle(sheets, before, progress);
     try {
       for (int file = 0; file < sheets.size(); file++) {
         read(file);
@@ -118,9 +123,8 @@ final class Staging {
 
   /** A default name changes with the columns, so another table may be this one as it was. */
   boolean mayBeUnderAnotherName(Link link, LinkTable table) {
-    return !table.isNamed
+    return table.mayHaveListed(link)
         && !options.keepsOtherLinks()
-        && !link.origins().isEmpty()
         && table.types.contains(link.type())
         && tables.stream().allMatch(each -> each.originsIn(link, "").isEmpty());
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.AlreadyExistsException;
@@ -13,7 +14,6 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
-import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +26,23 @@ import org.jspecify.annotations.Nullable;
 final class Workspace implements Graph, AutoCloseable {
   private final Branch branch;
   private final long startStamp;
+  private final LongFunction<Transaction> begin;
   private final Transaction guard;
 
   Workspace(Branch branch) {
+    this(branch, branch.latestStamp(), stamp -> branch.transactionAfter(Isolation.WEAK, stamp));
+  }
+
+  private Workspace(Branch branch, long startStamp, LongFunction<Transaction> begin) {
     this.branch = branch;
-    this.startStamp = branch.latestStamp();
-    this.guard = branch.transactionAfter(Isolation.WEAK, startStamp);
+    this.startStamp = startStamp;
+    this.begin = begin;
+    this.guard = begin.apply(startStamp);
     guard.snapshot();
+  }
+
+  static Workspace readingAt(Branch branch, long stamp) {
+    return new Workspace(branch, stamp, branch::transactionAt);
   }
 
   long startStamp() {
@@ -46,7 +56,7 @@ final class Workspace implements Graph, AutoCloseable {
   <T> T run(Function<Transaction, T> work) {
     return Retry.patiently(
         () -> {
-          try (Transaction transaction = branch.transactionAfter(Isolation.WEAK, startStamp)) {
+          try (Transaction transaction = begin.apply(startStamp)) {
             T result = work.apply(transaction);
             transaction.commit();
             return result;
@@ -67,18 +77,6 @@ final class Workspace implements Graph, AutoCloseable {
       run(_ -> branch.tag(name));
     } catch (AlreadyExistsException e) {
       // An earlier try or run made it.
-    }
-  }
-
-  void untag(String name) {
-    try {
-      run(
-          _ -> {
-            branch.deleteTag(name);
-            return true;
-          });
-    } catch (NotFoundException e) {
-      // An earlier try, or the same import elsewhere, deleted it.
     }
   }
 

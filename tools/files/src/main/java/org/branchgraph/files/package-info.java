@@ -12,7 +12,8 @@
  *       Staging} sorts on disk by id and by ends.
  *   <li>{@code EntityPlanner} and {@code LinkPlanner} compare each with the branch. The {@code
  *       Plan} holds the edits that make up the difference.
- *   <li>Those are committed, and an {@code Attacher} links what {@code root} does not reach.
+ *   <li>A {@code PlanWriter} commits those whose {@code Premises} still hold, and the rest are
+ *       planned again. Then an {@code Attacher} links what {@code root} does not reach.
  * </ol>
  *
  * <p>A corrected table must remove the links that it no longer lists, and no others. If the reach a

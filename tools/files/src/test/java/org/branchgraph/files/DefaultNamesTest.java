@@ -1,16 +1,16 @@
 package org.branchgraph.files;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.branchgraph.files.ImportOptions.Existing;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import org.branchgraph.files.ImportOptions.Existing;
+import org.junit.jupiter.api.Test;
+
 /** A default name is shared by many tables, whether or not the user has typed it. */
 class DefaultNamesTest extends RiverTables {
   @Test
-  @KnownIssue(cause = "Passing a table's default name removes other tables' links", failsWith = "could not find")
   void passingTheDefaultNameLeavesLinksOfOtherTypes() throws IOException {
     canal("a", "link", "b", "0");
     canal("a", "gauged", "d", "0");
@@ -26,7 +26,6 @@ class DefaultNamesTest extends RiverTables {
   }
 
   @Test
-  @KnownIssue(cause = "Replacing all keeps the last link of a type", failsWith = "not to be null")
   void replacingAllAsksAboutTheLastLinkOfAType() throws IOException {
     load("source,type,target\na,flows,b\na,diverts,d\n");
     options.existing = Existing.REPLACE_ALL;
@@ -37,7 +36,6 @@ class DefaultNamesTest extends RiverTables {
   }
 
   @Test
-  @KnownIssue(cause = "A river that is corrected under its first name forks", failsWith = "not to be null")
   void aCorrectionUnderItsFirstNameAsksAboutTheOldLink() throws IOException {
     river("id,to\na,b\n");
     options.table = "rivers";
@@ -47,7 +45,6 @@ class DefaultNamesTest extends RiverTables {
   }
 
   @Test
-  @KnownIssue(cause = "A table that is replaced under its first name keeps its old links", failsWith = "raise a throwable")
   void aTableOfLinksThatReplacesUnderItsFirstNameAsksOnce() throws IOException {
     load("source,target\na,b\n");
     options.table = "canals";

@@ -1,61 +1,68 @@
 package org.branchgraph.files;
 
-import org.branchgraph.testing.KnownIssue;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Map;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Faults that lie far down in a file, or in a file that is no table. */
 class LateFaultsTest extends RiverTables {
   @Test
-  @KnownIssue(cause = "A cell with two ends passes after 100,000 missing ends", failsWith = "raise a throwable")
   void aCellWithTwoEndsIsFoundAmongAnyNumberOfMissingEnds() throws IOException {
     options.missing = ImportOptions.Missing.SKIP;
     // Its place is the last of its range, so the other ends are examined first.
-    String cell = IntStream.range(0, 9_000).mapToObj(i -> "x1 x" + i).max(Comparator.comparingInt(Fact::place)).orElseThrow();
+    String cell =
+        IntStream.range(0, 9_000)
+            .mapToObj(i -> "x1 x" + i)
+            .max(Comparator.comparingInt(Fact::place))
+            .orElseThrow();
     graph.put("x1", "", Map.of());
     options.links = files("source,target\n" + rows(130_000, "a,Outlet %s\n") + "b," + cell);
     assertThatThrownBy(() -> graph.load(options, 0)).hasMessageContaining("--split-ends");
   }
 
   @Test
-  @KnownIssue(cause = "A key with a new target passes after 10,000 links", failsWith = "raise a throwable")
   void aKeyWithANewTargetIsFoundAmongAnyNumberOfLinks() throws IOException {
     canal("a", "link", "b", "moved");
     options.missing = ImportOptions.Missing.CREATE;
     options.links = files("source,target,key\n" + rows(12_000, "a,t%1$s,k%1$s\n") + "a,z,moved\n");
-    assertThatThrownBy(() -> graph.load(options, 0)).hasMessageContainingAll("line 12002", "may correct the link from 'a' to 'b'");
+    assertThatThrownBy(() -> graph.load(options, 0))
+        .hasMessageContainingAll("line 12002", "may correct the link from 'a' to 'b'");
   }
 
   @Test
-  @KnownIssue(cause = "A second header with another title for its ids loads as a row", failsWith = "raise a throwable")
   void aSecondHeaderThatRepeatsOtherTitlesThanThatOfTheIdsIsRefused() throws IOException {
-    for (String text : List.of("id,name,county\ng1,Mill,Travis\ndam,County,Name\nd1,Burnet,High\n", "id,name\ng1,Mill\ndam_id,name\nd1,High\n")) {
+    for (String text :
+        List.of(
+            "id,name,county\ng1,Mill,Travis\ndam,County,Name\nd1,Burnet,High\n",
+            "id,name\ng1,Mill\ndam_id,name\nd1,High\n")) {
       options.entities = files(text);
       options.oneHeader = false;
-      assertThatThrownBy(() -> graph.load(options, 0)).hasMessageContainingAll("line 3", "--one-header");
+      assertThatThrownBy(() -> graph.load(options, 0))
+          .hasMessageContainingAll("line 3", "--one-header");
       options.oneHeader = true;
       assertThat(graph.load(options, 0)).isEqualTo(3);
     }
   }
 
   @Test
-  @KnownIssue(cause = "A list of links to remove is refused with a byte-order mark", failsWith = "Input length")
   void theListOfLinksToRemoveMayBeSavedOnWindows() throws IOException {
     link("a", "link", "b", "0");
     Path list = MemoryGraph.listInDoubt(catchThrowable(() -> river("id,to\na,c\n")));
     String text = "\uFEFF" + Files.readString(list).replace("\n", "\r\n");
     options.removeLinks = Files.writeString(list, text, StandardCharsets.UTF_16LE);
-    assertThatThrownBy(() -> river("id,to\na,c\n")).hasMessageContainingAll(list.toString(), "UTF-8");
+    assertThatThrownBy(() -> river("id,to\na,c\n"))
+        .hasMessageContainingAll(list.toString(), "UTF-8");
     Files.writeString(list, text);
     river("id,to\na,c\n");
     assertThat(links()).containsExactly("a link c 0");

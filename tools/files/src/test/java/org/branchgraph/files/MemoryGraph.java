@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -45,7 +46,7 @@ final class MemoryGraph implements Graph {
             .toAbsolutePath()
             .resolveSibling("");
     try (var scratch = new Scratch()) {
-      var staging = new Staging(options, this, scratch, progress);
+      var staging = new Staging(options, this, this, scratch, progress);
       var planned = new AtomicLong();
       for (Sorter step : new Plan(staging, this, scratch, progress, false).steps()) {
         for (List<Fact> together : commits(step)) {

@@ -15,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import org.branchgraph.api.CommitInfo;
+import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.LogPage;
 import org.branchgraph.api.LogRequest;
 import org.branchgraph.core.access.Tokens;
@@ -311,7 +312,7 @@ public final class BranchLog {
                     .setStampBefore(stampBefore(commit.getStamp(), request))
                     .setUnixMicros(time.applyAsLong(commit.getStamp()))
                     .setAuthor(users.getOrDefault(commit.getAuthor(), ""))
-                    .setMessage(commit.getMessage())
+                    .mergeFrom(ImportMarks.read(commit.getMessage()))
                     .build())
         .toList();
   }

@@ -1,0 +1,36 @@
+package org.branchgraph.api;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * How a commit says which import it belongs to. The mark is stored at the end of the message, where
+ * nodes of every release keep it, and the log shows the two apart.
+ */
+public final class ImportMarks {
+  private static final String LABEL = "\036import ";
+  private static final Pattern MARK = Pattern.compile(LABEL + "([0-9a-f]{1,16})\\z");
+
+  private ImportMarks() {}
+
+  /** The message to commit with, for the import that began at the stamp. */
+  public static String marked(String message, long began) {
+    return message + LABEL + Long.toHexString(began);
+  }
+
+  /** Has the user's message, and the import if there is one. */
+  public static CommitInfo read(String stored) {
+    Matcher mark = MARK.matcher(stored);
+    return mark.find()
+        ? CommitInfo.newBuilder()
+            .setMessage(stored.substring(0, mark.start()))
+            .setImportBegan(Long.parseUnsignedLong(mark.group(1), 16))
+            .build()
+        : CommitInfo.newBuilder().setMessage(stored).build();
+  }
+
+  /** A node of release 0.4.0 leaves the mark in the message. */
+  public static boolean belongs(CommitInfo commit, long began) {
+    return commit.getImportBegan() == began || read(commit.getMessage()).getImportBegan() == began;
+  }
+}
