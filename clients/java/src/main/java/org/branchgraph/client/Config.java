@@ -3,13 +3,13 @@ package org.branchgraph.client;
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.branchgraph.api.PartnerAccess;
+import org.branchgraph.api.TextFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,7 @@ public record Config(
   public static Config load(Path file) {
     ClientJson json;
     try {
-      json = new Gson().fromJson(Files.readString(file), ClientJson.class);
+      json = new Gson().fromJson(TextFiles.read(file), ClientJson.class);
     } catch (IOException | JsonParseException e) {
       throw new InvalidArgumentException(
           "cannot read " + file + " (" + e + "); name the client.json that `branchgraph up` wrote");

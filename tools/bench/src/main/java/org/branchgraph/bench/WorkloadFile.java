@@ -10,11 +10,11 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.branchgraph.api.TextFiles;
 
 /** Reads workloads, and refuses any field that is unknown, missing or of the wrong kind. */
 public final class WorkloadFile {
@@ -29,7 +29,7 @@ public final class WorkloadFile {
   private WorkloadFile() {}
 
   public static Workload read(Path file, Map<String, String> overrides) throws IOException {
-    return parse(Files.readString(file), overrides);
+    return parse(TextFiles.read(file), overrides);
   }
 
   /**

@@ -1,16 +1,13 @@
 package org.branchgraph.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.Console;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.branchgraph.api.TextFiles;
 import org.branchgraph.client.BranchgraphException;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.OutcomeUnknownException;
@@ -66,13 +63,7 @@ final class ShellCommand extends ClientCommand {
 
   /** Stops at the first error, since later statements may rest on that one. */
   private void runScript(Database db) throws IOException {
-    String script;
-    try {
-      script = UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
-    } catch (CharacterCodingException e) {
-      throw new Failure("the script is not valid text; save it as UTF-8");
-    }
-    Statements statements = Statements.of(script.replaceFirst("^\uFEFF", ""));
+    Statements statements = Statements.of(TextFiles.read(System.in, "the script"));
     statements.whole().forEach(statement -> execute(db, statement));
     if (!statements.rest().isEmpty()) {
       execute(db, statements.rest());
@@ -139,6 +130,18 @@ final class ShellCommand extends ClientCommand {
     return !interrupted.get();
   }
 
+  /** Here quotes and brackets are the user's own, who may well have written Cypher for JSON. */
+  static Map<String, @Nullable Object> parameter(String argument) {
+    String assignment = argument.replaceFirst("\\s*=\\s*", "=");
+    Map<String, @Nullable Object> parameter = Props.parse(List.of(assignment));
+    String value = assignment.substring(assignment.indexOf('=') + 1);
+    if (parameter.containsValue(value) && value.matches("[>\\[{'\"].*")) {
+      throw new Failure(
+          value + " is not JSON; write :param NAME=VALUE on one line, with text in double quotes");
+    }
+    return parameter;
+  }
+
   private void execute(Database db, String statement) {
     if (leaving) {
       return;
@@ -154,7 +157,7 @@ final class ShellCommand extends ClientCommand {
     switch (words[0]) {
       case ":use" -> options.use(db, argument);
       case ":at" -> options.when = argument.isEmpty() ? null : argument;
-      case ":param" -> parameters.putAll(Props.parse(List.of(argument)));
+      case ":param" -> parameters.putAll(parameter(argument));
       case ":help" -> output.progress(HELP);
       case ":exit", ":quit" -> leaving = true;
       default -> throw new Failure(words[0] + " is no command; :help lists them");

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import org.branchgraph.api.Edit;
+import org.branchgraph.client.Isolation;
 import org.junit.jupiter.api.Test;
 
 /** An import in parts gives the graph of a whole one, or a refusal. */
@@ -49,6 +51,22 @@ class PartsLikeWholeTest extends Imports {
       takeEmptyBranch();
       assertThat(run(way, "--type Reach --entities", file("id\nroot\n")).err())
           .contains("has the type 'Root'");
+    }
+  }
+
+  @Test
+  void anExportedRootMayHaveNoType() {
+    try (var transaction = branch.transaction(Isolation.STRONG)) {
+      var edit = Edit.newBuilder().setSetsType(true);
+      edit.getPutBuilder().setId("root");
+      transaction.edit(edit.build());
+      transaction.commit();
+    }
+    succeed("export --out", dir);
+    for (String way : List.of(WHOLE, IN_PARTS)) {
+      takeEmptyBranch();
+      succeed(way, "--entities", dir.resolve("entities.jsonl"));
+      assertThat(entity("root").orElseThrow().type()).isEmpty();
     }
   }
 

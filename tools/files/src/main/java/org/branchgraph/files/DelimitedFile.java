@@ -5,6 +5,9 @@ import static org.branchgraph.files.BadValue.quote;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -28,6 +31,9 @@ final class DelimitedFile implements Table {
   /** The index of the column of ids or, in a table of links, those of the ends. */
   private final List<Integer> idColumns;
 
+  /** The titles that are words. */
+  private final Set<String> words = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
   DelimitedFile(InputFile file) throws IOException {
     this.file = file;
     this.options = file.options();
@@ -45,6 +51,7 @@ final class DelimitedFile implements Table {
             .filter(i -> holdsIds.test(columns.get(i)))
             .boxed()
             .toList();
+    layout.titles().stream().filter(DelimitedFile::isWord).forEach(words::add);
     checkForUnsplitIds();
     if (columns.getFirst().title.isEmpty()
         && layout.rows().stream().allMatch(row -> row.cells().getFirst().matches("\\d*"))) {
@@ -135,8 +142,8 @@ final class DelimitedFile implements Table {
 
   /**
    * Whether the cells repeat the titles of the ids. In their places any case counts, though
-   * ID,Idaho under ID,NAME is such a row. Elsewhere another title must come too, and no number
-   * under a word.
+   * ID,Idaho under ID,NAME is such a row. Or else whether they have no number under a word, and
+   * repeat two titles, or one beside a longer title of the ids, such as dam_id.
    */
   private boolean isOtherHeader(List<String> cells) {
     List<String> titles = layout.titles();
@@ -147,10 +154,22 @@ final class DelimitedFile implements Table {
         .allMatch(i -> i < cells.size() && cells.get(i).equalsIgnoreCase(titles.get(i)))) {
       return true;
     }
-    Predicate<String> repeated = title -> isWord(title) && cells.contains(title);
+    boolean extendsIds =
+        cells.size() == titles.size()
+            && idColumns.stream()
+                .allMatch(
+                    i ->
+                        cells
+                            .get(i)
+                            .toLowerCase(Locale.ROOT)
+                            .endsWith(titles.get(i).toLowerCase(Locale.ROOT)));
     return cells.size() == titles.size()
-        && idColumns.stream().map(titles::get).allMatch(repeated)
-        && titles.stream().filter(repeated).count() > 1
+        && cells.stream()
+                .filter(words::contains)
+                .map(cell -> cell.toLowerCase(Locale.ROOT))
+                .distinct()
+                .count()
+            > (extendsIds ? 0 : 1)
         && IntStream.range(0, cells.size())
             .noneMatch(i -> Numerals.isNumeric(cells.get(i)) && !Numerals.isNumeric(titles.get(i)));
   }

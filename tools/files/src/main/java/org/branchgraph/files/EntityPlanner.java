@@ -163,7 +163,14 @@ final class EntityPlanner {
       write(subject, Edit.newBuilder().setCreate(Edits.encode(row)).build());
       return;
     }
-    if (!subject.rows.isEmpty() && EntityRows.retypes(old.type(), row.type(), options)) {
+    // Every branch has a root, so its first type is no sign that an export means something else.
+    boolean copiesRoot =
+        subject.id.equals(ROOT)
+            && old.type().equals(Graph.ROOT_TYPE)
+            && subject.sheets.stream().anyMatch(sheet -> sheet.isExport);
+    if (!copiesRoot
+        && !subject.rows.isEmpty()
+        && EntityRows.retypes(old.type(), row.type(), options)) {
       plan.refusals.offer(
           subject.rows.getLast(), EntityRows.retyping(row, old.type(), "on the branch"));
     }
@@ -177,11 +184,15 @@ final class EntityPlanner {
     if (!props.equals(old.props())
         || !old.kept()
         || !row.content().isEmpty()
-        || !(row.type().isEmpty() || row.type().equals(old.type()))) {
+        || ((copiesRoot || !row.type().isEmpty()) && !row.type().equals(old.type()))) {
       checkSize(subject, old.props(), props);
       Map<String, Object> given = Maps.filterKeys(props, row.props()::containsKey);
       Entity put = new Entity(row.id(), row.type(), given, row.content(), row.kept());
-      write(subject, Edits.put(put, Sets.difference(old.props().keySet(), props.keySet())));
+      write(
+          subject,
+          Edits.put(put, Sets.difference(old.props().keySet(), props.keySet())).toBuilder()
+              .setSetsType(copiesRoot)
+              .build());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -54,7 +55,7 @@ final class ExportFolder {
   static void requireWhole(Path path) throws IOException {
     Path folder = path.toAbsolutePath().normalize();
     Path dir = folder.getParent();
-    if (dir == null || !(folder.endsWith(ENTITIES) || folder.endsWith(LINKS))) {
+    if (dir == null || exportsAt(path).isEmpty()) {
       return;
     }
     List<Path> jobs = jobs(dir);
@@ -76,6 +77,14 @@ final class ExportFolder {
         }
       }
     }
+  }
+
+  /** The names of the exports whose entities or links the path is. They tell the snapshot. */
+  static List<String> exportsAt(Path path) throws IOException {
+    Path folder = path.toAbsolutePath().normalize();
+    return folder.endsWith(ENTITIES) || folder.endsWith(LINKS)
+        ? Lists.transform(jobs(folder.resolveSibling("")), job -> String.valueOf(job.getFileName()))
+        : List.of();
   }
 
   /** An interrupted copy leaves a file that is empty or cut short, and may still parse. */

@@ -42,6 +42,7 @@ final class FileLoader {
   private final InputFile file;
   private final List<Pending> window = new ArrayList<>();
   private final LongAdder skipped = new LongAdder();
+  private final List<Fact> loneEnds = new ArrayList<>();
   private long added;
   private long windowBytes;
 
@@ -57,7 +58,8 @@ final class FileLoader {
         (entity, line) -> {
           var encoded = Edits.encode(entity).toBuilder();
           if (entity.id().equals(ROOT)) {
-            workspace.commit(List.of(Edit.newBuilder().setPut(encoded).build()));
+            workspace.commit(
+                List.of(Edit.newBuilder().setPut(encoded).setSetsType(rows.isExport()).build()));
           } else {
             add(Fact.place(entity.id()), Edit.newBuilder().setCreate(encoded.setKept(true)), line);
           }
@@ -68,7 +70,9 @@ final class FileLoader {
   /** Counts all but the skipped. */
   long createLinks(LoneFile rows, Progress progress) {
     rows.links(
-        (link, line) -> add(Fact.place(link), Edit.newBuilder().setLink(Edits.encode(link)), line));
+        (link, line) -> add(Fact.place(link), Edit.newBuilder().setLink(Edits.encode(link)), line),
+        this::addLoneEnd);
+    checkLoneEnds();
     long written = flush();
     if (skipped.sum() > 0) {
       progress.note(
@@ -180,20 +184,56 @@ final class FileLoader {
             .map(Entity::id)
             .collect(Collectors.toSet());
     List<Change> rest = new ArrayList<>();
+    List<Fact> missingEnds = new ArrayList<>();
     for (Change row : rows) {
-      Optional<String> missing =
-          needs(row.edit()).stream().filter(id -> !stored.contains(id)).findFirst();
+      List<String> missing = needs(row.edit()).stream().filter(id -> !stored.contains(id)).toList();
       if (missing.isEmpty()) {
         rest.add(row);
-      } else if (row.edit().hasLink() && file.options().missing != Missing.SKIP) {
-        throw file.error(
-            row.line(),
-            "%s is in none of the entity files; run this part again with --missing skip to leave out such links"
-                .formatted(quote(missing.get())));
+      } else if (row.edit().hasLink()) {
+        missing.forEach(id -> missingEnds.add(end(id, row.line())));
       }
     }
+    checkMissing(missingEnds);
     skipped.add(rows.size() - rest.size());
     return rest;
+  }
+
+  private void addLoneEnd(String id, long line) {
+    loneEnds.add(end(id, line));
+    if (loneEnds.size() == PlanWriter.COMMIT_EDITS) {
+      checkLoneEnds();
+    }
+  }
+
+  private void checkLoneEnds() {
+    Set<String> stored =
+        workspace.entities(loneEnds.stream().map(Fact::name).distinct().toList()).keySet();
+    loneEnds.removeIf(end -> stored.contains(end.name()));
+    checkMissing(loneEnds);
+    loneEnds.clear();
+  }
+
+  private void checkMissing(List<Fact> ends) {
+    var refusals = new Earliest();
+    if (file.options().endSeparator == null) {
+      JoinedEnds.examine(ends, _ -> false, workspace, refusals);
+    }
+    if (refusals.count() == 0 && file.options().missing != Missing.SKIP) {
+      ends.forEach(
+          end ->
+              refusals.offer(
+                  end,
+                  "%s is in none of the entity files; run this part again with --missing skip to leave out such links"
+                      .formatted(quote(end.name()))));
+    }
+    refusals.ifAny(
+        (end, cause) -> {
+          throw file.error(end.line(), cause);
+        });
+  }
+
+  private static Fact end(String id, long line) {
+    return Fact.about(id, Fact.Tag.TARGET, 0, line, -1);
   }
 
   private static List<String> needs(Edit edit) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 interface Graph {
   String ROOT = "root";
 
+  /** The type that root has in a new cluster. */
+  String ROOT_TYPE = "Root";
+
   /** Those that exist, by id and without their content. */
   Map<String, Entity> entities(List<String> ids);
 

@@ -1,6 +1,5 @@
 package org.branchgraph.files;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -10,7 +10,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.PushbackReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.branchgraph.api.TextFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,6 @@ record InputFile(
   private static final Pattern JSON_NAME = Pattern.compile("\\.(jsonl?|ndjson)(\\.gz)?$");
   private static final String PARQUET = "PAR1";
   private static final String UTF8_MARK = "\357\273\277";
-  static final int BYTE_ORDER_MARK = 0xFEFF;
 
   /** Binary formats have a NUL byte among their first counts and version numbers. */
   private static final int BINARY_HEADER_CHARS = 16;
@@ -182,12 +181,7 @@ record InputFile(
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith("\uDC00");
-        var reader = new PushbackReader(new InputStreamReader(bytes(), decoder));
-        int first = reader.read();
-        if (first >= 0 && first != BYTE_ORDER_MARK) {
-          reader.unread(first);
-        }
-        return reader;
+        return TextFiles.withoutMark(new InputStreamReader(bytes(), decoder));
       }
     };
   }

@@ -4,12 +4,12 @@ import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
-import java.util.ArrayList;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Cells that name several ends, as {@code 31 21} or {@code [31, 21]} do. An id may look the same,
@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * stops the import: creating or skipping it would cut the river.
  */
 final class JoinedEnds {
-  private static final int ENDS_EXAMINED = 100_000;
+
   private static final int BATCH_IDS = 1_000;
 
   /** The likeliest first, since ids that are parted by a mark may hold spaces. */
@@ -25,7 +25,13 @@ final class JoinedEnds {
 
   private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.anyOf("'\""));
 
-  private final List<Fact> missing = new ArrayList<>();
+  private final Scratch scratch;
+  private final Sorter missing;
+
+  JoinedEnds(Scratch scratch) {
+    this.scratch = scratch;
+    this.missing = new Sorter(scratch);
+  }
 
   /** The ids in a cell. */
   static List<String> split(String cell, String separator) {
@@ -40,8 +46,8 @@ final class JoinedEnds {
   }
 
   /** Takes the first mention of an end that is neither in the files nor on the branch. */
-  synchronized void addMissing(Fact end) {
-    if (missing.size() < ENDS_EXAMINED && parts(end).size() > 1) {
+  void addMissing(Fact end) {
+    if (parts(end.name()).size() > 1) {
       missing.add(end);
     }
   }
@@ -51,25 +57,26 @@ final class JoinedEnds {
    *
    * @param ids all that the files name
    */
-  synchronized void check(Sorter ids, Graph graph, Earliest refusals) {
-    if (missing.isEmpty()) {
+  void check(Sorter ids, Graph graph, Earliest refusals) {
+    if (missing.size() == 0) {
       return;
     }
-    Set<String> parts = new HashSet<>();
-    missing.forEach(end -> parts.addAll(parts(end)));
-    Set<String> known = ConcurrentHashMap.newKeySet();
-    ids.forEachRange(
+    var inFiles = new Fingerprints(scratch);
+    ids.forEachRange(range -> range.forEachRemaining(id -> inFiles.add(id.name())));
+    missing.forEachRange(
         range ->
-            range.forEachRemaining(
-                id -> {
-                  if (parts.contains(id.name())) {
-                    known.add(id.name());
-                  }
-                }));
-    Iterables.partition(parts, BATCH_IDS)
-        .forEach(some -> known.addAll(graph.entities(some).keySet()));
-    for (Fact end : missing) {
-      if (areIds(parts(end), known)) {
+            Iterators.partition(range, BATCH_IDS)
+                .forEachRemaining(ends -> examine(ends, inFiles::contains, graph, refusals)));
+  }
+
+  /** The same for some missing ends, where the test knows the ids that the graph lacks. */
+  static void examine(List<Fact> ends, Predicate<String> inFiles, Graph graph, Earliest refusals) {
+    Set<String> stored = new HashSet<>();
+    List<String> parts =
+        ends.stream().flatMap(end -> parts(end.name()).stream()).distinct().toList();
+    Lists.partition(parts, BATCH_IDS).forEach(some -> stored.addAll(graph.entities(some).keySet()));
+    for (Fact end : ends) {
+      if (parts(end.name()).size() > 1 && areIds(parts(end.name()), inFiles.or(stored::contains))) {
         String separator = separator(end.name());
         refusals.offer(
             end,
@@ -80,14 +87,14 @@ final class JoinedEnds {
   }
 
   /** Some may lie outside a table that is an excerpt, if they look like those that do not. */
-  private static boolean areIds(List<String> parts, Set<String> known) {
+  private static boolean areIds(List<String> parts, Predicate<String> known) {
     boolean alike =
         parts.stream().map(part -> part.replaceAll("\\d+", "0")).distinct().count() == 1;
-    return alike ? parts.stream().anyMatch(known::contains) : known.containsAll(parts);
+    return alike ? parts.stream().anyMatch(known) : parts.stream().allMatch(known);
   }
 
-  private static List<String> parts(Fact end) {
-    return split(end.name(), separator(end.name()));
+  private static List<String> parts(String end) {
+    return split(end, separator(end));
   }
 
   private static String separator(String cell) {

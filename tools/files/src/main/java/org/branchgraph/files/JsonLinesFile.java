@@ -110,6 +110,9 @@ final class JsonLinesFile implements Table {
       row.origins =
           origins == null ? List.of() : origins.stream().map(JsonLinesFile::origin).toList();
     }
+    row.isExported =
+        exportedLink
+            || (file.kind() == Kind.ENTITIES && props != null && object.containsKey("type"));
     row.kept = Boolean.TRUE.equals(kept);
     row.content = requireNonNullElse(content, ByteString.EMPTY);
     var exported = new Trees.Fields(requireNonNullElse(props, Map.of()), file);

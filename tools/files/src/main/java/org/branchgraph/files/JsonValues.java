@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -14,16 +15,14 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.branchgraph.api.Value;
-import org.branchgraph.client.InvalidArgumentException;
-import org.branchgraph.client.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +36,17 @@ public final class JsonValues {
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(96 << 20).build())
           .rootValueSeparator((String) null)
+          .build();
+
+  private static final JsonFactory GRAMMAR =
+      new JsonFactoryBuilder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(Integer.MAX_VALUE)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .build())
           .build();
 
   private static final String BYTES = "$bytes";
@@ -58,12 +68,38 @@ public final class JsonValues {
     return text.toString();
   }
 
-  /** The value that a text is the JSON of, or null if it is none. */
-  public static @Nullable Value tryParse(String text) {
+  /** Whether the text is one value by the grammar, whatever that holds. */
+  public static boolean isJson(String text) {
+    try (JsonParser json = GRAMMAR.createParser(text)) {
+      return json.nextToken() != null && json.skipChildren().nextToken() == null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Null, a scalar, a list or a map. Refuses what those would not hold as it is written. */
+  public static @Nullable Object parseExactly(String text) throws IOException {
     try {
-      return Values.encode(Collections.singletonMap("", parse(text))).getFirst().getValue();
-    } catch (IOException | InvalidArgumentException e) {
-      return null;
+      Object tree = parse(text);
+      requireExact(tree);
+      return tree;
+    } catch (JsonProcessingException e) {
+      throw new IOException(e.getOriginalMessage(), e);
+    }
+  }
+
+  private static void requireExact(@Nullable Object tree) throws IOException {
+    switch (tree) {
+      case BadValue bad -> throw new IOException(bad.cause());
+      case BigDecimal number ->
+          throw new IOException(quote(number.toString()) + " is beyond 64 bits; put it in quotes");
+      case Map<?, ?> map -> requireExact(map.values());
+      case Collection<?> items -> {
+        for (Object item : items) {
+          requireExact(item);
+        }
+      }
+      case null, default -> {}
     }
   }
 

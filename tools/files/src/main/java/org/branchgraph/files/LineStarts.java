@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import org.branchgraph.api.TextFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ final class LineStarts extends Reader {
     if (atStart && length > 0) {
       atStart = false;
       text.mark(1);
-      if (text.read() != InputFile.BYTE_ORDER_MARK) {
+      if (text.read() != TextFiles.BYTE_ORDER_MARK) {
         text.reset();
       }
       if (comment != null && beginsWith(comment)) {

@@ -5,9 +5,11 @@ import static org.branchgraph.files.BadValue.quote;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.branchgraph.api.TextFiles;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Fact.Tag;
 
@@ -31,7 +33,8 @@ final class LinksInDoubt {
     if (file == null) {
       return;
     }
-    try (BufferedReader lines = Files.newBufferedReader(file)) {
+    try (InputStream bytes = Files.newInputStream(file);
+        BufferedReader lines = TextFiles.reader(bytes, file.toString())) {
       long number = 0;
       for (String line; (line = lines.readLine()) != null; ) {
         number++;

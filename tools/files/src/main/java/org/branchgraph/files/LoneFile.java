@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -104,8 +105,21 @@ final class LoneFile {
     return !entity.kept() && !entity.id().equals(Graph.ROOT);
   }
 
-  void links(ObjLongConsumer<Link> links) {
-    read((row, parsed) -> linksOf(parsed).forEach(link -> links.accept(link, row.line)));
+  /** A row that lacks one end has no link, but its other end must be an entity all the same. */
+  void links(ObjLongConsumer<Link> links, ObjLongConsumer<String> loneEnds) {
+    read(
+        (row, parsed) -> {
+          List<Link> own = linksOf(parsed);
+          own.forEach(link -> links.accept(link, row.line));
+          if (own.isEmpty()) {
+            Iterables.concat(parsed.sources, parsed.targets)
+                .forEach(id -> loneEnds.accept(id, row.line));
+          }
+        });
+  }
+
+  boolean isExport() {
+    return sheet.isExport;
   }
 
   private List<Link> linksOf(ParsedRow row) {
@@ -158,6 +172,12 @@ final class LoneFile {
               "the id %s has a second row, and parts cannot join rows; make them one, or import without --part",
               quote(entity.id()));
         } else if (entity.id().equals(Graph.ROOT)) {
+          if (!sheet.isExport
+              && EntityRows.retypes(Graph.ROOT_TYPE, entity.type(), file.options())) {
+            throw new BadValue(
+                "%s. Parts cannot retype",
+                EntityRows.retyping(entity, Graph.ROOT_TYPE, "on the branch"));
+          }
           assumptions.put("the hash of root's row", hash(Edits.encode(entity)).toString());
         }
       }

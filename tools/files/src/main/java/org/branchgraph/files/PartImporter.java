@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -61,16 +64,17 @@ public final class PartImporter {
    * A file of this part.
    *
    * @param number among all the import's files
-   * @param version its size and time before its checksum was taken
+   * @param version its size and time, which also show a change that has been undone
    */
-  private record Share(int number, InputFile file, Map<String, Object> version) {
+  private record Share(
+      int number, InputFile file, Map<String, Object> version, Supplier<String> checksum) {
     Share(int number, InputFile file) {
-      this(number, file, versionOf(file));
+      this(number, file, versionOf(file), Suppliers.memoize(file::checksum));
     }
 
     /** The final count cannot tell, since it compares the branch with the rows that were read. */
     void requireUnchanged() {
-      if (!version.equals(versionOf(file))) {
+      if (!version.equals(versionOf(file)) || !checksum.get().equals(file.checksum())) {
         throw new BadFileException(
             file.path(), "it was written to during the import; run this part again");
       }
@@ -123,6 +127,7 @@ public final class PartImporter {
     try (var scratch = new Scratch()) {
       var importer = new PartImporter(branch, part, files, scratch, new Progress(progressLines));
       importer.join(files, settings);
+      importer.agreeOnExports(options);
       importer.check(options);
       importer.refuseIfEndedAndChanged(options.attach ? COUNT_OF_LINKS : RELEASES);
       return importer.write(options);
@@ -180,6 +185,20 @@ public final class PartImporter {
     }
   }
 
+  /** All exports name their files alike, and each part may read a copy of its own. */
+  private void agreeOnExports(ImportOptions options) throws IOException {
+    Set<String> exports = new TreeSet<>();
+    for (Path path : Iterables.concat(options.entities, options.links)) {
+      exports.addAll(ExportFolder.exportsAt(path));
+    }
+    String begun = ledger.propose("exports", exports.toString());
+    if (!begun.equals(exports.toString())) {
+      throw mustStartAnew(
+          "this part reads the export %s, but the import began with the export %s; copy that here with its marks"
+              .formatted(exports, begun));
+    }
+  }
+
   private InvalidArgumentException mustStartAnew(String cause) {
     return new InvalidArgumentException(
         "%s; to start anew on an empty branch, delete the branch %s"
@@ -200,7 +219,7 @@ public final class PartImporter {
   private void checkFile(Share share) {
     InputFile file = share.file();
     String mark = CHECKED + "/file/" + share.number();
-    String checksum = file.checksum();
+    String checksum = share.checksum().get();
     String checked = ledger.get(mark).orElse(null);
     if (checked == null) {
       rowsOf(share).check().forEach((question, answer) -> agree(file, question, answer));

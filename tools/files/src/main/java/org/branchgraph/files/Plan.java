@@ -27,7 +27,7 @@ final class Plan {
   final MovedKeys movedKeys;
   final JunctionLinks junctionLinks;
   final LinksInDoubt linksInDoubt;
-  final JoinedEnds joinedEnds = new JoinedEnds();
+  final JoinedEnds joinedEnds;
 
   /** Those to create, and those only to keep. */
   final Sorter newEntities;
@@ -89,6 +89,7 @@ final class Plan {
     this.entityChanges = new Sorter(scratch);
     this.newLinks = new Sorter(scratch);
     this.premises = new Premises(staging, scratch);
+    this.joinedEnds = new JoinedEnds(scratch);
     this.movedKeys = new MovedKeys(scratch);
     this.junctionLinks = new JunctionLinks(staging, graph, premises, scratch);
     this.linksInDoubt = new LinksInDoubt(staging, scratch);

@@ -38,6 +38,9 @@ final class Row {
   ByteString content = ByteString.EMPTY;
   boolean kept;
 
+  /** Whether it has the form in which an export writes it. */
+  boolean isExported;
+
   /** Those of a link as an export writes it, or null if the row has another form. */
   @Nullable List<Origin> origins;
 

@@ -98,7 +98,7 @@ final class Sheet {
   boolean hasQuotes;
   boolean hasKeys;
 
-  /** Whether its rows are all links as an export writes them. */
+  /** Whether its rows are all as an export writes them. */
   boolean isExport;
 
   /** The table that its links belong to, once all files have had their first reading. */
@@ -123,7 +123,7 @@ final class Sheet {
     progress.begin("rows surveyed in " + file.path(), 0);
     table.read(
         row -> {
-          isExport = row.origins != null && (isExport || firstLine == 0);
+          isExport = row.isExported && (isExport || firstLine == 0);
           firstLine = firstLine == 0 ? row.line : firstLine;
           row.cells.forEach(cell -> survey(cell, row.line));
           (file.kind().hasEntities() ? entities : links).objects.addAll(row.objects);
