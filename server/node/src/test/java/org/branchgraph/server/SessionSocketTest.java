@@ -36,6 +36,7 @@ import org.branchgraph.api.SessionFrames;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.server.lane.Lanes;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -202,6 +203,18 @@ class SessionSocketTest {
     session.write(Bytes.concat(new byte[4], promise));
     session.receive();
     assertThat(node.heap.heldBytes()).isBetween(1L, 128L << 10);
+  }
+
+  @Test
+  @KnownIssue(cause = "nothing drops a frame that has stopped arriving", failsWith = "to be true")
+  void aFrameThatStopsArrivingGivesItsMemoryBackAfterAMinute() throws Exception {
+    FramedSocket paused = open(OPENING);
+
+    paused.write(Arrays.copyOf(Ints.toByteArray(16 << 20), 8 << 20));
+
+    assertThat(node.streamClosed.tryAcquire(100, TimeUnit.SECONDS)).isTrue();
+    assertEnds(paused, ErrorCode.UNAVAILABLE, "stopped arriving");
+    assertThat(node.heap.heldBytes()).isZero();
   }
 
   @Test

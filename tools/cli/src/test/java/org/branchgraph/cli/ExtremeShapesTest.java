@@ -8,14 +8,17 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.Query;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +85,20 @@ class ExtremeShapesTest {
 
     assertThat(rows("MATCH ({`~id`: 'r/0'})-[:FLOW*..2000 {member: 3}]->() RETURN count(*)"))
         .containsExactly(List.of((long) reaches));
+  }
+
+  @Test
+  @KnownIssue(cause = "a refused branch is not run again", failsWith = "other requests fill")
+  void aQueryOfManyBranchesDoesNotCrowdItselfOut() {
+    main.forkMany(IntStream.range(10, 26).mapToObj(i -> "s/" + i).toList());
+    // Each result has several pages, and holds half of what a request may until it has been read.
+    Query query =
+        Query.of(
+            "WITH size([i IN range(1, 2000000) | i]) AS n UNWIND range(1, 40000) AS i RETURN i");
+
+    assertThat(db.query(List.of("s/*"), query).rows().filter(row -> row.contains(40_000L)))
+        .extracting(List::getFirst)
+        .isEqualTo(IntStream.range(10, 26).mapToObj(i -> "s/" + i).toList());
   }
 
   private void assertRefusedByTheBudget(String query) {

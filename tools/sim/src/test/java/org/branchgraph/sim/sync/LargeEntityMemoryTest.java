@@ -17,10 +17,14 @@ import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.Revisions;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
+import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +71,31 @@ class LargeEntityMemoryTest {
 
           new Merges(site).merge("wet", "main", MergeRequest.Side.SOURCE);
           assertThat(site.digest("main")).isEqualTo(site.digest("wet"));
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "the target is read on no account", failsWith = "to be false")
+  void aMergeWaitsForMemoryForAnEntityThatIsLargeOnlyInItsTarget() {
+    play(
+        512 * MIB,
+        site -> {
+          SimBranch main = site.branch("main");
+          main.write(tx -> tx.create("a", "T", Map.of()));
+          main.fork("fix").write(tx -> tx.set("a", Map.of("q", 2)));
+          rewriteEachProp(main, "x");
+          Account others = site.cluster.node(0).gateway().heap().open();
+          others.add(320 * MIB);
+
+          var request = MergeRequest.newBuilder().setSource("fix").setTarget("main").build();
+          Promise<Done> merging =
+              site.world.start(() -> site.client.call(MergesGrpc.getMergeMethod(), request));
+          site.world.sleep(1000);
+          assertThat(merging.isDone()).isFalse();
+          others.close();
+          merging.await();
+
+          assertThat(main.strong().number("a", "q")).isEqualTo(2);
         });
   }
 

@@ -1,0 +1,45 @@
+package org.branchgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.BranchInfo;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+class FatalCallTest {
+  @Test
+  @KnownIssue(cause = "a call is repeated while time is left", failsWith = "two nodes stopped")
+  void aCallUnderWhichTwoNodesHaveDiedIsNotSentToAllOthers() throws IOException {
+    try (var a = new ScriptedNode();
+        var b = new ScriptedNode();
+        var c = new ScriptedNode();
+        var d = new ScriptedNode()) {
+      List<ScriptedNode> nodes = List.of(a, b, c, d);
+      nodes.forEach(FatalCallTest::dieOfAnyRequest);
+      Config config = Config.of(nodes.stream().map(ScriptedNode::address).toList(), "t");
+      try (Database db = Database.connect(config.withTimeout(Duration.ofSeconds(20)))) {
+        Branch main = db.branch(BranchInfo.newBuilder().setId(1).setName("main").build());
+
+        assertThatThrownBy(() -> main.query("RETURN 1", Map.of()))
+            .isInstanceOf(UnavailableException.class)
+            .hasMessageContaining("two nodes stopped");
+      }
+      assertThat(nodes).anyMatch(node -> node.received.isEmpty());
+    }
+  }
+
+  private static void dieOfAnyRequest(ScriptedNode node) {
+    node.script =
+        request -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Attempts.SLOW).plusMillis(10));
+          node.close();
+          return ScriptedNode.CRASH;
+        };
+  }
+}
