@@ -30,7 +30,6 @@ class Mortal:
             yield Replies()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is repeated while time is left")
 def test_a_call_under_which_two_nodes_have_died_is_not_sent_to_all_others() -> None:
     nodes = [Mortal() for _ in range(4)]
     try:
@@ -44,7 +43,6 @@ def test_a_call_under_which_two_nodes_have_died_is_not_sent_to_all_others() -> N
             node.server.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a refused branch is not run again")
 def test_a_branch_that_the_others_crowd_out_of_a_query_is_run_again(branch: Branch) -> None:
     forks = branch.fork_many([f"{branch.name}-{i}" for i in range(5)])
     crowded = {forks[0].name, forks[3].name}

@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [branches-crowd-each-other-out](branches-crowd-each-other-out.md) | A query of many branches was refused for memory on an idle cluster |
 | [cold-nodes-under-overload](cold-nodes-under-overload.md) | Cold nodes committed almost nothing under overload |
 | [crowd-at-a-hub-exhausts-heap](crowd-at-a-hub-exhausts-heap.md) | A crowd of strong readers of one hub killed a node |
 | [crowd-at-one-entity](crowd-at-one-entity.md) | A crowd of strong transactions at one entity was refused |
@@ -9,6 +10,8 @@
 | [deep-fork-chain](deep-fork-chain.md) | A long chain of forks halted nodes |
 | [deep-request-halts-followers](deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
 | [diff-of-a-busy-fork-exhausts-heap](diff-of-a-busy-fork-exhausts-heap.md) | One `diff` of a busy fork killed a majority |
+| [dry-run-exhausts-heap](dry-run-exhausts-heap.md) | A collection's dry run ended a majority |
+| [fatal-call-goes-to-every-node](fatal-call-goes-to-every-node.md) | A client took a fatal call to every node |
 | [first-rows-stall-a-lane](first-rows-stall-a-lane.md) | The first rows in a large cache held a lane for a second |
 | [forks-of-a-fork-exhaust-heap](forks-of-a-fork-exhaust-heap.md) | One commit on each of many forks of a fork killed the nodes |
 | [frame-of-flagged-fork-halts-nodes](frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
@@ -26,11 +29,13 @@
 | [long-lists-exhaust-heap](long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
 | [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
 | [path-holds-a-page-for-each-step](path-holds-a-page-for-each-step.md) | A long path over parallel links ended a majority |
+| [paused-client-keeps-memory](paused-client-keeps-memory.md) | A client that was paused in mid-upload kept its memory for good |
 | [puts-starve](puts-starve.md) | Many puts never committed beside one writer |
 | [query-crowds-itself-out](query-crowds-itself-out.md) | A query's large write was told to try later on an idle node |
 | [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
 | [refusals-after-a-kill](refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
 | [request-crowds-itself-out](request-crowds-itself-out.md) | A large request was told to try later on an idle node |
+| [reset-exhausts-heap](reset-exhausts-heap.md) | A reset of many links ended a majority |
 | [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit, and deposed its leader |
 | [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |

@@ -385,6 +385,7 @@ class Conversation:
                     overloaded and not queued and not node.retries.try_retry()
                 ):
                     raise
+                attempts.require_harmless()
             else:
                 node.retries.served()
                 return reply
@@ -408,6 +409,7 @@ class Conversation:
     ) -> _Attempt:
         """Sends everything. It waits only for a new connection, and for edits that go ahead."""
         session.await_greeting(attempts.deadline, attempts.patience())
+        attempts.sent_on(session)
         *ahead, last = _pieces(edits, operation)
         small = not (self._observed or self.is_bulk or ahead or last.HasField("query")) and (
             len(edits) < _SMALL_EDITS and last.ByteSize() < _SMALL_BYTES

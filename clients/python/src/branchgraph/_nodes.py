@@ -287,6 +287,7 @@ class Attempts:
         self.unanswered = False
         """A call that is not idempotent was sent, and may have acted or may still."""
         self._failed_nodes: list[Node] = []
+        self._sent_on: tuple[Session, ...] = ()
         self._failures = 0
         self._slow_failures = 0
         # Once a node has said that it is cut off: that node, and those that may be fresher.
@@ -301,12 +302,14 @@ class Attempts:
         """As `send`, with the node that answered."""
         refusal = ""
         while True:
+            self.require_harmless()
             node = self.next("")
             sent = False
             try:
                 session = node.session()
                 session.await_greeting(self.deadline, self.patience())
                 sent = True
+                self.sent_on(session)
                 return node, session.call(method, request, reply, self.deadline, self.patience())
             except Error as error:
                 if sent and (isinstance(error, NodeLost) or self.nodes.closed):
@@ -318,6 +321,25 @@ class Attempts:
                     raise
                 if not isinstance(error, NodeLost):
                     refusal = f"{node.address} answered: {error}"
+
+    def sent_on(self, session: Session) -> None:
+        if session not in self._sent_on:
+            self._sent_on += (session,)
+
+    def require_harmless(self) -> None:
+        """One node that dies under a call is bad luck. After two, the call may be the cause."""
+        if self._slow_failures < 2:
+            return
+        ended = {
+            each.address
+            for each in self._sent_on
+            if isinstance(each.end, NodeLost) and not each.draining
+        }
+        if len(ended) > 1:
+            raise Unavailable(
+                f"two nodes stopped while they served this call ({', '.join(sorted(ended))}),"
+                " so it was sent to no other; see their logs before you try again"
+            )
 
     def postponed(self) -> bool:
         """Has the same node tried again after a pause; returns whether there is time for that."""

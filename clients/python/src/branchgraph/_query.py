@@ -2,14 +2,14 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count, islice
 from operator import length_hint
 from typing import TYPE_CHECKING, Any, Protocol
 
 from branchgraph import _changes, _data, _values
-from branchgraph._errors import Error, InvalidArgument
+from branchgraph._errors import Error, InvalidArgument, Unavailable
 from branchgraph.v1.cluster_pb2 import Accepted
 from branchgraph.v1.query_pb2 import Query, QueryPage
 from branchgraph.v1.transactions_pb2 import Request
@@ -26,6 +26,7 @@ _Page = tuple[tuple[Any, ...], QueryPage]
 
 _KEPT_BYTES_MAX = 8 << 20
 _BRANCHES_AT_ONCE = 16
+_NO_MEMORY = "other requests fill this node's memory"
 
 
 class _Source(Protocol):
@@ -201,7 +202,8 @@ class _Across:
 
     def __init__(self, branches: Sequence["Branch"], run: Callable[["Branch"], Result]) -> None:
         self._run = run
-        self._left = iter(branches)
+        self._left = deque(branches)
+        self._at_once = _BRANCHES_AT_ONCE
         self._begun: deque[tuple[str, Result]] = deque()
         self._closed = False
         self._begin_more()
@@ -226,12 +228,23 @@ class _Across:
             result.close()
 
     def _begin_more(self) -> None:
-        with ThreadPoolExecutor(_BRANCHES_AT_ONCE, "branchgraph-query") as pool:
-            begun: list[tuple[str, Future[Result]]] = [
-                (branch.name, pool.submit(self._run, branch))
-                for branch in islice(self._left, _BRANCHES_AT_ONCE)
-            ]
-        self._begun.extend((name, result.result()) for name, result in begun)
+        while self._left and not self._begun:
+            batch = list(islice(self._left, self._at_once))
+            with ThreadPoolExecutor(len(batch), "branchgraph-query") as pool:
+                runs = deque(pool.submit(self._run, branch) for branch in batch)
+            try:
+                while runs:
+                    result = runs.popleft().result()
+                    self._begun.append((self._left.popleft().name, result))
+            except Unavailable as error:
+                if len(batch) == 1 or _NO_MEMORY not in str(error):
+                    raise
+                # The other requests may be this query's own.
+                self._at_once = max(1, len(batch) // 4)
+            finally:
+                for run in runs:
+                    if run.exception() is None:
+                        run.result().close()
 
 
 def across(branches: Sequence["Branch"], run: Callable[["Branch"], Result]) -> Result:

@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ final class Attempts {
 
   private final long deadline;
   private List<Node> failedNodes = List.of();
+  private List<Session> sentOn = List.of();
   private @Nullable FreshSearch search;
   private @Nullable Node last;
   private @Nullable String refusal;
@@ -140,6 +142,36 @@ final class Attempts {
       slowFailures++;
     }
     return deadline - now > RESERVE;
+  }
+
+  void sentOn(Session session) {
+    if (sentOn.isEmpty()) {
+      sentOn = List.of(session);
+    } else if (!sentOn.contains(session)) {
+      sentOn = ImmutableList.<Session>builder().addAll(sentOn).add(session).build();
+    }
+  }
+
+  /**
+   * Present if the call must go no further. One node that dies under it is bad luck. After two, the
+   * call may be the cause.
+   */
+  @Nullable UnavailableException harm() {
+    if (slowFailures < 2) {
+      return null;
+    }
+    List<String> ended =
+        sentOn.stream()
+            .filter(each -> each.isGreeted() && each.isLost() && !each.isDraining())
+            .map(each -> each.node().address())
+            .distinct()
+            .toList();
+    return ended.size() < 2
+        ? null
+        : new UnavailableException(
+            "two nodes stopped while they served this call ("
+                + String.join(", ", ended)
+                + "), so it was sent to no other; see their logs before you try again");
   }
 
   /** Keeps the reason for a failed attempt, if the node itself gave one. */

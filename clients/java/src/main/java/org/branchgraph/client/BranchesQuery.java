@@ -1,7 +1,6 @@
 package org.branchgraph.client;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +9,6 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.branchgraph.api.Glob;
 import org.branchgraph.pump.Workers;
@@ -19,17 +17,19 @@ import org.jspecify.annotations.Nullable;
 /** The rows of one query on many branches. It begins on a few of them ahead of its reader. */
 final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
   private static final int AT_ONCE = 16;
+  private static final String NO_MEMORY = "other requests fill this node's memory";
 
   private record Begun(String branch, QueryResult result, Iterator<List<@Nullable Object>> rows) {}
 
   private final Query query;
-  private final Iterator<List<Branch>> batches;
+  private final Deque<Branch> left;
   private final Deque<Begun> begun = new ArrayDeque<>();
+  private int atOnce = AT_ONCE;
   private boolean cutShort;
 
   private BranchesQuery(List<Branch> branches, Query query) {
     this.query = query.readOnly();
-    batches = Iterators.partition(branches.iterator(), AT_ONCE);
+    left = new ArrayDeque<>(branches);
   }
 
   static QueryResult run(List<Branch> all, List<String> globs, Query query) {
@@ -70,7 +70,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     while (begun.isEmpty() || !begun.getFirst().rows().hasNext()) {
       if (!begun.isEmpty()) {
         begun.remove();
-      } else if (batches.hasNext()) {
+      } else if (!left.isEmpty()) {
         beginMore();
       } else {
         return endOfData();
@@ -83,22 +83,34 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
   }
 
   private void beginMore() {
-    List<Branch> batch = batches.next();
+    while (begun.isEmpty() && !left.isEmpty()) {
+      Map<Branch, QueryResult> results = begin(left.stream().limit(atOnce).toList());
+      for (QueryResult next; !left.isEmpty() && (next = results.remove(left.element())) != null; ) {
+        begun.add(new Begun(left.remove().name(), next, next.iterator()));
+      }
+      results.values().forEach(QueryResult::close);
+    }
+  }
+
+  /** Leaves out the branches that found no memory, if the others may have taken it. */
+  private Map<Branch, QueryResult> begin(List<Branch> batch) {
     Map<Branch, QueryResult> results = new ConcurrentHashMap<>();
     try {
       Workers.threads(AT_ONCE).forEach(batch, branch -> results.put(branch, branch.query(query)));
     } catch (RuntimeException e) {
-      results.values().forEach(QueryResult::close);
-      throw e;
+      boolean crowded =
+          e instanceof UnavailableException && String.valueOf(e.getMessage()).contains(NO_MEMORY);
+      if (!crowded || batch.size() == 1) {
+        results.values().forEach(QueryResult::close);
+        throw e;
+      }
+      atOnce = Math.max(1, batch.size() / 4);
     }
-    for (Branch branch : batch) {
-      QueryResult result = Objects.requireNonNull(results.get(branch));
-      begun.add(new Begun(branch.name(), result, result.iterator()));
-    }
+    return results;
   }
 
   private void close() {
-    cutShort = !begun.isEmpty() || batches.hasNext();
+    cutShort = !begun.isEmpty() || !left.isEmpty();
     begun.forEach(each -> each.result().close());
   }
 }

@@ -229,6 +229,7 @@ final class Conversation {
       }
       var piece = new Piece(target.node(), request, deadline(request, whole), last);
       held = null;
+      attempts.sentOn(target);
       target.send(piece);
     }
 
@@ -373,10 +374,11 @@ final class Conversation {
       boolean worthwhile =
           error instanceof NodeLostException
               || (error instanceof UnavailableException && ++refusals < REFUSALS_MAX);
-      if (worthwhile && timeIsLeft && !observed) {
+      BranchgraphException last = worthwhile && timeIsLeft && !observed ? attempts.harm() : error;
+      if (last == null) {
         attempts.pause().thenRun(this::proceed);
       } else {
-        fail(error);
+        fail(last);
       }
     }
 

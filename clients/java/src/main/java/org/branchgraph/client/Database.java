@@ -336,6 +336,7 @@ public final class Database implements AutoCloseable {
           node.awaitGreeting(attempts.deadline(), attempts.patience());
           changeSent = true;
         }
+        attempts.sentOn(node.session());
         return node.call(method, request, attempts.deadline(), attempts.patience());
       } catch (BranchgraphException e) {
         if (changeSent && (e instanceof NodeLostException || pools.get(0).isClosed())) {
@@ -349,6 +350,10 @@ public final class Database implements AutoCloseable {
         attempts.noteRefusal(node, e);
       }
       attempts.pause().join();
+      UnavailableException harm = attempts.harm();
+      if (harm != null) {
+        throw harm;
+      }
     }
   }
 

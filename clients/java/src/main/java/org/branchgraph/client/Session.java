@@ -120,6 +120,10 @@ final class Session implements Connection.Listener {
     return end != null;
   }
 
+  boolean isLost() {
+    return end instanceof NodeLostException;
+  }
+
   boolean isDraining() {
     return draining;
   }

@@ -9,12 +9,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.BranchInfo;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class FatalCallTest {
   @Test
-  @KnownIssue(cause = "a call is repeated while time is left", failsWith = "two nodes stopped")
   void aCallUnderWhichTwoNodesHaveDiedIsNotSentToAllOthers() throws IOException {
     try (var a = new ScriptedNode();
         var b = new ScriptedNode();

@@ -36,7 +36,6 @@ import org.branchgraph.api.SessionFrames;
 import org.branchgraph.server.front.GrpcServer;
 import org.branchgraph.server.front.Metrics;
 import org.branchgraph.server.lane.Lanes;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -206,7 +205,6 @@ class SessionSocketTest {
   }
 
   @Test
-  @KnownIssue(cause = "nothing drops a frame that has stopped arriving", failsWith = "to be true")
   void aFrameThatStopsArrivingGivesItsMemoryBackAfterAMinute() throws Exception {
     FramedSocket paused = open(OPENING);
 

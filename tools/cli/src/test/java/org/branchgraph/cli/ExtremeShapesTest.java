@@ -18,7 +18,6 @@ import org.branchgraph.client.Transaction;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +87,6 @@ class ExtremeShapesTest {
   }
 
   @Test
-  @KnownIssue(cause = "a refused branch is not run again", failsWith = "other requests fill")
   void aQueryOfManyBranchesDoesNotCrowdItselfOut() {
     main.forkMany(IntStream.range(10, 26).mapToObj(i -> "s/" + i).toList());
     // Each result has several pages, and holds half of what a request may until it has been read.

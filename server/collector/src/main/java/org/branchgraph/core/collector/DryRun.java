@@ -1,13 +1,9 @@
 package org.branchgraph.core.collector;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.api.GarbageEntity;
@@ -31,15 +27,19 @@ final class DryRun {
   private static final int LISTED_MAX = 10_000;
   private static final int IDS_AT_ONCE = 2000;
   private static final long CALL_MILLIS = 15_000;
+  private static final int BYTES_PER_ID = 64;
 
   private final Views views;
   private final ViewReader reader;
   private final Pass.Builder pass;
 
-  /** By branch, the hashes of the ids. */
-  private final Int2ObjectMap<LongSet> counted = new Int2ObjectOpenHashMap<>();
+  private final EntitySets sets;
 
-  DryRun(Views views, ViewReader reader, Pass.Builder pass) {
+  /** By branch. */
+  private final Int2ObjectMap<EntitySets.Members> counted = new Int2ObjectOpenHashMap<>();
+
+  DryRun(Views views, ViewReader reader, Pass.Builder pass, EntitySets sets) {
+    this.sets = sets;
     this.views = views;
     this.reader = reader;
     this.pass = pass.clearCollected().clearGarbage().clearNotYetDue().clearUnreachable();
@@ -47,15 +47,17 @@ final class DryRun {
 
   /** Says what the branch's sweep would take up. */
   void list(Branch branch, Advice advice, boolean due) {
-    new Listing(branch, advice, due).run();
+    try (Listing listing = new Listing(branch, advice, due)) {
+      listing.run();
+    }
   }
 
   /** One branch under one mark. */
-  private final class Listing {
+  private final class Listing implements AutoCloseable {
     private final Branch branch;
     private final Advice advice;
     private final boolean due;
-    private final LongSet met = new LongOpenHashSet();
+    private final EntitySets.Members met = sets.new Members();
     private final List<String> unread = new ArrayList<>();
 
     Listing(Branch branch, Advice advice, boolean due) {
@@ -74,9 +76,22 @@ final class DryRun {
                       unread.subList(Math.max(0, unread.size() - IDS_AT_ONCE), unread.size());
                   List<String> ids = List.copyOf(last);
                   last.clear();
+                  sets.hold(-weight(ids));
                   meetNeighbours(ids);
                 }
               });
+    }
+
+    @Override
+    public void close() {
+      met.close();
+      sets.hold(-weight(unread));
+    }
+
+    private static long weight(List<String> ids) {
+      return ids.stream()
+          .mapToLong(id -> BYTES_PER_ID + (long) Character.BYTES * id.length())
+          .sum();
     }
 
     /** The mark also suspects an id of which the branch has only tombstones left. */
@@ -90,14 +105,13 @@ final class DryRun {
     }
 
     private void meet(String id) {
-      byte[] bytes = id.getBytes(UTF_8);
-      long hash = Keys.wideHash(bytes, 0, bytes.length);
-      if (counted.computeIfAbsent(branch.getId(), unused -> new LongOpenHashSet()).add(hash)) {
+      if (counted.computeIfAbsent(branch.getId(), unused -> sets.new Members()).add(id)) {
         count(GarbageEntity.newBuilder().setBranch(branch.getName()).setId(id));
       }
       // The seeds leave out what a fork inherits and has not written to.
-      if (branch.getParent() != 0 && met.add(hash)) {
+      if (branch.getParent() != 0 && met.add(id)) {
         unread.add(id);
+        sets.hold(weight(List.of(id)));
       }
     }
 

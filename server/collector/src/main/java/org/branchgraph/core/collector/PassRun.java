@@ -34,6 +34,7 @@ import org.branchgraph.core.collector.sweep.BranchAccess;
 import org.branchgraph.core.collector.sweep.Sweep;
 import org.branchgraph.core.collector.sweep.Youth;
 import org.branchgraph.core.net.Rpc;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Failure;
@@ -228,7 +229,10 @@ final class PassRun {
     }
     long old = ages.ago(catalogView.retention());
     if (isDryRun()) {
-      dryRun(old, catalogView);
+      try (Account memory = heap.open()) {
+        var sets = new EntitySets(heap.heapBytes() / 3, bytes -> memory.claim(bytes, lane));
+        dryRun(new DryRun(views, reader, pass, sets), old, catalogView);
+      }
     } else if (allClear == null || !allClear.stands(catalog.view(), old)) {
       allClear = null;
       Sweep.Terms terms = new Sweep.Terms(budget.sweepBytes(), pass, times, fences);
@@ -240,8 +244,7 @@ final class PassRun {
    * What is not yet due takes a second mark, for which only what changes under it is young. Forks
    * come and go, so a third finds what main has lost and only they still reach.
    */
-  private void dryRun(long old, CatalogView catalog) {
-    DryRun run = new DryRun(views, reader, pass);
+  private void dryRun(DryRun run, long old, CatalogView catalog) {
     markAndVisit(byRetention(old), pass, (branch, advice) -> run.list(branch, advice, true));
     BiConsumer<Branch, Advice> notYetDue = (branch, advice) -> run.list(branch, advice, false);
     Branch main = requireNonNull(catalog.branchNamed(Charter.MAIN));

@@ -38,6 +38,21 @@ public record RecordChange(
     return version != null && version.hasValue() ? version.getValue() : null;
   }
 
+  /** With arrays of its own. */
+  RecordChange detached() {
+    return new RecordChange(
+        copy(key),
+        before == null ? null : copy(before),
+        after == null ? null : copy(after),
+        copy(remainsBefore),
+        copy(remainsAfter),
+        stamp);
+  }
+
+  private static ByteString copy(ByteString slice) {
+    return ByteString.copyFrom(slice.asReadOnlyByteBuffer());
+  }
+
   public Part part() {
     return Keys.part(key);
   }

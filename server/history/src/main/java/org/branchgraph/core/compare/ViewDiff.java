@@ -48,6 +48,9 @@ public final class ViewDiff {
   private static final int RECORDS_PER_READ = 2500;
   private static final int PAGE_BYTES = 4 << 20;
 
+  /** Changes that would keep over so many times their size alive are copied out of the replies. */
+  private static final int SLICE_SHARE = 4;
+
   /** A page ends after about this long, however little it has found. */
   private static final long PAGE_MILLIS = 3000;
 
@@ -214,21 +217,26 @@ public final class ViewDiff {
     Page either = Pages.overlay(to, from);
     List<ByteString> keys = new ArrayList<>(Math.min(limit, either.getCount()));
     PageCursor touched = PageCursor.of(either);
-    for (int passed = 0; passed < limit && touched.valid(); passed++, touched.next()) {
+    for (; keys.size() < limit && touched.valid(); touched.next()) {
       if (wanted.test(touched.part())) {
         keys.add(touched.key());
       }
     }
     ByteString resume = touched.valid() ? touched.key() : either.getResume();
-    return compare(keys, align(keys, from), align(keys, to), resume, deadline);
+    return compare(keys, align(keys, from), align(keys, to), resume, either.bytes(), deadline);
   }
 
-  /** Ends early if the values that it looks up are large. */
+  /**
+   * Ends early if the values that it looks up are large.
+   *
+   * @param readBytes the size of the pages of which the keys and versions are slices
+   */
   private ChangePage compare(
       List<ByteString> keys,
       List<@Nullable Version> from,
       List<@Nullable Version> to,
       ByteString resume,
+      long readBytes,
       Deadline deadline) {
     List<ByteString> oneSided = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
@@ -243,10 +251,8 @@ public final class ViewDiff {
     List<RecordChange> changes = new ArrayList<>(keys.size());
     long bytes = 0;
     long lastCommit = 0;
-    for (int i = 0; i < keys.size(); i++) {
-      if (bytes >= PAGE_BYTES) {
-        return new ChangePage(changes, keys.get(i), lastCommit);
-      }
+    int i = 0;
+    for (; i < keys.size() && bytes < PAGE_BYTES; i++) {
       Version before = Objects.requireNonNullElseGet(from.get(i), inherited::next);
       Version after = Objects.requireNonNullElseGet(to.get(i), inherited::next);
       RecordChange change = RecordChange.between(keys.get(i), before, after);
@@ -258,7 +264,10 @@ public final class ViewDiff {
         changes.add(change);
       }
     }
-    return new ChangePage(changes, resume, lastCommit);
+    if (SLICE_SHARE * changes.stream().mapToLong(RecordChange::bytes).sum() < readBytes + bytes) {
+      changes.replaceAll(RecordChange::detached);
+    }
+    return new ChangePage(changes, i < keys.size() ? keys.get(i) : resume, lastCommit);
   }
 
   /** The nearest layer's version wins. Only the last stretch can start inside a shared layer. */

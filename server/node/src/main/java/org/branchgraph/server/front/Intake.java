@@ -1,11 +1,14 @@
 package org.branchgraph.server.front;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
@@ -23,6 +26,9 @@ final class Intake extends ServerStreamTracer.Factory {
 
   /** Anyone may ask for the health, and names at most a service. */
   private static final int HEALTH_BYTES_MAX = 1024;
+
+  /** A smaller message is not worth a timer. */
+  private static final int UNTIMED_BYTES = 32 << 10;
 
   private static final Context.Key<Share> SHARE = Context.key("intake");
 
@@ -76,6 +82,7 @@ final class Intake extends ServerStreamTracer.Factory {
   final class Share extends ServerStreamTracer {
     private Consumer<Failure> onRefusal = reason -> {};
     private final Account account = heap.open();
+    private final StallTimer stall = new StallTimer(this::afterPause, () -> true, this::refuse);
     private long arriving;
     private boolean compressed;
     private volatile boolean closed;
@@ -108,9 +115,20 @@ final class Intake extends ServerStreamTracer.Factory {
           throw heap.shortage();
         }
         arriving += more;
+        stall.heard(arriving > UNTIMED_BYTES);
       } catch (Failure failure) {
         refuse(failure);
       }
+    }
+
+    private void afterPause(Runnable check) {
+      CompletableFuture.delayedExecutor(StallTimer.CHECK_MILLIS, MILLISECONDS)
+          .execute(
+              () -> {
+                synchronized (this) {
+                  check.run();
+                }
+              });
     }
 
     private void refuse(Failure reason) {
@@ -139,6 +157,7 @@ final class Intake extends ServerStreamTracer.Factory {
     synchronized long endMessage() {
       long message = arriving;
       arriving = 0;
+      stall.heard(false);
       return message;
     }
 
@@ -156,6 +175,7 @@ final class Intake extends ServerStreamTracer.Factory {
     synchronized void close() {
       account.close();
       closed = true;
+      stall.heard(false);
     }
 
     @Override

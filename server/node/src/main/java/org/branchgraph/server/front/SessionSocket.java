@@ -43,6 +43,7 @@ final class SessionSocket implements TlsSocket.User, ClientSession.Carrier {
           SessionFrames.REQUESTS_BYTES_MAX, more -> hold((long) Intake.COPIES * more));
   private final Queue<ByteBuffer> replies = new ArrayDeque<>();
   private final Outflow.Queue unsent;
+  private final StallTimer stall;
   private @Nullable TlsSocket socket;
   private long heldBytes;
   private long arrivingWeight;
@@ -62,6 +63,11 @@ final class SessionSocket implements TlsSocket.User, ClientSession.Carrier {
     account = heap.open();
     unsent = outflow.newQueue(() -> lane.execute(this::hangUp));
     session = new ClientSession(frontend, metrics, this);
+    stall =
+        new StallTimer(
+            check -> lane.schedule(StallTimer.CHECK_MILLIS, check),
+            session::wantsFrames,
+            this::fail);
   }
 
   @Override
@@ -99,6 +105,7 @@ final class SessionSocket implements TlsSocket.User, ClientSession.Carrier {
       fail(refusal);
     }
     bytes.position(bytes.limit());
+    stall.heard(!over && arrivingWeight > UNCOUNTED_BYTES);
   }
 
   private void hold(long bytes) {
@@ -187,6 +194,7 @@ final class SessionSocket implements TlsSocket.User, ClientSession.Carrier {
     over = true;
     session.close();
     arriving.clear();
+    stall.heard(false);
     account.close();
   }
 

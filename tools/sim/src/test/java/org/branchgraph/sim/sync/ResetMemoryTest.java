@@ -8,7 +8,6 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The simulation fails a run in which a node holds much outside its budget. */
@@ -18,9 +17,6 @@ class ResetMemoryTest {
   private static final int LINKS_PER_REACH = 20;
 
   @Test
-  @KnownIssue(
-      cause = "each change keeps its whole reply alive",
-      failsWith = "outside its heap budget")
   void aResetTakesBackEntitiesWithManyIncomingLinks() {
     Seeds.run(
         1,

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.branchgraph.api.Pass;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
@@ -110,7 +111,7 @@ public final class Sweep {
 
   private boolean metEndlessCycle;
 
-  /** The hashes of garbage that a round has spared or found large; no later one starts from it. */
+  /** The hashes of garbage that was lately spared or found large; no round starts from it. */
   private final LongSet surveyed = new LongOpenHashSet();
 
   /** The same of what was deferred lately. What it forgets may be surveyed and counted again. */
@@ -294,7 +295,7 @@ public final class Sweep {
               ready,
               fenced,
               removals.andThen(ids -> pass.setCollected(pass.getCollected() + ids.size())));
-      spared.forEach(this::passOver);
+      passOver(spared.stream());
       pass.setRescued(pass.getRescued() + spared.size());
     }
   }
@@ -316,8 +317,12 @@ public final class Sweep {
     memory.claim(bytes, branch.lane());
   }
 
-  private void passOver(String id) {
-    surveyed.add(Fingerprints.of(id));
+  private void passOver(Stream<String> ids) {
+    // A component's seeds are adjacent, so only the latest ones are likely to come up again.
+    if (surveyed.size() > terms.deferredMax()) {
+      surveyed.clear();
+    }
+    ids.forEach(id -> surveyed.add(Fingerprints.of(id)));
   }
 
   private boolean isNew(String id) {
@@ -345,7 +350,7 @@ public final class Sweep {
       boolean anyDoomed = !survey.doomed().isEmpty();
       boolean removed = anyDoomed && sweep(survey);
       if (next == null || (!removed && (anyDoomed || survey.sourceLeftOut() == null))) {
-        survey.members().forEach(this::passOver);
+        passOver(survey.members());
         return;
       } else if (removed) {
         landmark = null;
