@@ -40,3 +40,4 @@
 | [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS took seconds beside a thread that computes |
 | [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
 | [call-meets-a-redial](call-meets-a-redial.md) | A call that met another thread's redial threw a foreign exception |
+| [many-branches-read-in-a-callback](many-branches-read-in-a-callback.md) | Reading a query of many branches in a callback hung the Java client |

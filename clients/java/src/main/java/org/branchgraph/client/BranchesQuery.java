@@ -83,6 +83,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
   }
 
   private void beginMore() {
+    Futures.requireMayBlock();
     while (begun.isEmpty() && !left.isEmpty()) {
       Map<Branch, QueryResult> results = begin(left.stream().limit(atOnce).toList());
       for (QueryResult next; !left.isEmpty() && (next = results.remove(left.element())) != null; ) {
