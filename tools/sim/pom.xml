@@ -49,5 +49,10 @@
       <artifactId>branchgraph-testing</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-backup</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,239 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.pump.Mirroring;
+import org.branchgraph.pump.Partner;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.control.Admin;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A sync removes or overwrites a mirror when nothing is lost by that, and only then. */
+class LastCopiesTest {
+  private static final SimSpec SPEC = SimSpec.of(1).withRetention(10_000);
+
+  private static void sync(Site from, Site to, String branch, boolean takeOver) {
+    new Pump(from.client.remote(), from.workers, takeOver)
+        .sync(to.client.remote(), "", List.of(branch), 0, moved -> {});
+  }
+
+  private static List<String> prune(Site from, Site to, String glob) {
+    Partner partner = new Partner(to.client.remote(), "");
+    var selection =
+        new Mirroring(from.client.remote(), from.workers).select(List.of(glob), partner, true);
+    return partner.prune(selection.deleted()).getDeletedList();
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "sync --prune deletes a mirror that is protected for the user who syncs",
+      failsWith = "pruned")
+  void aMirrorThatIsProtectedForTheSyncingUserIsNotPruned() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "wet");
+          pair.target.client.protect("origin/wet", "admin");
+          pair.source.client.deleteBranch("wet");
+
+          assertThat(prune(pair.source, pair.target, "w*")).as("pruned").isEmpty();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "sync --prune deletes a mirror that has commits which a revival lost",
+      failsWith = "pruned")
+  void aMirrorWithCommitsThatARevivalLostIsNotPruned() {
+    Pair.play(
+        2,
+        SimSpec.of(4).withRules(rules -> rules.setBalance(false)),
+        pair -> {
+          SimCluster cluster = pair.source.cluster;
+          SimBranch wet = pair.source.branch("main").fork("wet");
+          pair.sync(0, "wet");
+          var members = cluster.shardOf(wet, "root").getReplicasList();
+          List<SimNode> holders =
+              cluster.nodes().stream().filter(node -> members.contains(node.name())).toList();
+          holders.getFirst().crash();
+          pair.world.sleep(5000);
+          pair.source.populate("wet", "precious", 1);
+          pair.sync(0, "wet");
+          pair.world.sleep(1000);
+          holders.subList(1, 3).forEach(SimNode::crash);
+          holders.getFirst().start();
+          pair.world.sleep(20_000);
+          Admin.at(cluster, holders.getFirst()).reviveAndAccept(holders.subList(1, 3));
+          pair.world.sleep(15_000);
+          pair.source.client.deleteBranch("wet");
+
+          assertThat(prune(pair.source, pair.target, "w*")).as("pruned").isEmpty();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "sync --prune leaves mirrors that were relayed, or last synced over 128 plans ago",
+      failsWith = "pruned")
+  void aMirrorIsPrunedHoweverManyPlansCameAfterItsLastSync() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "wet");
+          pair.source.client.deleteBranch("wet");
+          for (int i = 0; i < 70; i++) {
+            pair.pump.planBackup(List.of("*"), 0);
+            pair.sync(0, "main");
+          }
+          pair.source.age();
+
+          assertThat(prune(pair.source, pair.target, "w*"))
+              .as("pruned")
+              .containsExactly("origin/wet");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "sync --prune leaves mirrors that were relayed, or last synced over 128 plans ago",
+      failsWith = "pruned")
+  void theMirrorOfAPrunedMirrorIsPruned() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site far = new Site(pair.world, SPEC.named("far"));
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "wet");
+          sync(pair.target, far, "origin/wet", false);
+          pair.source.client.deleteBranch("wet");
+          prune(pair.source, pair.target, "w*");
+          pair.target.age();
+
+          assertThat(prune(pair.target, far, "origin/*"))
+              .as("pruned")
+              .containsExactly("origin/origin/wet");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  @KnownIssue(
+      cause = "A relay overwrites a mirror that is ahead, without --take-over",
+      failsWith = "to raise a throwable")
+  void aRelayedMirrorThatIsAheadNeedsATakeOver(boolean relayGoesBack, boolean direct) {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          Site home = new Site(pair.world, SPEC.named("home"));
+          Site relay = pair.source;
+          Runnable onward =
+              direct
+                  ? () -> pair.sync(0, "origin/main")
+                  : () -> pair.apply(pair.export(0, 0, "origin/main").chunks());
+          sync(home, relay, "main", false);
+          onward.run();
+          Runnable homeBack = TwoHistoriesTest.coldCopy(home);
+          Runnable relayBack = TwoHistoriesTest.coldCopy(relay);
+          home.populate("main", "precious", 1);
+          sync(home, relay, "main", false);
+          onward.run();
+          homeBack.run();
+          if (relayGoesBack) {
+            relayBack.run();
+          }
+          home.populate("main", "new", 1);
+          sync(home, relay, "main", !relayGoesBack);
+
+          assertThatThrownBy(onward::run).hasMessageContaining("--take-over");
+
+          assertThat(pair.target.graph("origin/origin/main").entities()).containsKey("precious0");
+          sync(relay, pair.target, "origin/main", true);
+          home.populate("main", "later", 1);
+          sync(home, relay, "main", false);
+          onward.run();
+          assertThat(pair.target.graph("origin/origin/main")).isEqualTo(home.graph("main"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A take-over fails for good if a fork was synced first",
+      failsWith = "keep changing")
+  void aTakeOverWorksAfterAForkWasSyncedWithoutOne() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 2);
+          Site heir = pair.source.restoredAs("heir");
+          pair.source.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          heir.branch("main").fork("wet");
+          sync(heir, pair.target, "wet", false);
+
+          sync(heir, pair.target, "*", true);
+
+          assertThat(pair.target.graph("origin/main")).isEqualTo(heir.graph("main"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A time on a mirror gives an older sync once the right one has expired",
+      failsWith = "EXPIRED")
+  void aTimeOnAMirrorNeverGivesAnEarlierSyncThanTheLastBeforeIt() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          List<Long> stamps = new ArrayList<>();
+          for (int night = 0; night < 4; night++) {
+            pair.source.populate("main", night + "-", 1);
+            pair.sync(0, "main");
+            stamps.add(pair.target.branch("origin/main").latestStamp());
+            if (night == 0) {
+              pair.target.branch("origin/main").fork("study");
+            }
+            pair.target.age();
+          }
+
+          assertThat(ClientError.codeOf(() -> stampSoonAfter(pair.target, stamps.get(1))))
+              .isEqualTo(ErrorCode.EXPIRED);
+          for (long kept : List.of(stamps.getFirst(), stamps.getLast())) {
+            assertThat(stampSoonAfter(pair.target, kept)).isEqualTo(kept);
+          }
+        });
+  }
+
+  private static long stampSoonAfter(Site partner, long stamp) {
+    String time = Instant.ofEpochMilli(Stamps.toUnixMillis(stamp) + 1000).toString();
+    return partner
+        .client
+        .call(
+            BranchesGrpc.getFindStampMethod(),
+            FindStampRequest.newBuilder().setBranch("origin/main").setWhen(time).build())
+        .getStamp();
+  }
+}

@@ -1,0 +1,245 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.branchgraph.backup.Backup;
+import org.branchgraph.backup.ObjectStore;
+import org.branchgraph.backup.Repository;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever goes wrong with a repository, its last good backup stays, and is the one restored. */
+class RepositoryFaultsTest {
+  private static final Instant NOW = Instant.parse("2200-01-01T00:00:00Z");
+
+  @TempDir private Path dir;
+
+  private void play(BiConsumer<Site, ObjectStore> script) {
+    Seeds.run(
+        1,
+        world ->
+            script.accept(
+                new Site(world, SimSpec.of(1)),
+                ObjectStore.at(dir.resolve("seed" + world.seed()).toString(), null)));
+  }
+
+  private static Repository repository(Site site, ObjectStore store) {
+    return new Repository(store, site.workers, () -> NOW);
+  }
+
+  private static Backup backUp(Site site, ObjectStore store, boolean full) {
+    Repository repository = repository(site, store);
+    Pump pump = new Pump(site.client.remote(), site.workers);
+    long stamp =
+        repository
+            .backUp(pump, full ? Instant.MAX : Instant.MIN, moved -> {})
+            .manifest()
+            .getStamp();
+    return repository.list().stream().filter(each -> each.stamp() == stamp).findAny().orElseThrow();
+  }
+
+  private static Site restore(Site site, ObjectStore store, Backup backup) {
+    Site heir = new Site(site.world, SimSpec.of(1).named("heir" + backup.stamp()));
+    repository(heir, store).restore(backup).into(heir.client.remote(), heir.workers, moved -> {});
+    return heir;
+  }
+
+  private static String keyOf(ObjectStore store, String prefix, Backup backup) {
+    return store.list(prefix).stream()
+        .map(ObjectStore.Listed::key)
+        .filter(key -> key.contains(backup.id()))
+        .sorted()
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Stands between a command and its store. A call reads like "list indexes/". */
+  private interface Fault {
+    Object answer(String call, Callable<Object> real) throws Exception;
+  }
+
+  private static ObjectStore with(ObjectStore store, Fault fault) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (proxy, method, arguments) -> {
+              try {
+                return fault.answer(
+                    method.getName() + " " + (arguments == null ? "" : arguments[0]),
+                    () -> method.invoke(store, arguments));
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "An S3 reply that is cut short makes --keep delete the chunks of listed backups",
+      failsWith = "damage")
+  void aListingThatComesBackEmptyRemovesNothing() {
+    play(
+        (site, store) -> {
+          backUp(site, store, true);
+          for (int emptyListing : List.of(1, 2, 3)) {
+            AtomicInteger listings = new AtomicInteger();
+            Fault empty =
+                (call, real) ->
+                    call.equals("list indexes/") && listings.incrementAndGet() == emptyListing
+                        ? List.of()
+                        : real.call();
+
+            repository(site, with(store, empty)).removeBefore(Instant.MIN);
+
+            assertThat(repository(site, store).verify()).as("damage").isEmpty();
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @KnownIssue(
+      cause = "A damaged index lets another cluster take a repository over",
+      failsWith = "to raise a throwable")
+  void aDamagedIndexAdmitsTheOwnerAndNoOtherCluster(int chains) {
+    play(
+        (site, store) -> {
+          IntStream.range(0, chains).forEach(i -> backUp(site, store, true));
+          store.put(
+              keyOf(store, "indexes/", repository(site, store).list().getLast()), new byte[9]);
+          Site other = new Site(site.world, SimSpec.of(1).named("other"));
+
+          assertThatThrownBy(() -> backUp(other, store, false))
+              .hasMessageContaining("another cluster");
+          assertThat(backUp(site, store, false).isFull()).isTrue();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "--keep removes the last sound chain when the newer one is damaged",
+      failsWith = "backups")
+  void aSoundChainStaysWhileTheNewerOneIsDamaged() {
+    play(
+        (site, store) -> {
+          site.populate("main", "r", 3);
+          Backup sound = backUp(site, store, true);
+          String key = keyOf(store, "chunks/", backUp(site, store, true));
+          byte[] bytes = store.get(key);
+          bytes[bytes.length - 1] ^= 1;
+          store.put(key, bytes);
+          backUp(site, store, false);
+
+          Throwable refusal =
+              catchThrowable(() -> repository(site, store).removeBefore(Instant.MAX));
+
+          assertThat(repository(site, store).list()).as("backups").contains(sound);
+          assertThat(refusal).hasMessageContaining(key + " is damaged");
+          assertThat(restore(site, store, sound).graph("main")).isEqualTo(site.graph("main"));
+          Backup fresh = backUp(site, store, true);
+          repository(site, store).removeBefore(Instant.MAX);
+          assertThat(repository(site, store).list()).containsExactly(fresh);
+        });
+  }
+
+  /**
+   * The late backup lists itself just before the remover's first deletion, which is its last act.
+   */
+  @Test
+  @KnownIssue(
+      cause = "A --keep that dies in a race removes the base of a backup that succeeded",
+      failsWith = "backups")
+  void aBackupThatRacesADyingRemoverFailsOrRestores() {
+    play(
+        (site, store) -> {
+          backUp(site, store, true);
+          AtomicBoolean uploaded = new AtomicBoolean();
+          AtomicBoolean deleting = new AtomicBoolean();
+          Fault slow =
+              (call, real) -> {
+                if (call.startsWith("put indexes/")) {
+                  uploaded.set(true);
+                  await(site, deleting);
+                }
+                return real.call();
+              };
+          AtomicBoolean confirmed = new AtomicBoolean();
+          var late =
+              site.world
+                  .lane()
+                  .start(
+                      () ->
+                          confirmed.set(
+                              catchThrowable(() -> backUp(site, with(store, slow), false))
+                                  == null));
+          await(site, uploaded);
+          backUp(site, store, true);
+          Fault fatal =
+              (call, real) -> {
+                if (call.startsWith("delete indexes/")) {
+                  deleting.set(true);
+                  late.settle();
+                  real.call();
+                  throw new IllegalStateException("the command died");
+                }
+                return real.call();
+              };
+
+          assertThatThrownBy(() -> repository(site, with(store, fatal)).removeBefore(Instant.MAX))
+              .hasMessage("the command died");
+
+          assertThat(repository(site, store).list()).as("backups").hasSize(confirmed.get() ? 3 : 1);
+        });
+  }
+
+  private static void await(Site site, AtomicBoolean condition) {
+    for (int i = 0; i < 1000 && !condition.get(); i++) {
+      site.world.sleep(100);
+    }
+    assertThat(condition).isTrue();
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "After a backup under a clock that was ahead, a restore takes a stale backup",
+      failsWith = "in the future")
+  void backupsAfterOneWhoseClockWasAheadComeLast() {
+    play(
+        (site, store) -> {
+          Backup before = backUp(site, store, true);
+          site.restartWithClockError(86_400_000);
+          Backup ahead = backUp(site, store, false);
+          Site heir = restore(site, store, before);
+
+          Backup full = backUp(heir, store, false);
+          heir.populate("main", "r", 1);
+          Backup next = backUp(heir, store, false);
+          Backup again = backUp(heir, store, true);
+
+          assertThat(next.since()).isEqualTo(full.stamp());
+          assertThat(repository(heir, store).list())
+              .containsExactly(before, ahead, full, next, again);
+          repository(heir, store).removeBefore(Instant.MAX);
+          assertThat(repository(heir, store).list()).containsExactly(again);
+        });
+  }
+}

@@ -1,0 +1,183 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Restore;
+import org.branchgraph.pump.StoredChunk;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A restore gives back what the layers of a backup do not show: parents, tags and merge bases. */
+class RestoredRelativesTest {
+  private static void play(Consumer<Site> script) {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(10_000));
+          site.populate("main", "r", 3);
+          script.accept(site);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A restore loses a rebased branch's tag at its former fork point",
+      failsWith = "wet@start")
+  void aTagAtTheFormerForkPointOfARebasedBranchComesBack() {
+    play(
+        site -> {
+          long start = site.branch("main").fork("wet").info().getForkedAt();
+          site.tag("wet", "start", start);
+          String tagged = site.digest("wet");
+          site.remove("main", "r0");
+          new Commits(site).rebase("wet", Side.NEITHER);
+
+          Site heir = site.restoredAs("heir");
+          heir.age();
+
+          assertThat(heir.digest("wet", start)).isEqualTo(tagged);
+          assertThat(heir.restoredAs("next").digest("wet", start)).isEqualTo(tagged);
+          heir.branch("wet").forkAt("again", start);
+          assertThat(heir.digest("again")).isEqualTo(tagged);
+          heir.assertSound();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,true"})
+  @KnownIssue(cause = "A restore gives a fork another parent", failsWith = "parent")
+  void aForkKeepsItsParent(boolean atForkPoint, boolean parentIsRebased) {
+    play(
+        site -> {
+          long start = site.branch("main").fork("wet").info().getForkedAt();
+          site.populate("wet", "dam", 1);
+          site.branch("wet").forkAt("retry", atForkPoint ? start : 0);
+          if (parentIsRebased) {
+            site.remove("main", "r0");
+            new Commits(site).rebase("wet", Side.NEITHER);
+            site.world.sleep(200_000);
+          }
+          site.populate("main", "elsewhere", 1);
+
+          Site heir = site.restoredAs("first").restoredAs("heir");
+          heir.age();
+
+          assertThat(heir.branch("retry").info().getParent()).as("parent").isEqualTo("wet");
+          assertThat(heir.graph("retry")).isEqualTo(site.graph("retry"));
+          new Commits(heir).rebase("retry", Side.NEITHER);
+          assertThat(heir.graph("retry")).isEqualTo(site.graph("wet"));
+          heir.assertSound();
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "A restore gives a fork another parent", failsWith = "to raise a throwable")
+  void aForkOfADeletedBranchIsNotRebasedOntoItsGrandparent() {
+    play(
+        site -> {
+          SimBranch wet = site.branch("main").fork("wet");
+          wet.forkAt("retry", wet.info().getForkedAt());
+          site.client.deleteBranch("wet");
+
+          Site heir = site.restoredAs("heir");
+
+          assertThatThrownBy(() -> new Commits(heir).rebase("retry", Side.NEITHER))
+              .hasMessageContaining("has been deleted");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "After a full restore, a branch that had been restored alone has false conflicts",
+      failsWith = "conflicts")
+  void aBranchThatWasRestoredAloneMergesAsBeforeInARestoredCluster() {
+    play(
+        site -> {
+          Restore backup = backUp(site);
+          site.remove("main", "r0");
+          finish(site, load(site, backup, "monday"), "monday");
+
+          Site heir = site.restoredAs("heir");
+
+          assertThat(new Merges(heir).merge("main", "monday").getConflictsList())
+              .as("conflicts")
+              .isEmpty();
+          assertThat(heir.graph("monday")).isEqualTo(site.graph("main"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "Two restores of one branch fail each other",
+      failsWith = "no branch .restoring")
+  void twoRestoresOfOneBranchDoNotDisturbEachOther() {
+    play(
+        site -> {
+          Restore backup = backUp(site);
+          Restore.Loaded one = load(site, backup, "one");
+          Restore.Loaded other = load(site, backup, "other");
+
+          finish(site, one, "one");
+          finish(site, other, "other");
+
+          assertThat(site.graph("other"))
+              .isEqualTo(site.graph("main"))
+              .isEqualTo(site.graph("one"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A deleted branch in quarantine makes every backup fail",
+      failsWith = "is quarantined")
+  void aDeletedBranchInQuarantineDoesNotStopBackups() {
+    play(
+        site -> {
+          int id = site.branch("main").fork("wet").id();
+          long kept = site.populate("wet", "old", 1);
+          site.populate("wet", "lost", 1);
+          Pair.export(new Pump(site.client.remote(), site.workers), 0, 0, "wet");
+          new Merges(site).merge("wet", "main");
+          site.branch("wet").forkAt("whole", kept);
+          site.changeCatalog(
+              update ->
+                  update.put(Snapshots.branch(update, id).toBuilder().setQuarantinedAbove(kept)));
+          site.client.deleteBranch("wet");
+
+          assertThat(site.restoredAs("heir").graph("whole")).isEqualTo(site.graph("whole"));
+        });
+  }
+
+  private static Restore backUp(Site site) {
+    List<StoredChunk> chunks = new ArrayList<>();
+    Pump.Backup backup =
+        new Pump(site.client.remote(), site.workers)
+            .backup(
+                List.of("*"),
+                0,
+                moved -> {},
+                (wave, chunk) -> chunks.add(StoredChunk.of(chunk.bytes())));
+    return new Restore(chunks, List.of(backup.manifest()));
+  }
+
+  private static Restore.Loaded load(Site site, Restore backup, String name) {
+    return backup.asMirror("main", null, site.client.remote(), site.workers, moved -> {});
+  }
+
+  private static void finish(Site site, Restore.Loaded loaded, String name) {
+    site.branch(loaded.mirror()).forkAt(name, loaded.stamp());
+    site.client.deleteBranch(loaded.mirror());
+  }
+}
