@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Mirroring(Remote source, Workers workers) {
   /**
    * The names and globs that are to be sent, the mirrors whose branches have been deleted, and the
-   * branches that are gone with no record of that.
+   * names of the mirrors whose branches are gone and may have been lost.
    */
   public record Selection(List<String> branches, List<HeldBranch> deleted, List<String> unknown) {}
 
@@ -43,7 +43,9 @@ public record Mirroring(Remote source, Workers workers) {
     return new Selection(
         branches.stream().filter(each -> !left.contains(each)).toList(),
         matches.getDeletedList(),
-        matches.getUnknownList());
+        matches.getUnknownList().stream()
+            .map(name -> request.getHoldings().getOrigin() + "/" + name)
+            .toList());
   }
 
   /** The names of the snapshots whose mirrors have another digest at their stamps. */

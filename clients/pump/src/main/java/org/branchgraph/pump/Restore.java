@@ -1,5 +1,7 @@
 package org.branchgraph.pump;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.errorprone.annotations.FormatMethod;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,9 +104,14 @@ public final class Restore {
     return new Result(moved, new Partner(cluster, origin).restore(List.of(manifest)));
   }
 
-  /** Loads only one branch, as a mirror, which a cluster that is in use can take too. */
+  /**
+   * Loads only one branch, as a mirror, which a cluster that is in use can take too.
+   *
+   * @param target the name that the branch is to get; restores under other names have other mirrors
+   */
   public Loaded asMirror(
       String branch,
+      String target,
       @Nullable String tag,
       Remote cluster,
       Workers workers,
@@ -127,7 +134,7 @@ public final class Restore {
     }
     Manifest one = Manifest.newBuilder().setComplete(true).addBranches(goal).build();
     List<List<Pick>> picked = RunChains.pick(one, chunks.keySet());
-    String origin = Origins.restoring(fingerprint(picked));
+    String origin = Origins.restoring(fingerprint(picked) + fingerprint(target.getBytes(UTF_8)));
     Moved moved = loadAll(picked, cluster, origin, workers, progress);
     return new Loaded(moved, origin + "/" + mirrorName(branch, goal.getBranch()), stamp);
   }
@@ -177,9 +184,12 @@ public final class Restore {
   private static long fingerprint(List<List<Pick>> waves) {
     return waves.stream()
         .flatMap(List::stream)
-        .mapToLong(
-            pick -> UUID.nameUUIDFromBytes(named(pick).toByteArray()).getLeastSignificantBits())
+        .mapToLong(pick -> fingerprint(named(pick).toByteArray()))
         .sum();
+  }
+
+  private static long fingerprint(byte[] bytes) {
+    return UUID.nameUUIDFromBytes(bytes).getLeastSignificantBits();
   }
 
   private static List<Pick> only(Use use, List<Pick> picks) {

@@ -51,6 +51,10 @@ record BackupIndex(Manifest manifest, List<StoredChunk> chunks) {
     }
   }
 
+  Run anyRun() {
+    return chunks.getFirst().head().run();
+  }
+
   byte[] encode() {
     Map<Run, RunEntry> runs = new LinkedHashMap<>();
     for (StoredChunk chunk : chunks) {

@@ -11,6 +11,8 @@ import java.util.Map;
 /** A repository's backups at one moment, and what each goes on from. */
 final class Chains {
   private final List<Backup> all;
+  private final ChainMarks marks;
+  private final List<Backup> restorable;
   private final Map<Long, Backup> whole = new LinkedHashMap<>();
   private final Map<Backup, List<Backup>> byFullBackup = new LinkedHashMap<>();
 
@@ -23,6 +25,8 @@ final class Chains {
                     .thenComparing(Backup::id)
                     .thenComparing(Backup::bytes))
             .toList();
+    // A generation is stored before its index, and so is listed after it.
+    marks = new ChainMarks(store);
     Map<Long, Backup> starts = new HashMap<>();
     for (Backup backup : all) {
       Backup start = backup.isFull() ? backup : starts.get(backup.since());
@@ -31,11 +35,39 @@ final class Chains {
         byFullBackup.computeIfAbsent(start, unused -> new ArrayList<>()).add(backup);
       }
     }
+    restorable =
+        whole.values().stream()
+            .sorted(
+                Comparator.comparingInt(
+                    each -> marks.generation(starts.getOrDefault(each.stamp(), each))))
+            .toList();
   }
 
   /** Those whose chains are there, oldest first. */
   List<Backup> restorable() {
-    return List.copyOf(whole.values());
+    return restorable;
+  }
+
+  /** What a restore of the newest backup needs; empty if there is none. */
+  List<Backup> last() {
+    return restorable.isEmpty() ? List.of() : upTo(restorable.getLast());
+  }
+
+  ChainMarks marks() {
+    return marks;
+  }
+
+  /** The generation that puts a new full backup after all of these, whatever their clocks were. */
+  int generationOfNext(Backup full) {
+    List<Backup> last = last();
+    return last.isEmpty()
+        ? 0
+        : marks.generation(last.getFirst()) + (full.stamp() < last.getLast().stamp() ? 1 : 0);
+  }
+
+  /** Whether a backup with the stamp is listed, in a chain that no command has begun to remove. */
+  boolean isOpen(long stamp) {
+    return whole.get(stamp) instanceof Backup backup && !marks.isClosed(upTo(backup).getFirst());
   }
 
   /** Also those that go on from a backup which is gone. */

@@ -1,82 +1,101 @@
 package org.branchgraph.backup;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.api.Run;
 import org.branchgraph.backup.ObjectStore.Listed;
 import org.branchgraph.pump.Workers;
 
-/** Removes old chains from a repository, and what failed commands have left there. */
+/**
+ * Removes old chains from a repository, and what failed commands have left there. What cannot be
+ * read or listed proves nothing, so a backup goes only once a newer one of its own cluster, or of
+ * an heir, has been read back.
+ */
 record Expiry(ObjectStore store, Workers workers, Instant now) {
   /** A cluster keeps the snapshots of an unfinished backup for one day. */
   private static final Duration ABANDONED_AFTER = Duration.ofDays(2);
 
   List<Backup> removeBefore(Instant limit) {
     Chains chains = new Chains(store);
-    removeSecondIndexes(chains);
-    List<Backup> removed = new ArrayList<>();
-    for (List<Backup> family : chains.families()) {
-      boolean old = family.stream().allMatch(each -> each.time().isBefore(limit));
-      if (old && !family.contains(chains.restorable().getLast()) && withdraw(family)) {
-        removed.addAll(family);
-      }
+    if (chains.restorable().isEmpty()) {
+      return List.of();
     }
-    chains.all().stream()
-        .filter(each -> each.time().isBefore(limit) && !chains.upTo(each).getFirst().isFull())
-        .forEach(removed::add);
-    for (Backup backup : removed) {
-      store.delete(backup.indexKey());
+    List<List<Backup>> due = superseded(chains, limit);
+    due.forEach(family -> ChainMarks.close(store, family.getFirst()));
+    // A backup looks for the mark once it is listed, so it either fails or is seen here.
+    Chains after = new Chains(store);
+    if (!after.isOpen(chains.last().getLast().stamp())) {
+      return List.of();
+    }
+    List<Backup> removed =
+        due.stream().filter(family -> !hasGrown(family, after)).flatMap(List::stream).toList();
+    // Two commands that finished one backup at the same moment have each left an index.
+    ListMultimap<String, Backup> indexes = Multimaps.index(after.all(), Backup::id);
+    for (Backup backup : removed.reversed()) {
+      indexes.get(backup.id()).forEach(each -> store.delete(each.indexKey()));
       delete(store.list(Backup.chunksOf(backup.id())));
     }
-    removeAbandoned();
+    removeAbandoned(
+        Sets.union(indexes.keySet(), Multimaps.index(chains.all(), Backup::id).keySet()));
     return removed;
   }
 
-  /** Two commands may have finished one backup at the same moment. */
-  private void removeSecondIndexes(Chains chains) {
-    Set<String> seen = new HashSet<>();
-    for (Backup backup : chains.all()) {
-      if (!seen.add(backup.id())) {
-        store.delete(backup.indexKey());
-      }
-    }
-  }
-
   /**
-   * Takes the family off the list, unless it has grown meanwhile. A new backup looks for its chain
-   * after it has written its index, so at least one of the two commands notices the other.
+   * The old families, and old backups without a family, that the last chain is shown to replace.
    */
-  private boolean withdraw(List<Backup> family) {
-    String key = family.getFirst().indexKey();
-    byte[] index = store.get(key);
-    store.delete(key);
-    Set<Long> stamps = family.stream().map(Backup::stamp).collect(Collectors.toSet());
-    boolean grown =
-        new Chains(store)
-            .all().stream()
-                .anyMatch(each -> stamps.contains(each.since()) && !stamps.contains(each.stamp()));
-    if (grown) {
-      store.put(key, index);
+  private List<List<Backup>> superseded(Chains chains, Instant limit) {
+    Audit audit = new Audit(store, workers);
+    List<Backup> last = chains.last();
+    Stream<List<Backup>> orphans =
+        chains.all().stream().filter(each -> !chains.upTo(each).getFirst().isFull()).map(List::of);
+    List<List<Backup>> due =
+        Stream.concat(chains.families().stream(), orphans)
+            .filter(family -> !family.contains(last.getLast()))
+            .filter(family -> family.stream().allMatch(each -> each.time().isBefore(limit)))
+            .filter(
+                family ->
+                    audit.anyRun(family).filter(old -> mayReplace(audit, last, old)).isPresent())
+            .toList();
+    Set<String> problems = due.isEmpty() ? Set.of() : audit.readBack(last);
+    if (!problems.isEmpty()) {
+      throw new DamagedChainException(problems.iterator().next());
     }
-    return !grown;
+    return due;
   }
 
-  private void removeAbandoned() {
+  /** A chain without a sound run passes here, and fails when it is read back. */
+  private static boolean mayReplace(Audit audit, List<Backup> chain, Run old) {
+    return audit.anyRun(chain).stream().allMatch(run -> Repository.succeeds(run, old));
+  }
+
+  private static boolean hasGrown(List<Backup> family, Chains now) {
+    Set<Long> stamps = family.stream().map(Backup::stamp).collect(Collectors.toSet());
+    return family.getFirst().isFull()
+        && now.all().stream()
+            .anyMatch(each -> stamps.contains(each.since()) && !stamps.contains(each.stamp()));
+  }
+
+  private void removeAbandoned(Set<String> finishedIds) {
     var byFolder =
         store.list(Backup.CHUNKS).stream()
             .collect(
                 Collectors.groupingBy(
                     each -> each.key().substring(0, each.key().lastIndexOf('/') + 1)));
-    Set<String> finished =
-        new Chains(store)
-            .all().stream().map(each -> Backup.chunksOf(each.id())).collect(Collectors.toSet());
+    Set<String> finished = finishedIds.stream().map(Backup::chunksOf).collect(Collectors.toSet());
     Instant limit = now.minus(ABANDONED_AFTER);
     delete(
-        store.list(Upload.NOTES).stream().filter(each -> each.written().isBefore(limit)).toList());
+        Stream.concat(
+                store.list(Upload.NOTES).stream(),
+                new ChainMarks(store).apartFrom(finishedIds).stream())
+            .filter(each -> each.written().isBefore(limit))
+            .toList());
     byFolder.forEach(
         (folder, objects) -> {
           if (Backup.isChunkFolder(folder)

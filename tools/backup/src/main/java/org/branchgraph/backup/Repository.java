@@ -1,17 +1,14 @@
 package org.branchgraph.backup;
 
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Run;
@@ -21,7 +18,6 @@ import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.pump.Revivals;
-import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.pump.Workers;
 import org.jspecify.annotations.Nullable;
 
@@ -43,31 +39,39 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
    */
   public Pump.Backup backUp(Pump pump, Instant chainStart, Consumer<Moved> progress) {
     Chains chains = new Chains(store);
-    List<Backup> chain =
-        chains.restorable().isEmpty() ? List.of() : chains.upTo(chains.restorable().getLast());
+    List<Backup> chain = chains.last();
     List<String> problems = new ArrayList<>();
-    List<BackupIndex> earlier = inspect(chain, problems::add);
+    List<BackupIndex> earlier = audit().inspect(chain, problems::add);
+    Optional<Run> owner =
+        earlier.stream()
+            .findFirst()
+            .map(BackupIndex::anyRun)
+            .or(() -> audit().anyRun(chain))
+            .or(() -> audit().anyRun(chains.all().reversed()));
     boolean goesOn =
-        !chain.isEmpty() && problems.isEmpty() && chain.getFirst().time().isAfter(chainStart);
+        !chain.isEmpty()
+            && problems.isEmpty()
+            && chain.getFirst().time().isAfter(chainStart)
+            && chains.isOpen(chain.getLast().stamp());
 
     long since = goesOn ? chain.getLast().stamp() : 0;
 
     Upload begun = toResume(chain, since);
     if (begun != null) {
       // The cluster goes on from a backup only if it still has all the commits of that.
-      Upload next = begin(pump, begun.manifest().getStamp(), earlier);
+      Upload next = begin(pump, begun.manifest().getStamp(), owner);
       Moved moved = next.manifest().getSince() == 0 ? null : resume(begun, pump, progress);
       if (moved != null) {
-        List<BackupIndex> longer = enter(begun, earlier);
+        List<BackupIndex> longer = enter(begun, earlier, chains);
         Pump.Result written = next.run(pump, more -> progress.accept(moved.plus(more)));
-        enter(next, longer);
+        enter(next, longer, chains);
         return new Pump.Backup(
             new Pump.Result(moved.plus(written.moved()), written.branches()), next.manifest());
       }
     }
-    Upload upload = begin(pump, since, earlier);
+    Upload upload = begin(pump, since, owner);
     Pump.Result written = upload.run(pump, progress);
-    enter(upload, earlier);
+    enter(upload, earlier, chains);
     return new Pump.Backup(written, upload.manifest());
   }
 
@@ -99,25 +103,25 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     }
   }
 
-  private Upload begin(Pump pump, long since, List<BackupIndex> lastChain) {
-    Upload upload = new Upload(store, clock, pump.planBackup(List.of(Glob.ALL), since));
-    lastChain.stream()
-        .map(each -> each.manifest().getHistories(0).getCluster())
-        .distinct()
-        .forEach(cluster -> upload.runs().forEach(run -> requireHeirOf(cluster, run)));
-    return upload;
-  }
-
   /** The timer of a cluster that was founded anew must not bury the backups of the lost one. */
-  private void requireHeirOf(long cluster, Run run) {
-    if (run.getBranch().getCluster() != cluster && !run.getPredecessorsList().contains(cluster)) {
+  private Upload begin(Pump pump, long since, Optional<Run> owner) {
+    Upload upload = new Upload(store, clock, pump.planBackup(List.of(Glob.ALL), since));
+    if (owner.isPresent() && !succeeds(upload.runs().getFirst(), owner.get())) {
       throw new IllegalStateException(
           store + " holds another cluster's backups; restore from it first, or use another path");
     }
+    return upload;
+  }
+
+  /** Whether the later run's cluster made the earlier one, or was restored from that one's. */
+  static boolean succeeds(Run later, Run earlier) {
+    long cluster = earlier.getBranch().getCluster();
+    return later.getBranch().getCluster() == cluster
+        || later.getPredecessorsList().contains(cluster);
   }
 
   /** Lists a backup whose chunks are stored, and returns its chain. */
-  private List<BackupIndex> enter(Upload upload, List<BackupIndex> earlier) {
+  private List<BackupIndex> enter(Upload upload, List<BackupIndex> earlier, Chains before) {
     Backup backup = upload.describe();
     List<BackupIndex> needed = new ArrayList<>(backup.isFull() ? List.of() : earlier);
     needed.add(upload.index());
@@ -125,17 +129,20 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     plan(needed);
     if (!upload.isOver()) {
       // A node's mount may show the pass, and yet keep what is written to itself.
-      List<String> absent = absences(backup, needed.getLast());
+      List<String> absent = audit().absences(backup, needed.getLast());
       if (!absent.isEmpty()) {
         throw new IllegalStateException(
             absent.getFirst() + "; check the nodes' mounts, or add --through-command");
       }
+      if (backup.isFull()) {
+        ChainMarks.setGeneration(store, backup, before.generationOfNext(backup));
+      }
       store.put(backup.indexKey(), needed.getLast().encode());
     }
     upload.removeNotes();
-    if (list().stream().noneMatch(each -> each.stamp() == backup.stamp())) {
+    if (!new Chains(store).isOpen(backup.stamp())) {
       throw new IllegalStateException(
-          "another command has removed the backups that this one goes on from; run it again");
+          "another command is removing the backups that this one goes on from; run it again");
     }
     return needed;
   }
@@ -147,60 +154,27 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
 
   /** Reads everything that a restore could need, and returns what is missing or damaged. */
   public List<String> verify() {
-    Set<String> problems = new ConcurrentSkipListSet<>();
     Chains chains = new Chains(store);
+    Set<String> problems = audit().readBack(chains.restorable());
     for (Backup backup : chains.all()) {
       if (!chains.upTo(backup).getFirst().isFull()) {
         problems.add("backup " + backup.stamp() + " goes on from one that is missing");
       }
     }
-    for (BackupIndex index : inspect(chains.restorable(), problems::add)) {
-      List<StoredChunk> present =
-          index.chunks().stream().filter(chunk -> !problems.contains(absence(chunk))).toList();
-      workers.forEach(
-          present,
-          chunk -> {
-            if (!chunk.isSound()) {
-              problems.add(chunk.label() + " is damaged");
-            }
-          });
-    }
     return List.copyOf(problems);
   }
 
-  /** Removes the chains that ended before then, apart from the last. Returns their backups. */
+  /**
+   * Removes the chains that ended before then, apart from the last. Returns their backups.
+   *
+   * @throws DamagedChainException if one is due, and the last does not restore
+   */
   public List<Backup> removeBefore(Instant limit) {
     return new Expiry(store, workers, clock.instant()).removeBefore(limit);
   }
 
-  /** The indexes that can be read. Their chunks are looked for, but not read. */
-  private List<BackupIndex> inspect(List<Backup> backups, Consumer<String> problems) {
-    List<BackupIndex> indexes = new ArrayList<>();
-    for (Backup backup : backups) {
-      try {
-        BackupIndex index = BackupIndex.read(store, backup);
-        absences(backup, index).forEach(problems);
-        indexes.add(index);
-      } catch (UncheckedIOException e) {
-        problems.accept(
-            "the index of backup " + backup.stamp() + " cannot be read: " + e.getMessage());
-      }
-    }
-    return indexes;
-  }
-
-  private List<String> absences(Backup backup, BackupIndex index) {
-    Map<String, Long> sizes =
-        store.list(Backup.chunksOf(backup.id())).stream()
-            .collect(Collectors.toMap(ObjectStore.Listed::key, ObjectStore.Listed::bytes));
-    return index.chunks().stream()
-        .filter(chunk -> sizes.getOrDefault(chunk.label(), 0L) != chunk.size())
-        .map(Repository::absence)
-        .toList();
-  }
-
-  private static String absence(StoredChunk chunk) {
-    return chunk.label() + " is missing, or has the wrong size";
+  private Audit audit() {
+    return new Audit(store, workers);
   }
 
   private static Restore plan(List<BackupIndex> chain) {

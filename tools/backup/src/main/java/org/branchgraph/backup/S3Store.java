@@ -83,6 +83,7 @@ final class S3Store implements ObjectStore {
             .overrideConfiguration(
                 calls ->
                     calls
+                        .addExecutionInterceptor(new WholeReplies())
                         .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS))
                         .apiCallAttemptTimeout(ATTEMPT_TIME));
     if (endpoint != null) {

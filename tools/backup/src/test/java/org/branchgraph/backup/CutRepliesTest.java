@@ -12,15 +12,11 @@ import java.net.Socket;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.RepositoryAccess;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** An S3 reply that ends within its headers looks like a whole one without a body. */
 class CutRepliesTest {
   @Test
-  @KnownIssue(
-      cause = "An S3 reply that is cut short makes --keep delete the chunks of listed backups",
-      failsWith = "reply")
   void aListingIsAskedForAgain() throws IOException {
     String listing =
         "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a/b</Key><Size>1</Size>"
@@ -29,9 +25,6 @@ class CutRepliesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "An S3 reply that is cut short makes --keep delete the chunks of listed backups",
-      failsWith = "reply")
   void anObjectIsAskedForAgain() throws IOException {
     afterACut("four", store -> assertThat(store.get("a/b")).as("reply").hasSize(4));
   }

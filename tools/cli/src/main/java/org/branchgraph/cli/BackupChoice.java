@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import java.util.stream.Stream;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -32,7 +33,9 @@ final class BackupChoice {
   Backup among(List<Backup> oldestFirst) {
     Predicate<Backup> limit = limit();
     Backup first = oldestFirst.getFirst();
-    return oldestFirst.reversed().stream()
+    // Stamps can go back between chains, and every backup must be within reach of its own.
+    Stream<Backup> named = oldestFirst.stream().filter(backup -> Long.toString(backup.stamp()).equals(when));
+    return Stream.concat(named, oldestFirst.reversed().stream())
         .filter(backup -> limit == null || limit.test(backup))
         .findFirst()
         .orElseThrow(

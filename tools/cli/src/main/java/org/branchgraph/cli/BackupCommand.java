@@ -82,11 +82,20 @@ final class BackupCommand extends BulkCommand {
   private Pump.Backup toRepository(Repository opened, Pump pump, Transfer transfer) {
     Instant limit = keep == null ? Instant.MIN : Instant.now().minus(keep);
     Pump.Backup made = opened.backUp(pump, full ? Instant.MAX : limit, transfer::progress);
+    int removed = 0;
+    if (keep != null) {
+      try {
+        removed = opened.removeBefore(limit).size();
+      } catch (DamagedChainException damage) {
+        output.progress("Making a full backup: " + damage.getMessage() + ".");
+        made = opened.backUp(pump, Instant.MAX, transfer::progress);
+        removed = opened.removeBefore(limit).size();
+      }
+    }
     long earlier = made.manifest().getSince();
     transfer.note(earlier == 0 ? "It is a full backup." : "It goes on from " + earlier + ".");
     if (keep != null) {
-      transfer.note(
-          "Removed " + Words.count(opened.removeBefore(limit).size(), "old backup") + ".");
+      transfer.note("Removed " + Words.count(removed, "old backup") + ".");
     }
     return made;
   }

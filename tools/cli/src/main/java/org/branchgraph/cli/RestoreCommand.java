@@ -104,8 +104,8 @@ final class RestoreCommand extends BulkCommand {
       return;
     }
     Restore.Result result = restore.into(db::call, Transfer.workers(), transfer::progress);
-    for (String tag : result.restored().getLostTagsList()) {
-      output.progress("The tag " + tag + " is left out: none of these backups has its snapshot.");
+    if (result.restored().getLostTagsCount() > 0) {
+      throw new Failure("the branches are restored, but none of these backups has the snapshots of the tags " + String.join(", ", result.restored().getLostTagsList()));
     }
     transfer.report("Restored", result.moved(), result.restored().getBranchesList());
   }
@@ -114,7 +114,7 @@ final class RestoreCommand extends BulkCommand {
   private void loadOne(Restore restore, String saved, Database db, Transfer transfer) {
     String target = Objects.requireNonNullElse(name, saved);
     Restore.Loaded loaded =
-        restore.asMirror(saved, choice.tag(), db::call, Transfer.workers(), transfer::progress);
+        restore.asMirror(saved, target, choice.tag(), db::call, Transfer.workers(), transfer::progress);
     db.branch(loaded.mirror()).fork(target, loaded.stamp());
     db.deleteBranch(loaded.mirror());
     transfer.report("Restored", loaded.moved(), loaded.stamp(), List.of(target), List.of());

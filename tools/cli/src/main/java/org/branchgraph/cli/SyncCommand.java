@@ -125,13 +125,7 @@ final class SyncCommand extends BulkCommand {
       transfer.note("The digests are equal.");
     }
     if (prune) {
-      transfer.notePruned(partner.prune(selected.deleted()));
-      for (String name : selected.unknown()) {
-        transfer.note(
-            "Kept the mirror of "
-                + name
-                + ": this cluster has no record of its last sync, and may have lost it.");
-      }
+      transfer.notePruned(partner.prune(selected.deleted()), selected.unknown());
     }
     transfer.report("Synced", sent.moved(), sent.branches());
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ final class Transfer {
       long stamp,
       List<String> branches,
       List<String> waiting,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> pruned) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> pruned,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> kept) {}
 
   private record Report(long nanos, long bytes) {}
 
@@ -39,6 +41,7 @@ final class Transfer {
   private long reportedNanos = beganNanos;
   private final Queue<Report> reports = EvictingQueue.create(REPORTS_AVERAGED);
   private @Nullable List<String> pruned;
+ private @Nullable List<String> kept;
 
   Transfer(Output output) {
     this.output = output;
@@ -83,11 +86,16 @@ final class Transfer {
     notes.add(line);
   }
 
-  void notePruned(Pruned mirrors) {
+  /** The source has not vouched for the deletion of the branches of those in doubt. */
+  void notePruned(Pruned mirrors, List<String> inDoubt) {
+ kept = Stream.concat(mirrors.getKeptList().stream(), inDoubt.stream()).sorted().toList();
     pruned = mirrors.getDeletedList().stream().sorted().toList();
     note("Pruned " + Words.count(mirrors.getDeletedCount(), "mirror") + ".");
-    for (String kept : mirrors.getKeptList()) {
-      note("Kept " + kept + ", which is tagged or protected, or has just been synced.");
+    for (String mirror : mirrors.getKeptList()) {
+      note("Kept " + mirror + ", which is tagged or protected, or has just been synced.");
+    }
+    for (String mirror : inDoubt) {
+      note("Kept " + mirror + ", which may have what this cluster has lost.");
     }
   }
 
@@ -123,7 +131,7 @@ final class Transfer {
             stamp,
             branches,
             waiting,
-            pruned),
+            pruned, kept),
         String.join("\n", lines));
   }
 

@@ -64,7 +64,7 @@ public final class Layers {
    * Adds ids until there are so many. Many are dealt out evenly. A single one stays with its
    * parent, so a chain is read in one place.
    */
-  static void deal(
+  public static void deal(
       Catalog.Update update, RandomGenerator random, int parent, int count, Set<Integer> ids) {
     if (ids.size() == count) {
       return;

@@ -27,7 +27,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
-import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.PublishedStamps;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.WallTimes;
@@ -170,11 +170,7 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks fork
       long stamp = Stamps.fromUnixMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
       long found =
           branch.getMirror()
-              ? branch.getPublishedList().stream()
-                  .mapToLong(Published::getStamp)
-                  .filter(published -> published <= stamp)
-                  .max()
-                  .orElse(0)
+              ? PublishedStamps.lastUpTo(catalog.view(), branch, stamp)
               : times.stampAt(time);
       if (found > 0) {
         return branch.getMirror()

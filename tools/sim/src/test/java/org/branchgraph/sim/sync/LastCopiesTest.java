@@ -19,7 +19,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,9 +40,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "sync --prune deletes a mirror that is protected for the user who syncs",
-      failsWith = "pruned")
   void aMirrorThatIsProtectedForTheSyncingUserIsNotPruned() {
     Pair.play(
         1,
@@ -59,9 +55,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "sync --prune deletes a mirror that has commits which a revival lost",
-      failsWith = "pruned")
   void aMirrorWithCommitsThatARevivalLostIsNotPruned() {
     Pair.play(
         2,
@@ -90,9 +83,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "sync --prune leaves mirrors that were relayed, or last synced over 128 plans ago",
-      failsWith = "pruned")
   void aMirrorIsPrunedHoweverManyPlansCameAfterItsLastSync() {
     Pair.play(
         1,
@@ -114,9 +104,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "sync --prune leaves mirrors that were relayed, or last synced over 128 plans ago",
-      failsWith = "pruned")
   void theMirrorOfAPrunedMirrorIsPruned() {
     Pair.play(
         1,
@@ -138,9 +125,6 @@ class LastCopiesTest {
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  @KnownIssue(
-      cause = "A relay overwrites a mirror that is ahead, without --take-over",
-      failsWith = "to raise a throwable")
   void aRelayedMirrorThatIsAheadNeedsATakeOver(boolean relayGoesBack, boolean direct) {
     Pair.play(
         1,
@@ -178,9 +162,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A take-over fails for good if a fork was synced first",
-      failsWith = "keep changing")
   void aTakeOverWorksAfterAForkWasSyncedWithoutOne() {
     Pair.play(
         1,
@@ -200,9 +181,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A time on a mirror gives an older sync once the right one has expired",
-      failsWith = "EXPIRED")
   void aTimeOnAMirrorNeverGivesAnEarlierSyncThanTheLastBeforeIt() {
     Pair.play(
         1,

@@ -20,7 +20,6 @@ import org.branchgraph.backup.Repository;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,9 +92,6 @@ class RepositoryFaultsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "An S3 reply that is cut short makes --keep delete the chunks of listed backups",
-      failsWith = "damage")
   void aListingThatComesBackEmptyRemovesNothing() {
     play(
         (site, store) -> {
@@ -117,9 +113,6 @@ class RepositoryFaultsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  @KnownIssue(
-      cause = "A damaged index lets another cluster take a repository over",
-      failsWith = "to raise a throwable")
   void aDamagedIndexAdmitsTheOwnerAndNoOtherCluster(int chains) {
     play(
         (site, store) -> {
@@ -135,9 +128,6 @@ class RepositoryFaultsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "--keep removes the last sound chain when the newer one is damaged",
-      failsWith = "backups")
   void aSoundChainStaysWhileTheNewerOneIsDamaged() {
     play(
         (site, store) -> {
@@ -165,9 +155,6 @@ class RepositoryFaultsTest {
    * The late backup lists itself just before the remover's first deletion, which is its last act.
    */
   @Test
-  @KnownIssue(
-      cause = "A --keep that dies in a race removes the base of a backup that succeeded",
-      failsWith = "backups")
   void aBackupThatRacesADyingRemoverFailsOrRestores() {
     play(
         (site, store) -> {
@@ -219,9 +206,6 @@ class RepositoryFaultsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "After a backup under a clock that was ahead, a restore takes a stale backup",
-      failsWith = "in the future")
   void backupsAfterOneWhoseClockWasAheadComeLast() {
     play(
         (site, store) -> {

@@ -14,7 +14,6 @@ import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,9 +31,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A restore loses a rebased branch's tag at its former fork point",
-      failsWith = "wet@start")
   void aTagAtTheFormerForkPointOfARebasedBranchComesBack() {
     play(
         site -> {
@@ -57,7 +53,6 @@ class RestoredRelativesTest {
 
   @ParameterizedTest
   @CsvSource({"true,false", "true,true", "false,true"})
-  @KnownIssue(cause = "A restore gives a fork another parent", failsWith = "parent")
   void aForkKeepsItsParent(boolean atForkPoint, boolean parentIsRebased) {
     play(
         site -> {
@@ -83,7 +78,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(cause = "A restore gives a fork another parent", failsWith = "to raise a throwable")
   void aForkOfADeletedBranchIsNotRebasedOntoItsGrandparent() {
     play(
         site -> {
@@ -99,9 +93,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "After a full restore, a branch that had been restored alone has false conflicts",
-      failsWith = "conflicts")
   void aBranchThatWasRestoredAloneMergesAsBeforeInARestoredCluster() {
     play(
         site -> {
@@ -119,9 +110,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "Two restores of one branch fail each other",
-      failsWith = "no branch .restoring")
   void twoRestoresOfOneBranchDoNotDisturbEachOther() {
     play(
         site -> {
@@ -139,9 +127,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A deleted branch in quarantine makes every backup fail",
-      failsWith = "is quarantined")
   void aDeletedBranchInQuarantineDoesNotStopBackups() {
     play(
         site -> {
@@ -173,7 +158,7 @@ class RestoredRelativesTest {
   }
 
   private static Restore.Loaded load(Site site, Restore backup, String name) {
-    return backup.asMirror("main", null, site.client.remote(), site.workers, moved -> {});
+    return backup.asMirror("main", name, null, site.client.remote(), site.workers, moved -> {});
   }
 
   private static void finish(Site site, Restore.Loaded loaded, String name) {

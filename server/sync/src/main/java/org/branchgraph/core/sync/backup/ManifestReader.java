@@ -8,8 +8,11 @@ import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.SourceBranch;
@@ -79,53 +82,66 @@ final class ManifestReader {
     List<String> lost = new ArrayList<>();
     for (Manifest.Pin pin : entryOf(copy).getPinsList()) {
       String key = copy.layer() + "/" + pin.getKey();
-      if (!pin(update, copy, pin) && Pins.isOwnedBy(key, Pins.TAG)) {
+      if (!(shows(copy, pin) && put(update, copy.layer(), pin)) && Pins.isOwnedBy(key, Pins.TAG)) {
         lost.add(key.substring((copy.layer() + Pins.TAG).length()));
       }
     }
     return lost;
   }
 
-  /** False if the copy does not have the snapshot. */
-  private boolean pin(Catalog.Update update, Copies.Held copy, Manifest.Pin pin) {
-    String key = copy.layer() + "/" + pin.getKey();
-    int holder = ownerOf(copy.branch(), pin.getStamp());
-    boolean stored =
-        ManifestWriter.isRestorable(key)
-            && copies.get(pin.getHolder()).stream()
-                .anyMatch(each -> each.layer() == holder && each.has(pin.getStamp()));
-    if (stored) {
-      update.put(CatalogTable.PINS, key, Pins.tag(copy.layer(), pin.getStamp(), pin.getTagger()));
+  private boolean shows(Copies.Held copy, Manifest.Pin pin) {
+    int holder = ownerOf(catalog, copy.branch(), pin.getStamp());
+    return copies.get(pin.getHolder()).stream()
+        .anyMatch(each -> each.layer() == holder && each.has(pin.getStamp()));
+  }
+
+  /** False if it is of a kind that no manifest may list. */
+  private static boolean put(Catalog.Update update, int layer, Manifest.Pin pin) {
+    String key = layer + "/" + pin.getKey();
+    boolean restorable = ManifestWriter.isRestorable(key);
+    if (restorable) {
+      update.put(CatalogTable.PINS, key, Pins.tag(layer, pin.getStamp(), pin.getTagger()));
     }
-    return stored;
+    return restorable;
   }
 
-  /** The layers of the copies that have the branch's tags from before a rebase. */
-  List<Integer> tagHolders(Manifest.Entry entry) {
-    return entry.getEarlierTagsList().stream()
-        .flatMap(this::holders)
-        .map(Copies.Held::layer)
-        .distinct()
-        .toList();
-  }
-
-  /** As {@link #pin}, for those tags. */
-  List<String> pinEarlierTags(Catalog.Update update, Manifest.Entry entry) {
+  /** As {@link #pin}, for the tags that the branch has from before a rebase. */
+  List<String> pinEarlierTags(
+      Catalog.Update update, Manifest.Entry entry, Branch.Builder branch, RestoredRows rows) {
     List<String> lost = new ArrayList<>();
+    Set<Integer> holders = new LinkedHashSet<>();
     for (Manifest.EarlierTag tag : entry.getEarlierTagsList()) {
-      if (holders(tag).noneMatch(copy -> pin(update, copy, tag.getPin()))) {
-        lost.add(("/" + tag.getPin().getKey()).substring(Pins.TAG.length()));
+      Manifest.Pin pin = tag.getPin();
+      Optional<Integer> holder =
+          stored(tag.getBranch())
+              .filter(copy -> shows(copy, pin))
+              .findFirst()
+              .map(Copies.Held::layer)
+              .or(
+                  () ->
+                      stored(pin.getHolder())
+                          .filter(copy -> copy.has(pin.getStamp()))
+                          .findFirst()
+                          .map(
+                              copy ->
+                                  rows.standIn(tag.getBranch(), copy.layer(), pin.getStamp())
+                                      .getId()));
+      if (holder.isPresent() && put(update, holder.get(), pin)) {
+        holders.add(holder.get());
+      } else {
+        lost.add(("/" + pin.getKey()).substring(Pins.TAG.length()));
       }
     }
+    branch.addAllTagHolders(holders);
     return lost;
   }
 
-  private Stream<Copies.Held> holders(Manifest.EarlierTag tag) {
-    return copies.get(tag.getBranch()).stream().filter(copy -> isStored(copy.branch()));
+  private Stream<Copies.Held> stored(SourceBranch source) {
+    return copies.get(source).stream().filter(copy -> isStored(copy.branch()));
   }
 
   /** Before it was forked, a branch is its parent, whose copy may lack the stamp. */
-  private int ownerOf(Branch branch, long stamp) {
+  static int ownerOf(CatalogView catalog, Branch branch, long stamp) {
     Branch owner = branch;
     while (owner.getParent() != 0 && stamp <= owner.getForkedAt()) {
       owner = Snapshots.branch(catalog, owner.getParent());

@@ -17,8 +17,11 @@ import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Snapshots;
@@ -59,7 +62,7 @@ public final class ManifestWriter {
       byTarget.get(id).forEach(this::addBase);
       // A partner may have merged an earlier state of it than the restored branches have.
       if (Snapshots.branch(catalog, id).getDeletedAt() != 0) {
-        addPins(id, (key, pin) -> Pins.isForPartner(key) && !isAfterGoal(id, pin.getStamp()));
+        addPins(id, (key, pin) -> Pins.isForPartner(key) && mayTravel(id, pin.getStamp()));
       }
     }
   }
@@ -95,6 +98,9 @@ public final class ManifestWriter {
             .setRetention(Retention.own(catalog, branch.getId()))
             .addAllWriters(branch.getWritersList())
             .setExpiresAt(ages.expiry(branch));
+    if (branch.getParent() != 0 && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog)) {
+      addParent(entry, Snapshots.branch(catalog, branch.getParent()));
+    }
     goal.getAncestorsList().forEach(ancestor -> entry(ancestor.getBranch()));
     addPins(branch.getId(), (key, pin) -> isRestorable(key) && pin.getStamp() <= entry.getStamp());
     for (int holder : branch.getTagHoldersList()) {
@@ -105,6 +111,16 @@ public final class ManifestWriter {
                       .addEarlierTagsBuilder()
                       .setBranch(entry(holder).getBranch())
                       .setPin(kept(key, pin)));
+    }
+  }
+
+  private void addParent(Manifest.Entry.Builder entry, Branch parent) {
+    long cluster = entry.getBranch().getCluster();
+    entry.setParent(Runs.identity(cluster, parent));
+    if (parent.getDeletedAt() != 0
+        && catalog.branchNamed(parent.getName()) instanceof Branch heir
+        && Rebases.firstOfLine(heir).equals(Rebases.firstOfLine(parent))) {
+      entry.setParentsHeir(Runs.identity(cluster, heir));
     }
   }
 
@@ -131,7 +147,7 @@ public final class ManifestWriter {
   }
 
   /** Here only retention may keep it, which a restored cluster does not inherit. */
-  public void addRescueBase(Snapshot base) {
+  public void addOwnBase(Snapshot base) {
     int branch = base.getBranch();
     if (entries.containsKey(branch) && base.getStamp() <= entry(branch).getStamp()) {
       addPin(SyncPins.restoredKey(branch, base.getStamp()), Pins.of(branch, base.getStamp()));
@@ -144,7 +160,7 @@ public final class ManifestWriter {
   }
 
   private void addBase(BasePin pin) {
-    if (catalog.branch(pin.source()) == null || isAfterGoal(pin.source(), pin.stamp())) {
+    if (catalog.branch(pin.source()) == null || !mayTravel(pin.source(), pin.stamp())) {
       return;
     }
     // A merge that the backup may not hold must not release the base before it.
@@ -156,12 +172,21 @@ public final class ManifestWriter {
         .setMergedAt(held ? pin.mergedAt() : Long.MAX_VALUE);
   }
 
-  /** A merge that began after the backup's stamp can bring a fork that is newer than that. */
-  private boolean isAfterGoal(int branch, long at) {
+  private boolean mayTravel(int branch, long at) {
     return Snapshots.view(catalog, Snapshots.of(branch, at)).layers().stream()
-        .anyMatch(this::isAfterGoal);
+        .noneMatch(layer -> isAfterGoal(layer) || isGivenUp(layer));
   }
 
+  /** Nobody can read or accept what a revival has left of a branch that was then deleted. */
+  private boolean isGivenUp(Layer layer) {
+    Branch branch = Snapshots.branch(catalog, layer.id());
+    return branch.getDeletedAt() != 0
+        && Quarantine.covers(branch)
+        && layer.stamp() > branch.getQuarantinedAbove()
+        && !Quarantine.isAcceptedWithFork(catalog, branch, layer.stamp());
+  }
+
+  /** A merge that began after the backup's stamp can bring a fork that is newer than that. */
   private boolean isAfterGoal(Layer layer) {
     Manifest.Entry.Builder known = entries.get(layer.id());
     // A fork that was made during the planning is no goal, and is bound by the stamp all the same.

@@ -4,8 +4,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.ALREADY_EXISTS;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
-import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -139,6 +140,8 @@ public record Restorer(
     ManifestReader backup = new ManifestReader(update.unguarded(), origin, manifests);
     long now = clock.now();
     RestoreResult.Builder restored = RestoreResult.newBuilder();
+    RestoredRows rows = new RestoredRows(update, router.lane().random(), now);
+    Map<Branch.Builder, Manifest.Entry> named = new LinkedHashMap<>();
     for (Copies.Held copy : copies) {
       Manifest.Entry entry = backup.entryOf(copy);
       Copies.forget(update, copy.layer(), copy.copy());
@@ -155,7 +158,8 @@ public record Restorer(
             copy.layer(),
             mirror.setOrigin(entry.getOrigin()).setSource(entry.getMirrorOf()));
       } else if (copy.isHidden()) {
-        update.put(
+        rows.add(
+            copy,
             writable(update, copy, entry, settledAt)
                 .setDeletedAt(now)
                 .setKeepsRemains(entry.getKeepsRemains()));
@@ -169,20 +173,27 @@ public record Restorer(
             writable(update, copy, entry, settledAt)
                 .setName(name)
                 .setOwner(entry.getOwner())
-                .addAllTagHolders(backup.tagHolders(entry))
                 .clearWriters()
                 .addAllWriters(entry.getWritersList());
-        update.put(Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
+        named.put(branch, entry);
+        rows.add(copy, Ages.confirmedBy(update, now).expireIn(timeToLive(entry, now), branch));
         Retention.setOwn(update, copy.layer(), Math.clamp(entry.getRetention(), 0, now));
         SyncPins.pinRestored(update, copy.layer(), copy.last());
-        Iterables.concat(backup.pin(update, copy), backup.pinEarlierTags(update, entry))
-            .forEach(tag -> restored.addLostTags(name + "@" + tag));
+        backup.pin(update, copy).forEach(tag -> restored.addLostTags(name + "@" + tag));
         restored
             .addBranchesBuilder()
             .setName(name)
             .setSnapshot(Snapshots.of(copy.layer(), settledAt));
       }
     }
+    named.forEach(
+        (branch, entry) -> {
+          rows.adopt(branch, entry);
+          backup
+              .pinEarlierTags(update, entry, branch, rows)
+              .forEach(tag -> restored.addLostTags(branch.getName() + "@" + tag));
+        });
+    rows.store();
     Predecessors.succeed(update, copies, manifests);
     HeardHistories histories = new HeardHistories(update);
     manifests.forEach(each -> each.getHistoriesList().forEach(histories::hear));

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Descent;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
@@ -81,7 +82,31 @@ public final class Copies {
               : run.containsInheritedUntil(cluster);
       return isPast(run.getBranch(), run.getInheritedUntilMap())
           || (ofSource && LostCommits.isIn(run.getLostStampsMap(), last()))
-          || (judged && isMadeBy(cluster, last()) && !isInHistoryOf(catalog, run, cluster));
+          || (judged && isMadeBy(cluster, last()) && !isInHistoryOf(catalog, run, cluster))
+          || (run.getSparesLostMirror()
+              && run.getMirroredAt() != 0
+              && isBefore(run.getBranch(), Runs.stamp(run), run.getMirroredAt())
+              && isLostToRelayed(catalog, run));
+    }
+
+    /** Asks the history of the cluster that made this copy's last snapshot, as the run has it. */
+    private boolean isLostToRelayed(CatalogView catalog, Run run) {
+      GlobalSnapshot made = new Descents(catalog).name(layer(), last());
+      long cluster = made.getCluster();
+      TimelineStamp mark = TimelineStamp.in(branch, last());
+      TimelineTree tree =
+          HeardHistories.addTo(
+              TimelineTree.toldBy(run, cluster), catalog, copy.getOrigin(), cluster);
+      long until = Long.MAX_VALUE;
+      long timeline = run.getTimelineOfOrDefault(Runs.stamp(run), 0);
+      for (Descent.Segment segment : run.getDescent().getOwnList().reversed()) {
+        if (segment.getCluster() == cluster) {
+          return last() > until || (timeline != 0 && !tree.includes(timeline, mark));
+        }
+        until = segment.getAfter();
+        timeline = segment.getRestoredFrom();
+      }
+      return false;
     }
 
     private boolean isInHistoryOf(CatalogView catalog, Run run, long cluster) {

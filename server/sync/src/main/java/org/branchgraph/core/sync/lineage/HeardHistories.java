@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.ClusterHistory;
 import org.branchgraph.api.Origins;
@@ -87,6 +88,21 @@ public final class HeardHistories {
     return history
         .add(stored(catalog, key(ANY_ORIGIN, cluster)))
         .add(stored(catalog, key(origin, cluster)));
+  }
+
+  /** Picks the snapshots that their own clusters are heard to have lost. */
+  public static Predicate<TimelineStamp> losses(CatalogView catalog) {
+    Predicate<TimelineStamp> lost = mark -> false;
+    for (ClusterHistory heard : all(catalog)) {
+      TimelineTree tree = new TimelineTree(heard.getCluster()).add(heard);
+      long present = tree.newest();
+      if (heard.getCluster() != Runs.cluster(catalog)) {
+        lost =
+            lost.or(
+                mark -> tree.get(mark.timeline()).getId() != 0 && !tree.includes(present, mark));
+      }
+    }
+    return lost;
   }
 
   static List<ClusterHistory> all(CatalogView catalog) {

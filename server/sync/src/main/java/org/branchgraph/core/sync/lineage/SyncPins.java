@@ -79,11 +79,11 @@ public final class SyncPins {
     this.update = update;
     this.holdings = holdings;
     Limits.checkName("origin", holdings.getOrigin());
-    infix =
-        OWNER
-            + (isForFiles()
-                ? FILES
-                : Long.toHexString(holdings.getCluster()) + "." + holdings.getOrigin() + "/");
+    infix = OWNER + (isForFiles() ? FILES : partnerId(holdings) + "/");
+  }
+
+  static String partnerId(Holdings holdings) {
+    return Long.toHexString(holdings.getCluster()) + "." + holdings.getOrigin();
   }
 
   public static boolean everSent(CatalogView catalog, Branch branch) {

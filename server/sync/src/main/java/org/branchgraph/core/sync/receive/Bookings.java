@@ -15,6 +15,7 @@ import org.branchgraph.core.branch.Layers;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.compare.Retained;
@@ -236,6 +237,8 @@ public final class Bookings {
     Copy.Builder copy = held.copy().toBuilder().clearWriter().setTouchedAt(now);
     copy.setMirroredAt(Math.max(copy.getMirroredAt(), run.getMirroredAt()));
     if (Runs.isNamed(run)) {
+      // A take-over lifts the limits of the run that founded the copy.
+      copy.clearInheritedUntil().putAllInheritedUntil(run.getInheritedUntilMap());
       copy.clearBases().addAllBases(run.getBasesList());
       bases.get().add(copy.getOrigin(), run.getBasesList());
     }
@@ -253,7 +256,12 @@ public final class Bookings {
         copy.setDroppedUntil(Math.max(copy.getDroppedUntil(), each.getStamp()));
       }
     }
+    boolean linked = ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update);
     for (long stop : run.getStopsList()) {
+      int before = branch.getPublishedCount() - 1;
+      if (linked && before >= 0 && branch.getPublished(before).getStamp() >= Runs.since(run)) {
+        branch.getPublishedBuilder(before).setFollowedBy(stop);
+      }
       branch
           .addPublishedBuilder()
           .setStamp(stop)

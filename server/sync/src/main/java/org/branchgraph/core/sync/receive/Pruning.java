@@ -45,8 +45,8 @@ public record Pruning(Caller caller, String origin, long now) {
         && listed.getPublishedList().contains(mirror.last());
   }
 
-  private boolean mayGo(Catalog.Update update, Branch mirror) {
-    return caller.isAdmittedBy(mirror)
+  private static boolean mayGo(Catalog.Update update, Branch mirror) {
+    return mirror.getWritersCount() == 0
         && update.rows(CatalogTable.PINS, mirror.getId() + Pins.TAG).isEmpty();
   }
 }

@@ -4,22 +4,29 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.MatchRequest;
 import org.branchgraph.api.Matches;
+import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.LostCommits;
 import org.branchgraph.core.compare.NameSearch;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.sync.lineage.HeardHistories;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
+import org.branchgraph.core.sync.lineage.SyncedGoals;
+import org.branchgraph.core.sync.lineage.TimelineStamp;
 
 /**
  * Finds the globs of a sync that match nothing, and the mirrors whose branches have been deleted.
  *
  * <p>A branch that is merely absent does not count as deleted. This cluster may have lost it in a
  * restore, and the mirror is then its only copy. So the record of syncs must show that this history
- * had the branch, as the mirror has it.
+ * had the branch, as the mirror has it, and has lost none of that since.
  */
 public record GlobMatching(CatalogView catalog, Deadline deadline) {
   private static final int GLOBS_MAX = 1000;
@@ -33,13 +40,15 @@ public record GlobMatching(CatalogView catalog, Deadline deadline) {
     NameSearch search = new NameSearch(catalog, deadline);
     Matches.Builder matches = Matches.newBuilder().addAllEmptyGlobs(search.unmatched(globs));
     SentLog log = new SentLog(catalog);
+    Set<Snapshot> synced = SyncedGoals.of(catalog, request.getHoldings());
+    Predicate<TimelineStamp> lostElsewhere = HeardHistories.losses(catalog);
     for (HeldBranch mirror : request.getHoldings().getBranchesList()) {
       deadline.giveWay("looking for deleted branches");
       String name = mirror.getName();
       boolean absent = !name.isEmpty() && catalog.branchNamed(name) == null;
       if (!absent || !(names.contains(name) || search.anyMatches(globs, name))) {
         continue;
-      } else if (wasSentFromHere(mirror, log)) {
+      } else if (wasSentFromHere(mirror, log, synced) && !mayBeLost(mirror, lostElsewhere)) {
         matches.addDeleted(mirror);
       } else {
         matches.addUnknown(name);
@@ -52,9 +61,20 @@ public record GlobMatching(CatalogView catalog, Deadline deadline) {
     return !new Glob(pattern).start().equals(pattern) && catalog.branchNamed(pattern) == null;
   }
 
-  private boolean wasSentFromHere(HeldBranch mirror, SentLog log) {
-    return mirror.getBranch().getCluster() == Runs.cluster(catalog)
-        && mirror.getPublishedCount() > 0
-        && log.lists(mirror.getBranch().getId(), mirror.getPublishedList().getLast());
+  private boolean wasSentFromHere(HeldBranch mirror, SentLog log, Set<Snapshot> synced) {
+    if (mirror.getBranch().getCluster() != Runs.cluster(catalog)
+        || mirror.getPublishedCount() == 0) {
+      return false;
+    }
+    int branch = mirror.getBranch().getId();
+    long stamp = mirror.getPublishedList().getLast();
+    return log.lists(branch, stamp) || synced.contains(Snapshots.of(branch, stamp));
+  }
+
+  private boolean mayBeLost(HeldBranch mirror, Predicate<TimelineStamp> lostElsewhere) {
+    long stamp = mirror.getPublishedList().getLast();
+    return LostCommits.mayBeIn(catalog, mirror.getBranch().getId(), stamp)
+        || lostElsewhere.test(
+            new TimelineStamp(stamp, mirror.getTimelineOfOrDefault(stamp, 0), stamp));
   }
 }

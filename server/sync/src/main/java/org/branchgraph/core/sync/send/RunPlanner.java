@@ -310,9 +310,9 @@ final class RunPlanner {
       }
       if (!subject.stops.isEmpty()) {
         Run.Builder run = named(subject, run(subject, start, subject.stops)).setDirect(direct);
-        boolean ownGoal = subject.goal != 0 && !subject.branch.getMirror();
-        // Files tell the source nothing of the mirror, so the partner has to judge.
-        add(wave, run.setSparesLostMirror(ownGoal && !takeOver && !direct));
+        // Files tell the source nothing of the mirror, and a relay has no record of the history.
+        boolean partnerJudges = !direct || subject.branch.getMirror();
+        add(wave, run.setSparesLostMirror(subject.goal != 0 && !takeOver && partnerJudges));
       }
     }
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();

@@ -54,6 +54,7 @@ import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.BackupContents;
 import org.branchgraph.core.sync.backup.BackupLog;
 import org.branchgraph.core.sync.backup.BackupPlanner;
+import org.branchgraph.core.sync.backup.CopiedForkPoints;
 import org.branchgraph.core.sync.backup.ManifestWriter;
 import org.branchgraph.core.sync.backup.MirroredMerges;
 import org.branchgraph.core.sync.chunk.ChunkBounds;
@@ -67,6 +68,7 @@ import org.branchgraph.core.sync.lineage.Rollbacks;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncPins;
+import org.branchgraph.core.sync.lineage.SyncedGoals;
 import org.branchgraph.core.sync.lineage.Telling;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
@@ -119,7 +121,8 @@ public final class SyncSource {
 
   public SyncPlan plan(Caller caller, PlanRequest request, Deadline deadline) {
     List<Branch> branches = snapshots.match(request.getBranchesList(), false, deadline);
-    if (request.getSince() != 0) {
+    // A backup is a full one unless its `since` is on record.
+    if (request.getSince() != 0 && !request.getBackup()) {
       views.requirePast(request.getSince());
     }
     if (request.getTakeOver()) {
@@ -245,6 +248,7 @@ public final class SyncSource {
           new RunPlanner(catalog, retained, histories, goals, request.getTakeOver());
       if (request.hasHoldings()) {
         plan.addAllWaves(planner.forPartner(request.getHoldings()));
+        SyncedGoals.add(update, request.getHoldings(), goals, clock.now());
       } else {
         plan.addAllWaves(planner.forFiles(request.getSince()));
         MirrorExportLog.add(
@@ -275,7 +279,8 @@ public final class SyncSource {
     List<NamedSnapshot> goals = plan.getGoalsList();
     ManifestWriter listed =
         new ManifestWriter(catalog, goals, mirrored.bases(catalog, retained), clock.now());
-    LostCopies.survivors(catalog, retained, LostCopies.all(catalog)).forEach(listed::addRescueBase);
+    LostCopies.survivors(catalog, retained, LostCopies.all(catalog)).forEach(listed::addOwnBase);
+    new CopiedForkPoints(catalog, retained).originalsAmong(goals).forEach(listed::addOwnBase);
     BackupContents earlier = BackupLog.at(catalog, request.getSince());
     BackupPlanner planner =
         new BackupPlanner(catalog, retained, earlier, goals, telling, listed.kept());
@@ -344,6 +349,7 @@ public final class SyncSource {
         change.make(
             update -> {
               int pins = SyncPins.releaseAll(change, update, partner);
+              SyncedGoals.forget(update, partner);
               Figure.PARTNERS_FORGOTTEN.set(update, Figure.PARTNERS_FORGOTTEN.in(update) + 1);
               return Receipt.newBuilder()
                   .setReply(Released.newBuilder().setPins(pins).build().toByteString());
