@@ -1,12 +1,12 @@
 package org.branchgraph.cli;
 
-import java.util.stream.Stream;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.branchgraph.backup.Backup;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -34,7 +34,8 @@ final class BackupChoice {
     Predicate<Backup> limit = limit();
     Backup first = oldestFirst.getFirst();
     // Stamps can go back between chains, and every backup must be within reach of its own.
-    Stream<Backup> named = oldestFirst.stream().filter(backup -> Long.toString(backup.stamp()).equals(when));
+    Stream<Backup> named =
+        oldestFirst.stream().filter(backup -> Long.toString(backup.stamp()).equals(when));
     return Stream.concat(named, oldestFirst.reversed().stream())
         .filter(backup -> limit == null || limit.test(backup))
         .findFirst()

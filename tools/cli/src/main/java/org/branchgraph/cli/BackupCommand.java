@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.backup.Backup;
+import org.branchgraph.backup.DamagedChainException;
 import org.branchgraph.backup.Repository;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Pump;

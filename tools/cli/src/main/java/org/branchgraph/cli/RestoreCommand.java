@@ -105,7 +105,9 @@ final class RestoreCommand extends BulkCommand {
     }
     Restore.Result result = restore.into(db::call, Transfer.workers(), transfer::progress);
     if (result.restored().getLostTagsCount() > 0) {
-      throw new Failure("the branches are restored, but none of these backups has the snapshots of the tags " + String.join(", ", result.restored().getLostTagsList()));
+      throw new Failure(
+          "the branches are restored, but none of these backups has the snapshots of the tags "
+              + String.join(", ", result.restored().getLostTagsList()));
     }
     transfer.report("Restored", result.moved(), result.restored().getBranchesList());
   }
@@ -114,7 +116,8 @@ final class RestoreCommand extends BulkCommand {
   private void loadOne(Restore restore, String saved, Database db, Transfer transfer) {
     String target = Objects.requireNonNullElse(name, saved);
     Restore.Loaded loaded =
-        restore.asMirror(saved, target, choice.tag(), db::call, Transfer.workers(), transfer::progress);
+        restore.asMirror(
+            saved, target, choice.tag(), db::call, Transfer.workers(), transfer::progress);
     db.branch(loaded.mirror()).fork(target, loaded.stamp());
     db.deleteBranch(loaded.mirror());
     transfer.report("Restored", loaded.moved(), loaded.stamp(), List.of(target), List.of());

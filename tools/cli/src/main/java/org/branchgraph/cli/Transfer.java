@@ -1,12 +1,12 @@
 package org.branchgraph.cli;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.api.Pruned;
 import org.branchgraph.pump.Moved;
@@ -31,7 +31,7 @@ final class Transfer {
       List<String> branches,
       List<String> waiting,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> pruned,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> kept) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> kept) {}
 
   private record Report(long nanos, long bytes) {}
 
@@ -41,7 +41,7 @@ final class Transfer {
   private long reportedNanos = beganNanos;
   private final Queue<Report> reports = EvictingQueue.create(REPORTS_AVERAGED);
   private @Nullable List<String> pruned;
- private @Nullable List<String> kept;
+  private @Nullable List<String> kept;
 
   Transfer(Output output) {
     this.output = output;
@@ -88,7 +88,7 @@ final class Transfer {
 
   /** The source has not vouched for the deletion of the branches of those in doubt. */
   void notePruned(Pruned mirrors, List<String> inDoubt) {
- kept = Stream.concat(mirrors.getKeptList().stream(), inDoubt.stream()).sorted().toList();
+    kept = Stream.concat(mirrors.getKeptList().stream(), inDoubt.stream()).sorted().toList();
     pruned = mirrors.getDeletedList().stream().sorted().toList();
     note("Pruned " + Words.count(mirrors.getDeletedCount(), "mirror") + ".");
     for (String mirror : mirrors.getKeptList()) {
@@ -131,7 +131,8 @@ final class Transfer {
             stamp,
             branches,
             waiting,
-            pruned, kept),
+            pruned,
+            kept),
         String.join("\n", lines));
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.pump.Pump;
@@ -390,7 +391,11 @@ class TwoHistoriesTest {
           heir.populate("main", "new", 1);
 
           send(heir, pair, byFiles, true);
-          relay.sync(third.client.remote(), "relay", List.of("origin/main"), 0, moved -> {});
+          Consumer<Pump> onward =
+              pump ->
+                  pump.sync(third.client.remote(), "relay", List.of("origin/main"), 0, moved -> {});
+          assertThatThrownBy(() -> onward.accept(relay)).hasMessageContaining("--take-over");
+          onward.accept(new Pump(pair.target.client.remote(), pair.target.workers, true));
           assertThat(third.graph("relay/origin/main")).isEqualTo(heir.graph("main"));
         });
   }

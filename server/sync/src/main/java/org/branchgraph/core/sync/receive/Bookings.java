@@ -256,20 +256,7 @@ public final class Bookings {
         copy.setDroppedUntil(Math.max(copy.getDroppedUntil(), each.getStamp()));
       }
     }
-    boolean linked = ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update);
-    for (long stop : run.getStopsList()) {
-      int before = branch.getPublishedCount() - 1;
-      if (linked && before >= 0 && branch.getPublished(before).getStamp() >= Runs.since(run)) {
-        branch.getPublishedBuilder(before).setFollowedBy(stop);
-      }
-      branch
-          .addPublishedBuilder()
-          .setStamp(stop)
-          .setSettledAt(settledAt)
-          .setTimeline(run.getTimelineOfOrDefault(stop, 0))
-          .setPlannedAt(run.getPlannedAtOrDefault(stop, 0))
-          .setDamagedUntil(run.getDamagedUntilOrDefault(stop, 0));
-    }
+    addStops(branch, run, settledAt);
     // A copy may be sent chunks of both formats.
     if (run.hasDescent() && !branch.hasDescent()) {
       branch.setDescent(run.getDescent().toBuilder().setMergesUnknownUntil(held.last()));
@@ -299,6 +286,23 @@ public final class Bookings {
     }
     save(branch, held.isHidden() ? copy.setOwedTo(name) : copy);
     remove(arrival);
+  }
+
+  private void addStops(Branch.Builder branch, Run run, long settledAt) {
+    boolean linked = ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update);
+    for (long stop : run.getStopsList()) {
+      int before = branch.getPublishedCount() - 1;
+      if (linked && before >= 0 && branch.getPublished(before).getStamp() >= Runs.since(run)) {
+        branch.getPublishedBuilder(before).setFollowedBy(stop);
+      }
+      branch
+          .addPublishedBuilder()
+          .setStamp(stop)
+          .setSettledAt(settledAt)
+          .setTimeline(run.getTimelineOfOrDefault(stop, 0))
+          .setPlannedAt(run.getPlannedAtOrDefault(stop, 0))
+          .setDamagedUntil(run.getDamagedUntilOrDefault(stop, 0));
+    }
   }
 
   /** Looks again at a hidden copy whose state is owed to a mirror. */

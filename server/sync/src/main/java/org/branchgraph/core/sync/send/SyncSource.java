@@ -325,6 +325,12 @@ public final class SyncSource {
     long last =
         holdings.getBranchesList().stream()
             .filter(held -> clusters.contains(held.getBranch().getCluster()))
+            // What it only passes on has another clock's stamps.
+            .filter(
+                held ->
+                    !(catalogView.branch(held.getBranch().getId()) instanceof Branch own
+                        && own.getMirror()
+                        && Runs.identity(Runs.cluster(catalogView), own).equals(held.getBranch())))
             .flatMap(held -> held.getPublishedList().stream())
             .reduce(0L, Math::max);
     if (caller.role() != Caller.Role.ADMIN && ForeignStamps.needsLeap(clock, last)) {
