@@ -1,0 +1,164 @@
+package org.branchgraph.sim.sync;
+
+import org.branchgraph.testing.KnownIssue;
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import org.branchgraph.sim.model.Graph;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.MergeConflict;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimTransaction;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.branchgraph.api.MergeRequest.Side;
+
+/** What a user has committed counts as a change, whatever remains lie under it. */
+class ReplaysOverRemainsTest {
+  @Test
+  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
+  void rebaseKeepsANewEntityThatRepeatsACollectedOne() {
+    play(
+        site -> {
+          site.branch("main").fork("wet").write(ReplaysOverRemainsTest::drawGauge);
+          assertRebaseChangesNothing(site);
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
+  void rebaseGivesAPutNothingOfTheCollectedEntity() {
+    play(
+        site -> {
+          site.branch("main").fork("wet");
+          new Merges(site).draw("wet", "root>gauge");
+          assertRebaseChangesNothing(site);
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
+  void pickAndMergeBringSuchAnEntity() {
+    play(
+        site -> {
+          site.branch("main").fork("dry");
+          long stamp = site.branch("main").fork("wet").write(ReplaysOverRemainsTest::drawGauge);
+          new Commits(site).pick("wet", stamp, "dry", Side.NEITHER);
+          new Commits(site).pick("wet", stamp, "early", Side.NEITHER);
+          new Merges(site).merge("wet", "main");
+          for (String target : List.of("dry", "early", "main")) {
+            assertThat(site.graph(target)).as(target).isEqualTo(site.graph("wet"));
+          }
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
+  void revertRemovesAnEntityMadeUnderACollectedId() {
+    play(site -> assertRevertUndoes(site, tx -> tx.create("gauge", "New", Map.of("datum", 9))));
+  }
+
+  @Test
+  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
+  void thatIsAConflictIfItWasLinkedSince() {
+    play(
+        site -> {
+          long stamp = site.branch("main").write(tx -> tx.create("gauge", "New", Map.of()));
+          new Merges(site).draw("main", "root>gauge");
+          assertThat(new Commits(site).revert("main", stamp, Side.NEITHER).getConflictsList())
+              .extracting(MergeConflict::getKind)
+              .isEqualTo(List.of("entity"));
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
+  void revertRemovesALinkAndAPropThatTheCollectedEntityHad() {
+    play(
+        site -> {
+          new Merges(site).draw("main", "root>gauge");
+          assertRevertUndoes(site, tx -> tx.link("gauge", "to", "river"));
+          assertRevertUndoes(site, tx -> tx.set("gauge", Map.of("datum", 9)));
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
+  void mergePassesOnThatAResetRemovedSuchALink() {
+    play(
+        site -> {
+          Merges merges = new Merges(site);
+          merges.draw("main", "root>gauge");
+          long before = site.branch("main").latestStamp();
+          merges.draw("main", "gauge>river");
+          site.branch("main").fork("wet");
+          new Commits(site).reset("wet", before);
+          merges.merge("wet", "main");
+          assertThat(site.graph("main")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  @Test
+  void revertedNamesakeIsNoDeletionOfTheOldEntity() {
+    play(
+        site -> {
+          long stamp = site.branch("main").write(ReplaysOverRemainsTest::drawGauge);
+          new Commits(site).revert("main", stamp, Side.NEITHER);
+          Graph before = site.graph("keeper");
+          assertThat(new Merges(site).merge("main", "keeper").getConflictsList()).isEmpty();
+          assertThat(site.graph("keeper")).isEqualTo(before);
+        });
+  }
+
+  @Test
+  void rebasedPutStillTakesNothingFromTheOldEntity() {
+    play(
+        site -> {
+          Merges merges = new Merges(site);
+          site.branch("keeper").fork("wet");
+          merges.cut("wet", "root", "gauge");
+          site.age();
+          merges.draw("wet", "root>gauge");
+          new Commits(site).rebase("wet", Side.NEITHER);
+          Graph before = site.graph("keeper");
+          assertThat(merges.merge("wet", "keeper").getConflictsList()).isEmpty();
+          assertThat(site.graph("keeper")).isEqualTo(before);
+        });
+  }
+
+  private static void assertRebaseChangesNothing(Site site) {
+    Graph before = site.graph("wet");
+    assertThat(new Commits(site).rebase("wet", Side.NEITHER).getConflictsList()).isEmpty();
+    assertThat(site.graph("wet")).isEqualTo(before);
+  }
+
+  private static void assertRevertUndoes(Site site, Consumer<SimTransaction> edits) {
+    Graph before = site.graph("main");
+    new Commits(site).revert("main", site.branch("main").write(edits), Side.NEITHER);
+    assertThat(site.graph("main")).isEqualTo(before);
+  }
+
+  /** Main has collected a gauge, which {@code keeper} has adopted and {@code early} never had. */
+  private static void play(Consumer<Site> script) {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1).withRetention(3000));
+          new Merges(site).draw("main", "root>river");
+          site.branch("main").fork("early");
+          long drawn = site.branch("main").write(ReplaysOverRemainsTest::drawGauge);
+site.tag("main", "old", drawn);
+site.age();
+site.branch("main").forkAt("keeper", drawn).write(tx -> tx.link("root", "to", "gauge"));
+          assertThat(site.hasRemainsOf("gauge")).isTrue();
+          script.accept(site);
+          site.assertSound();
+        });
+  }
+
+  private static void drawGauge(SimTransaction tx) {
+    tx.create("gauge", "Gauge", Map.of("datum", 3), ByteString.copyFromUtf8("log"));
+    tx.link("gauge", "to", "river");
+  }
+}
