@@ -50,7 +50,8 @@ public final class Uncollected {
 
   private final ViewReader reader;
   private Function<List<Version>, Set<ByteString>> ignored = remains -> Set.of();
-  private boolean metRemains;
+  private boolean removesFormerLinks;
+ private boolean metRemains;
   private boolean metReturn;
 
   public Uncollected(ViewReader reader) {
@@ -60,6 +61,11 @@ public final class Uncollected {
   /** The function is given remains of bodies, and names those that are to count as pruned. */
   public void ignore(Function<List<Version>, Set<ByteString>> which) {
     ignored = which;
+  }
+
+  /** From now on, a live link that has become a former one counts as removed. */
+  public void removeFormerLinks() {
+    removesFormerLinks = true;
   }
 
   /** Whether anything that was read so far had been collected. */
@@ -118,8 +124,7 @@ public final class Uncollected {
       ByteString key = link.key();
       metRemains |= link.hasRemains();
       metReturn |= !link.remainsBefore().isEmpty() && link.after() != null;
-      if (link.remainsAfter().isEmpty()
-          || after.contains(key)
+      if (link.remainsAfter().isEmpty() || (removesFormerLinks && link.before() != null) || after.contains(key)
           || !sources.contains(Keys.header(Keys.entity(key)))) {
         result.changes.add(
             new RecordChange(

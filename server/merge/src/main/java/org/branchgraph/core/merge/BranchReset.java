@@ -1,5 +1,8 @@
 package org.branchgraph.core.merge;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -35,7 +38,9 @@ record BranchReset(
     while (pages.hasNext()) {
       List<Span> contents = new ArrayList<>();
       List<Version> collected = new ArrayList<>();
-      for (RecordChange change : pages.next().list()) {
+      List<RecordChange> changes = pages.next().list();
+      Set<ByteString> unlinked = unlinked(changes);
+      for (RecordChange change : changes) {
         ByteString key = change.key();
         if (revives(change)) {
           edits.write(Records.of(Rebirth.revival(Keys.entity(key)), ByteString.EMPTY));
@@ -57,12 +62,24 @@ record BranchReset(
         } else if (change.part() == Part.HEADER && !change.remainsAfter().isEmpty()) {
           collected.add(inSource(change));
         } else {
-          edits.writeAtBothEnds(inSource(change));
+          edits.writeAtBothEnds(unlinked.contains(key) ? Records.tombstone(key) : inSource(change));
         }
       }
       undone.rename(collected).forEach(edits::writeAtBothEnds);
       edits.copy(source, contents);
     }
+  }
+
+  /** The links that live entities lose. A merge would not take a namesake's remains for a removal. */
+  private Set<ByteString> unlinked(List<RecordChange> changes) {
+    Set<ByteString> links =
+        changes.stream()
+            .filter(each -> each.part() == Part.OUT && each.before() != null && !each.remainsAfter().isEmpty())
+            .map(RecordChange::key)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    Set<String> collected = Set.copyOf(source.missing(links.stream().map(Keys::entity).toList()));
+    links.removeIf(link -> collected.contains(Keys.entity(link)));
+    return links;
   }
 
   /** Without the mark, a merge would take it for a new entity under a collected id. */

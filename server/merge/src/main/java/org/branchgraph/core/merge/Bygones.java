@@ -70,7 +70,10 @@ final class Bygones {
     this.prefer = prefer;
   }
 
-  /** The ids met so far that may name one entity or two, each with the side that has it live. */
+  long partedAt() {
+ return partedAt; }
+
+ /** The ids met so far that may name one entity or two, each with the side that has it live. */
   SortedMap<String, MergeRequest.Side> unproven() {
     return unproven;
   }

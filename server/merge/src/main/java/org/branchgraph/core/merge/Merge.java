@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Sets;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
 import com.google.common.base.Suppliers;
@@ -364,8 +365,20 @@ final class Merge {
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
     basesCount = views.size();
+    StoredSides stored =
+        new StoredSides(
+            views.stream().map(view -> stored(() -> view)).toList(),
+            stored(() -> source),
+            checked.apply(stored(targetRead)));
     Bygones bygones = bygones(source, views);
-    uncollected.ignore(bygones::among);
+    Namesakes namesakes = new Namesakes(kind(), stored, bygones.partedAt());
+    uncollected.ignore(remains -> {
+      Set<ByteString> ofNamesakes = namesakes.among(remains);
+      return Sets.union(ofNamesakes, bygones.among(remains.stream().filter(each -> !ofNamesakes.contains(each.getKey())).toList()));
+    });
+    if (kind() == MergeKind.REVERT || kind() == MergeKind.REBASE) {
+      uncollected.removeFormerLinks();
+    }
     MissingRecords inSource = absences(side(() -> source), () -> source, views);
     MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
     boolean lackMarks =
@@ -375,8 +388,7 @@ final class Merge {
         new Sides(
             bases,
             inSource.side(),
-            inTarget.side(),
-            checked.apply(stored(targetRead)),
+            inTarget.side(), stored.target(),
             inSource,
             inTarget,
             request.getPrefer());
@@ -432,34 +444,69 @@ final class Merge {
         UnaryOperator<List<Version>> naming =
             replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
         Resurrection revival =
-            new Resurrection(sides, live, stored(() -> source), target, naming, edits, memory);
+            new Resurrection(sides, live, stored.source(), target, naming, edits, memory);
+        Iterable<ChangePage> changes = changes(views, () -> source, Part::isOwned);
+        expectArrivals(changes, stored, picks, revival, outcome.written());
         revival.settle(outcome);
         revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
+        if (kind() != MergeKind.MERGE && !isLimited()) {
+          reburial(source, sides, stored, outcome.written(), edits).settle(changes, revival.revived(), memory);
+        }
       }
     }
     return edits;
+  }
+
+  private MergeKind kind() {
+    if (replay == null) {
+      return intoDraft ? MergeKind.REBASE : MergeKind.MERGE;
+    }
+    return request.hasRevert() ? MergeKind.REVERT : MergeKind.PICK;
+  }
+
+  private void expectArrivals(
+      Iterable<ChangePage> changes, StoredSides stored, Picks picks, Resurrection revival, MergeSide written) {
+    // A selection of props takes no new entity.
+    if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
+      for (ChangePage page : changes) {
+        List<String> ids = new ArrayList<>(new Arrivals(kind(), stored).among(page));
+        ids.removeAll(picks.entitiesLeftOut(ids));
+        revival.expect(ids, written);
+      }
+    }
+  }
+
+  private Reburial reburial(View source, Sides sides, StoredSides stored, MergeSide written, Edits edits) {
+    Uncollected whole = new Uncollected(reader);
+    return new Reburial(
+        kind(),
+        sides,
+        stored,
+        (spans, limit, content) -> whole.read(source, spans, limit, content, deadline.get()),
+        remains -> whole.withContent(source, remains, deadline.get()),
+        written,
+        edits);
   }
 
   private JunctionRoutes junctionRoutes(
       View source, List<View> bases, Sides sides, Edits edits, WalkMemory memory) {
     return new JunctionRoutes(
         router.lane(),
-        changedLinks(bases, () -> source),
-        changedLinks(bases, targetRead),
+        changes(bases, () -> source, Part.OUT::equals), changes(bases, targetRead, Part.OUT::equals),
         sides.target(),
         edits,
         memory);
   }
 
   /** Since each of the bases in turn. */
-  private Iterable<ChangePage> changedLinks(List<View> bases, Supplier<View> side) {
+  private Iterable<ChangePage> changes(List<View> bases, Supplier<View> side, Predicate<Part> parts) {
     return Iterables.concat(
         Lists.<View, Iterable<ChangePage>>transform(
             bases,
             base ->
                 () ->
                     pages(
-                            new ViewDiff(router, reader, base, side.get(), Part.OUT::equals)
+                            new ViewDiff(router, reader, base, side.get(), parts)
                                 .withRemains(),
                             deadline)
                         .iterator()));

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.graph.PageCursor;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -77,6 +78,18 @@ interface MergeSide {
           .map(above -> Pages.visible(above, below.next()))
           .toList();
     };
+  }
+
+  /** The same for a side as it is stored, with all tombstones and remains. */
+  default MergeSide storedUnder(MergeSide written) {
+    return (spans, limit, content) ->
+        Streams.zip(written.pages(spans, limit, content).stream(), pages(spans, limit, content).stream(), Pages::overlay).toList();
+  }
+
+  /** What readers see of a side that is read as it is stored. */
+  default MergeSide shown() {
+    return (spans, limit, content) ->
+        pages(spans, limit, content).stream().map(page -> Pages.retain(page, PageCursor::isLive)).toList();
   }
 
   /** Each span to its end, without content. */

@@ -44,7 +44,7 @@ final class Resurrection {
   private final UnaryOperator<List<Version>> naming;
   private final Edits edits;
   private final WalkMemory memory;
-  private final Set<String> revived = new HashSet<>();
+  private final Set<String> revived = new LinkedHashSet<>();
   private final Deque<String> open = new ArrayDeque<>();
   private String lastUncounted = "";
 
@@ -63,6 +63,17 @@ final class Resurrection {
     this.naming = naming;
     this.edits = edits;
     this.memory = memory;
+  }
+
+  /** Has these come back though nothing was written to them, unless they have been deleted. */
+  void expect(List<String> arrivals, MergeSide written) {
+    Set<String> gone = new HashSet<>(sides.target().missing(arrivals));
+    gone.addAll(sides.target().under(written).missing(arrivals));
+    arrivals.stream().filter(id -> !gone.contains(id)).forEach(this::revive);
+  }
+
+  Set<String> revived() {
+    return revived;
   }
 
   void settle(Outcome outcome) {

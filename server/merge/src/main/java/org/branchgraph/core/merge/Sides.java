@@ -1,5 +1,8 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.api.EntityState;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
@@ -89,6 +92,17 @@ record Sides(
 
   Sides withTarget(MergeSide later) {
     return new Sides(base, source, later, storedTarget, sourceAbsences, targetAbsences, prefer);
+  }
+
+  /** Those of the entities that have the same state in both lists. */
+  static Set<String> alike(List<String> ids, Iterator<@Nullable EntityState> one, Iterator<@Nullable EntityState> other) {
+    Set<String> alike = new LinkedHashSet<>();
+    for (String id : ids) {
+      if (Objects.equals(one.next(), other.next())) {
+        alike.add(id);
+      }
+    }
+    return alike;
   }
 
   /** The entities' links in both directions. */

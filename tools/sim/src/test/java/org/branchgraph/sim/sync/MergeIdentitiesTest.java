@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.function.BiConsumer;
 import org.branchgraph.sim.model.Graph;
@@ -19,7 +18,6 @@ class MergeIdentitiesTest {
   private static final int ROUNDS = 8;
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void commitThatIsRevertedAtOnceLeavesTheStateBeforeIt() {
     play(
         (churn, _) -> {
@@ -39,7 +37,6 @@ class MergeIdentitiesTest {
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void commitThatIsPickedOntoTheStateBeforeItGivesTheStateAfterIt() {
     play(
         (churn, fork) -> {
@@ -56,7 +53,6 @@ class MergeIdentitiesTest {
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void rebaseOntoAnUnchangedParentChangesNothing() {
     play(
         (churn, fork) -> {
@@ -78,7 +74,6 @@ class MergeIdentitiesTest {
 
   /** A put under a collected id is left out, since a merge takes it for an update. */
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void mergeIntoAnUnchangedParentGivesTheFork() {
     play(
         false,

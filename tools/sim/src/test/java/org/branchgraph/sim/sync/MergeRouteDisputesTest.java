@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
 import org.branchgraph.sim.model.Graph.Arc;
 import java.util.function.Consumer;
 import org.branchgraph.api.Edit;
@@ -17,7 +16,6 @@ import org.branchgraph.api.MergeRequest.Side;
 /** A route in dispute is settled whole, however many links lie around it, and nothing else is. */
 class MergeRouteDisputesTest {
   @Test
-  @KnownIssue(cause = "routes are misjudged", failsWith = "expected: ")
   void entityWithManyLinksKeepsOneRoute() {
     play(
         site -> {
@@ -34,7 +32,6 @@ class MergeRouteDisputesTest {
   }
 
   @Test
-  @KnownIssue(cause = "routes are misjudged", failsWith = "expected: ")
   void linkStaysIfItsReplacementLoses() {
     play(
         site -> {
@@ -47,7 +44,6 @@ class MergeRouteDisputesTest {
   }
 
   @Test
-  @KnownIssue(cause = "routes are misjudged", failsWith = "expected: ")
   void channelWithAKeyOfItsOwnMergesByItself() {
     play(
         site -> {
@@ -58,7 +54,6 @@ class MergeRouteDisputesTest {
   }
 
   @Test
-  @KnownIssue(cause = "routes are misjudged", failsWith = "expected: ")
   void additionsThatOnlyShareAKeyBothStay() {
     play(
         site -> {
@@ -69,7 +64,6 @@ class MergeRouteDisputesTest {
   }
 
   @Test
-  @KnownIssue(cause = "routes are misjudged", failsWith = "expected: ")
   void soDoThoseWithTheKeyThatAllLinksHave() {
     play(
         site -> {
@@ -80,7 +74,6 @@ class MergeRouteDisputesTest {
   }
 
   @Test
-  @KnownIssue(cause = "routes are misjudged", failsWith = "expected: ")
   void propsOfAReachBetweenJunctionsFollowItsLink() {
     play(
         site -> {

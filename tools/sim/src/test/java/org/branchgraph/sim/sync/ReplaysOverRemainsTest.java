@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.branchgraph.sim.model.Graph;
@@ -17,7 +16,6 @@ import org.branchgraph.api.MergeRequest.Side;
 /** What a user has committed counts as a change, whatever remains lie under it. */
 class ReplaysOverRemainsTest {
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void rebaseKeepsANewEntityThatRepeatsACollectedOne() {
     play(
         site -> {
@@ -27,7 +25,6 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void rebaseGivesAPutNothingOfTheCollectedEntity() {
     play(
         site -> {
@@ -38,7 +35,6 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void pickAndMergeBringSuchAnEntity() {
     play(
         site -> {
@@ -54,13 +50,11 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void revertRemovesAnEntityMadeUnderACollectedId() {
     play(site -> assertRevertUndoes(site, tx -> tx.create("gauge", "New", Map.of("datum", 9))));
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void thatIsAConflictIfItWasLinkedSince() {
     play(
         site -> {
@@ -73,7 +67,6 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void revertRemovesALinkAndAPropThatTheCollectedEntityHad() {
     play(
         site -> {
@@ -84,7 +77,6 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(cause = "remains pass for live records", failsWith = "expected: ")
   void mergePassesOnThatAResetRemovedSuchALink() {
     play(
         site -> {

@@ -1,0 +1,9 @@
+package org.branchgraph.core.merge;
+
+/** What a comparison of three snapshots is for. */
+enum MergeKind {
+  MERGE,
+  REBASE,
+  PICK,
+  REVERT
+}

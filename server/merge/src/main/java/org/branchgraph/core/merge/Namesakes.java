@@ -1,0 +1,51 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import org.branchgraph.core.graph.Keys;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.function.Predicate;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Remains;
+import java.util.Set;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.merge.StoredSides.Headers;
+
+/**
+ * Finds the remains that a rebase, pick or revert must do without. These repeat or undo what users
+ * have done, and whoever made an entity under a collected id never saw the old one.
+ *
+ * @param partedAt as for {@link Bygones}
+ */
+record Namesakes(MergeKind kind, StoredSides stored, long partedAt) {
+  /** Takes remains of bodies. */
+  Set<ByteString> among(List<Version> remains) {
+    if (kind == MergeKind.MERGE) {
+      return Set.of();
+    }
+    List<String> ids = remains.stream().map(each -> Keys.entity(each.getKey())).distinct().toList();
+    MergeSide later = kind == MergeKind.REVERT ? stored.bases().getFirst() : stored.source();
+    Function<ByteString, Version> marks = StoredSides.lookUp(later, Lists.transform(ids, Rebirth::revival));
+    Set<String> made =
+        Set.copyOf(stored.where(ids, each -> isNew(each, marks.apply(Rebirth.revival(each.id())).hasValue())));
+    return remains.stream()
+        .map(Version::getKey)
+        .filter(key -> made.contains(Keys.entity(key)))
+        .collect(Collectors.toSet());
+  }
+
+  /** What a merge has revived is the old entity, and no namesake. */
+  private boolean isNew(Headers headers, boolean revived) {
+    Version source = headers.source();
+    if (kind == MergeKind.REVERT) {
+      return headers.isLiveInABase()
+          && (Remains.areIn(source) ? !revived : !Remains.areIn(headers.target()));
+    }
+    // A fork may still have the entity that its parent collected after they parted.
+    Predicate<Version> isEarlierSweep =
+        base -> Remains.areIn(base) && (kind == MergeKind.PICK || base.getStamp() <= partedAt);
+    return source.hasValue() && !revived && headers.bases().stream().allMatch(isEarlierSweep);
+  }
+}

@@ -1,0 +1,193 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import org.branchgraph.core.compare.ChangePage;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import org.branchgraph.core.compare.Entities;
+import java.util.function.Function;
+import java.util.HashSet;
+import com.google.common.collect.Iterables;
+import org.branchgraph.core.graph.Keys;
+import java.util.LinkedHashSet;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.branchgraph.core.graph.Part;
+import java.util.function.Predicate;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Remains;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.graph.Spans;
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import org.branchgraph.core.graph.Version;
+/**
+ * The last step of a rebase, pick or revert: what the source has out of sight goes out of sight in
+ * the result. It gets the source's remains, since a tombstone would travel on as a deletion, also
+ * to a branch that still uses the collected entity.
+ */
+final class Reburial {
+  private final MergeKind kind;
+  private final Sides sides;
+  private final StoredSides stored;
+  private final MergeSide wholeSource;
+  private final UnaryOperator<Version> withContent;
+  private final Edits edits;
+  private final MergeSide written;
+  private final MergeSide result;
+
+  /**
+   * @param wholeSource with all of its remains as live, those of {@link Namesakes} too
+   * @param withContent adds its content to the source's remains of one
+   */
+  Reburial(
+      MergeKind kind,
+      Sides sides,
+      StoredSides stored,
+      MergeSide wholeSource,
+      UnaryOperator<Version> withContent,
+      MergeSide written,
+      Edits edits) {
+    this.kind = kind;
+    this.sides = sides;
+    this.stored = stored;
+    this.wholeSource = wholeSource;
+    this.withContent = withContent;
+    this.written = written;
+    this.edits = edits;
+    result = stored.target().storedUnder(written);
+  }
+
+  /** Takes the source's changes with their remains, and the entities that the merge has revived. */
+  void settle(Iterable<ChangePage> changes, Collection<String> revived, WalkMemory memory) {
+    Departures departures = new Departures(sides, stored, written, memory);
+    Iterable<List<String>> candidates =
+        Iterables.concat(
+            Iterables.transform(changes, Reburial::collected),
+            Iterables.partition(revived, MergeSide.SPANS_PER_READ));
+    candidates.forEach(departures::examine);
+    candidates.forEach(ids -> hide(departures.among(ids)));
+    for (ChangePage page : changes) {
+      copyPuts(entities(page, change -> change.part().isBody()));
+      if (kind == MergeKind.REVERT) {
+        restoreNamesakes(collected(page));
+      } else if (kind == MergeKind.REBASE) {
+        copyLinks(removed(
+            page.list().stream()
+                .filter(each -> each.part() == Part.OUT && !each.remainsAfter().isEmpty())
+                .map(RecordChange::key)
+                .toList()));
+      }
+    }
+  }
+
+  private void hide(List<String> ids) {
+    copyBodies(ids);
+    result
+        .shown()
+        .forEach(
+            Lists.transform(ids, id -> Spans.links(id, false, null)),
+            false,
+            links -> {
+              List<ByteString> keys = Lists.transform(links, Version::getKey);
+              Function<ByteString, Version> inTarget = StoredSides.lookUp(stored.target(), keys);
+              for (Version link : links) {
+                edits.count(0, moreChanges(RecordChange.valueOf(inTarget.apply(link.getKey())), link.getValue(), null));
+              }
+              copyLinks(keys);
+            });
+  }
+
+  /** The entities that were made under these ids have been deleted. */
+  private void restoreNamesakes(List<String> collected) {
+    List<String> ids = Lists.transform(removed(Lists.transform(collected, Keys::header)), Keys::entity);
+    copyBodies(ids);
+    wholeSource.forEach(
+        Sides.links(ids),
+        false,
+        links -> {
+          List<ByteString> keys = removed(Lists.transform(links, Version::getKey));
+          Function<ByteString, String> owner = key -> Keys.link(key).getSource();
+          Set<String> hidden = Set.copyOf(result.shown().missing(keys.stream().map(owner).toList()));
+          copyLinks(keys.stream().filter(key -> hidden.contains(owner.apply(key))).toList());
+        });
+  }
+
+  /** A put on remains stays one, and shows no more of them, where the target has left it alone. */
+  private void copyPuts(List<String> changed) {
+    Set<String> puts = puts(stored.source(), changed);
+    Set<String> wanted = new HashSet<>(stored.target().shown().missing(puts));
+    if (kind != MergeKind.REVERT) {
+      wanted.addAll(kind == MergeKind.REBASE ? puts : puts(stored.target(), List.copyOf(puts)));
+    }
+    result.shown().missing(puts).forEach(wanted::remove);
+    List<String> ids = puts.stream().filter(wanted::contains).toList();
+    Bases bases = new Bases(Lists.transform(stored.bases(), MergeSide::shown), false);
+    copyBodies(
+        List.copyOf(
+            Sets.intersection(
+                Sides.alike(ids, bases.states(ids), stored.target().shown().states(ids)),
+                Sides.alike(ids, sides.target().under(written).states(ids), sides.source().states(ids)))));
+  }
+
+  private static Set<String> puts(MergeSide stored, List<String> ids) {
+    return stored.shown().newest(Lists.transform(ids, Rebirth::mark)).keySet().stream()
+        .map(Keys::entity)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Gives them the very records that the source stores. */
+  private void copyBodies(List<String> ids) {
+    var states = Stream.of(stored.target(), result, stored.source()).map(side -> side.shown().states(ids)).toList();
+    ids.forEach(_ -> edits.count(moreChanges(states.get(0).next(), states.get(1).next(), states.get(2).next()), 0));
+    List<Span> bodies = Lists.transform(ids, Entities::body);
+    result.forEach(
+        bodies,
+        false,
+        records -> {
+          List<ByteString> keys = records.stream().filter(Reburial::holdsValue).map(Version::getKey).toList();
+          Function<ByteString, Version> inSource = StoredSides.lookUp(stored.source(), keys);
+          keys.stream()
+              .filter(key -> !holdsValue(inSource.apply(key)))
+              .forEach(key -> edits.writeAtBothEnds(Records.tombstone(key)));
+        });
+    stored.source().forEach(bodies, true, records -> records.stream().filter(Reburial::holdsValue).forEach(this::copy));
+  }
+
+  private void copyLinks(List<ByteString> keys) {
+    stored.source().newest(keys).values().forEach(this::copy);
+  }
+
+  private void copy(Version record) {
+    boolean lacksContent = Remains.areIn(record) && Keys.part(record.getKey()) == Part.CONTENT;
+    edits.writeAtBothEnds((lacksContent ? withContent.apply(record) : record).toBuilder().clearStamp().build());
+  }
+
+  /** Those of the records that have been given a plain tombstone. */
+  private List<ByteString> removed(List<ByteString> keys) {
+    return written.newest(keys).values().stream().filter(each -> !holdsValue(each)).map(Version::getKey).toList();
+  }
+
+  /** By how much the count of changes grows if one result takes the place of another. */
+  private static int moreChanges(@Nullable Object inTarget, @Nullable Object was, @Nullable Object is) {
+    return (Objects.equals(inTarget, was) ? 1 : 0) - (Objects.equals(inTarget, is) ? 1 : 0);
+  }
+
+  private static boolean holdsValue(Version record) {
+    return record.hasValue() || Remains.areIn(record);
+  }
+
+  private static List<String> collected(ChangePage page) {
+    return entities(page, each -> each.part() == Part.HEADER && !each.remainsAfter().isEmpty());
+  }
+
+  private static List<String> entities(ChangePage page, Predicate<RecordChange> which) {
+    return page.list().stream().filter(which).map(each -> Keys.entity(each.key())).distinct().toList();
+  }
+}
