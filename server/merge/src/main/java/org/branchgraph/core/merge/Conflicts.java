@@ -156,14 +156,15 @@ final class Conflicts {
         List.of(UNKNOWN, props(difference.after()), props(difference.before())));
   }
 
-  /** Each side has replaced the same link by others. */
-  void route(ByteString link, List<ByteString> inSource, List<ByteString> inTarget) {
+  /** Each side has replaced the same link. These are in dispute in the base, source and target. */
+  void route(List<List<ByteString>> sides) {
+    ByteString link = sides.getFirst().getFirst();
     add(
         "route",
         Keys.entity(link),
         Keys.link(link).getType(),
         Lists.transform(
-            List.of(List.of(link), inSource, inTarget),
+            sides,
             links ->
                 "-> "
                     + String.join(

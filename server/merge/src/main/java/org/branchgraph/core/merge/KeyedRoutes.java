@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,33 +43,42 @@ final class KeyedRoutes {
     for (String id : ids) {
       List<Set<String>> named = states.stream().map(each -> named(each.next())).toList();
       if (Set.copyOf(named).size() == named.size()) {
-        routes.put(
-            id,
-            List.of(
-                claims(id, sides.base().all(), named.get(0)),
-                claims(id, List.of(sides.source()), named.get(1)),
-                claims(id, List.of(sides.target()), named.get(2))));
+        routes.put(id, claims(id, named));
       }
     }
     return routes;
   }
 
-  private static List<LinkClaim> claims(
-      String reach, List<MergeSide> snapshots, Set<String> named) {
+  private List<List<LinkClaim>> claims(String reach, List<Set<String>> named) {
     List<Span> spans =
         named.stream()
+            .flatMap(Set::stream)
             .flatMap(id -> Stream.of(id, id + ".0"))
+            .distinct()
             .filter(Limits::fitsName)
             .map(id -> Spans.entity(id, Part.OUT, Part.OUT))
             .toList();
-    return Reroutes.links(snapshots, spans).values().stream()
-        .flatMap(links -> LinkClaim.on(links).stream())
-        .filter(claim -> !claim.hasTable() || claim.origin().getRow().equals(reach))
-        .filter(claim -> Keys.link(claim.link()).getKey().equals(reach))
-        .filter(claim -> !Keys.ends(claim.link()).contains(reach))
-        .filter(
-            claim -> named.containsAll(Lists.transform(Keys.ends(claim.link()), Reroutes::plain)))
-        .toList();
+    List<List<LinkClaim>> claims = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    new LinkSurvey(sides)
+        .forEach(
+            spans,
+            row -> {
+              for (int i = 0; i < claims.size(); i++) {
+                if (isLinkOf(reach, named.get(i), row.link())) {
+                  LinkClaim.on(row.link(), row.values().get(i)).stream()
+                      .filter(claim -> !claim.hasTable() || claim.origin().getRow().equals(reach))
+                      .forEach(claims.get(i)::add);
+                }
+              }
+            });
+    return claims;
+  }
+
+  private static boolean isLinkOf(String reach, Set<String> named, ByteString link) {
+    List<String> ends = Keys.ends(link);
+    return Keys.link(link).getKey().equals(reach)
+        && !ends.contains(reach)
+        && named.containsAll(Lists.transform(ends, Reroutes::plain));
   }
 
   private static Set<String> named(@Nullable EntityState reach) {

@@ -1,5 +1,12 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.ArrayListMultimap;
+import java.util.LinkedHashMap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import org.branchgraph.core.merge.LinkSurvey.Row;
+import org.branchgraph.core.merge.Replacements.Group;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -51,14 +58,10 @@ import org.jspecify.annotations.Nullable;
  * decides those claims, and all others on the same links merge as usual.
  *
  * <p>A link's {@link Origins} say that a table made it. Links from before they were stored have
- * none, so a link also counts as rerouted if its type and key recur with another far end. Keys that
- * a client generates never do.
+ * none, so {@link Replacements} also goes by their keys.
  */
 final class Reroutes {
   private static final int ENTITIES_AT_ONCE = 100;
-
-  /** An entity with more links than this is a hub, whose links are no alternatives. */
-  private static final int LINKS_MAX = 1_000;
 
   /** The ids that a prop's value may stand for in the base, the source and the target. */
   private record Naming(List<Set<String>> bySnapshot, boolean inConflict) {}
@@ -68,13 +71,15 @@ final class Reroutes {
   private final Conflicts conflicts;
   private final Edits edits;
   private final JunctionRoutes junctions;
+private final WalkMemory memory;
   private final Set<String> judged = new HashSet<>();
-  private final Set<LinkOrigin> disputedReaches = new HashSet<>();
+  private final Map<LinkOrigin, List<Set<ByteString>>> disputedReaches = new LinkedHashMap<>();
   private final SetMultimap<ByteString, LinkOrigin> disputed = LinkedHashMultimap.create();
   private final Set<ByteString> listed = new HashSet<>();
   private final Set<ByteString> takenUnselected = new HashSet<>();
 
-  Reroutes(Sides sides, Picks picks, Conflicts conflicts, Edits edits, JunctionRoutes junctions) {
+  Reroutes(Sides sides, Picks picks, Conflicts conflicts, Edits edits, JunctionRoutes junctions, WalkMemory memory) {
+this.memory = memory;
     this.junctions = junctions;
     this.picks = picks;
     this.sides = sides;
@@ -104,14 +109,21 @@ final class Reroutes {
             : List.of());
   }
 
-  /**
-   * Call after the last page. If the source wins, this undoes the target's part in the disputes.
-   */
-  void finish() {
-    if (!sides.sourceWins()) {
-      return;
+  /** Call after the last page. */
+  void finish(Outcome outcome) {
+    if (sides.sourceWins()) {
+      undoTargetsPart();
     }
-    for (List<ByteString> links :
+    if (sides.prefer() != MergeRequest.Side.NEITHER && !disputedReaches.isEmpty()) {
+      Set<String> leftOut = picks.entitiesLeftOut(disputedReaches.keySet().stream().map(LinkOrigin::getRow).toList());
+      Iterables.partition(
+              Maps.filterKeys(disputedReaches, reach -> !leftOut.contains(reach.getRow())).entrySet(), ENTITIES_AT_ONCE)
+          .forEach(new EndProps(sides, outcome.written(), edits)::settle);
+    }
+  }
+
+  private void undoTargetsPart() {
+for (List<ByteString> links :
         Iterables.partition(disputed.keySet(), MergeSide.SPANS_PER_READ)) {
       List<@Nullable ByteString> before = sides.base().links(links);
       List<@Nullable ByteString> ours = sides.source().values(links);
@@ -184,14 +196,13 @@ final class Reroutes {
 
   private void judgeReach(LinkOrigin reach) {
     List<ByteString> links = List.copyOf(junctions.contested(reach));
-    if (links.isEmpty() || disputedReaches.contains(reach)) {
+    if (links.isEmpty() || disputedReaches.containsKey(reach)) {
       return;
     }
     Set<ByteString> base = route(reach, links, sides.base().links(links));
     Set<ByteString> ours = route(reach, links, sides.source().values(links));
     Set<ByteString> theirs = route(reach, links, sides.target().values(links));
-    if (isInDispute(base, ours, theirs) && disputedReaches.add(reach)) {
-      Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
+    if (isInDispute(base, ours, theirs) && disputedReaches.putIfAbsent(reach, List.of(base, ours, theirs)) == null) { Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
       conflicts.route(reach, List.of(base, ours, theirs));
     }
   }
@@ -222,7 +233,7 @@ final class Reroutes {
         && routes.stream().flatMap(Set::stream).map(Keys::entity).distinct().count() > 1
         && !differing.stream().allMatch(LinkClaim::hasTable)
         && isInDispute(routes.get(0), ours, theirs)
-        && disputedReaches.add(reach)) {
+        && disputedReaches.putIfAbsent(reach, routes) == null) {
       differing.forEach(claim -> disputed.put(claim.link(), claim.origin()));
       conflicts.route(reach, routes);
     }
@@ -256,37 +267,70 @@ final class Reroutes {
       named.add(leftOut.contains(ids.get(i)) ? List.of() : props);
       spans.add(Spans.entity(ids.get(i), Part.OUT, named.get(i).isEmpty() ? Part.OUT : Part.IN));
     }
-    var links =
-        Stream.of(sides.base().all(), List.of(sides.source()), List.of(sides.target()))
-            .map(some -> links(some, spans))
-            .toList();
-    hideLinksLeftOut(links.get(0), links.get(1));
-    for (int i = 0; i < ids.size(); i++) {
-      String id = ids.get(i);
-      var own = links.stream().map(side -> side.getOrDefault(id, Map.of())).toList();
-      if (own.stream().anyMatch(side -> side.size() >= LINKS_MAX)) {
-        judged.add(id);
-      } else if (!judged.contains(id)) {
-        judge(id, following(id, named.get(i), own), own.get(0), own.get(1), own.get(2));
+    try (WalkMemory held = memory.another()) {
+      ListMultimap<String, Row> rows = linksThatMatter(ids, named, spans, held);
+      Set<ByteString> behind = linksLeftOut(rows.values());
+      for (int i = 0; i < ids.size(); i++) {
+        String id = ids.get(i);
+        judge(id, named.get(i), rows.get(id).stream().filter(row -> !behind.contains(row.link())).toList());
       }
     }
   }
 
-  /** What the merge does not bring is in no dispute. A hub stays one. */
-  private void hideLinksLeftOut(
-      Map<String, Map<ByteString, ByteString>> base,
-      Map<String, Map<ByteString, ByteString>> source) {
-    Set<ByteString> added = new LinkedHashSet<>();
-    source.forEach(
-        (id, links) -> {
-          if (links.size() < LINKS_MAX) {
-            added.addAll(Sets.difference(links.keySet(), base.getOrDefault(id, Map.of()).keySet()));
+  /** Those whose far ends the props name, and those that may replace one that both sides gave up. */
+  private ListMultimap<String, Row> linksThatMatter(
+      List<String> ids, List<List<Naming>> props, List<Span> spans, WalkMemory held) {
+    SetMultimap<String, String> named = LinkedHashMultimap.create();
+    for (int i = 0; i < ids.size(); i++) {
+      for (Naming prop : props.get(i)) {
+        named.putAll(ids.get(i), Iterables.concat(prop.bySnapshot()));
+      }
+    }
+    ListMultimap<String, Row> rows = ArrayListMultimap.create();
+    SetMultimap<Span, String> vacated = LinkedHashMultimap.create();
+    Map<String, Integer> seen = new HashMap<>();
+    LinkSurvey survey = new LinkSurvey(sides);
+    survey.forEach(
+        spans,
+        row -> {
+          if (seen.merge(row.entity(), 1, Integer::sum) == LinkSurvey.LINKS_PER_PAGE) {
+            // Its changes may fill many pages, and each would come to the same verdict.
+            judged.add(row.entity());
+          }
+          if (named.containsEntry(row.entity(), farEnd(row.link(), row.entity()))) {
+            rows.put(row.entity(), row.remembered(held));
+          }
+          if (isOutgoing(row) && row.isGivenUpByBoth()) {
+            vacated.put(ofItsType(row), Keys.link(row.link()).getKey());
           }
         });
-    Set<ByteString> leftOut = picks.linksLeftOut(Sets.difference(added, takenUnselected));
-    source.values().stream()
-        .filter(links -> links.size() < LINKS_MAX)
-        .forEach(links -> links.keySet().removeIf(leftOut::contains));
+    survey.forEach(
+        List.copyOf(vacated.keySet()),
+        row -> {
+          // One unchanged link is enough to show that a key is shared.
+          if (row.isChanged() || vacated.remove(ofItsType(row), Keys.link(row.link()).getKey())) {
+            rows.put(row.entity(), row.remembered(held));
+          }
+        });
+    return rows;
+  }
+
+  private static boolean isOutgoing(Row row) {
+    return Keys.entity(row.link()).equals(row.entity());
+  }
+
+  private static Span ofItsType(Row row) {
+    return Spans.links(row.entity(), false, Keys.link(row.link()).getType());
+  }
+
+  /** What the merge does not bring is in no dispute. */
+  private Set<ByteString> linksLeftOut(Collection<Row> rows) {
+    return picks.linksLeftOut(
+        rows.stream()
+            .filter(row -> row.values().get(0) == null && row.values().get(2) == null)
+            .map(Row::link)
+            .filter(link -> !takenUnselected.contains(link))
+            .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
   /** The claims that follow a prop in conflict, and no other. */
@@ -300,8 +344,8 @@ final class Reroutes {
             claim ->
                 !claim.hasRow()
                     && Keys.entity(claim.link()).equals(id) == outgoing
-                    && prop.bySnapshot().stream().anyMatch(ids -> ids.contains(farEnd(claim, id)))
-                    && !farEnd(claim, id).equals(id);
+                    && prop.bySnapshot().stream().anyMatch(ids -> ids.contains(farEnd(claim.link(), id)))
+                    && !farEnd(claim.link(), id).equals(id);
         List<List<LinkClaim>> claims =
             snapshots.stream()
                 .map(links -> LinkClaim.on(links).stream().filter(toNamed).toList())
@@ -340,13 +384,13 @@ final class Reroutes {
       Set<String> linked = Sets.newHashSet(id);
       for (LinkClaim claim : bySnapshot.get(i)) {
         if (isCandidate.test(claim)) {
-          if (!named.contains(farEnd(claim, id))) {
+          if (!named.contains(farEnd(claim.link(), id))) {
             return List.of();
           }
           candidates.add(claim);
         }
         if (isCandidate.test(claim) || !claim.hasTable()) {
-          linked.add(farEnd(claim, id));
+          linked.add(farEnd(claim.link(), id));
         }
       }
       unlinked.addAll(Sets.difference(named, linked));
@@ -354,9 +398,11 @@ final class Reroutes {
     if (candidates.isEmpty() || !noneExists(unlinked)) {
       return List.of();
     }
-    return candidates.stream()
+    var byName = Multimaps.index(keys(candidates), Reroutes::typeAndKey);
+Predicate<LinkClaim> recurs = claim -> byName.get(typeAndKey(claim.link())).size() > 1;
+return candidates.stream()
         .filter(claim -> !Keys.entity(claim.link()).equals(Keys.ROOT))
-        .filter(claim -> candidates.size() == 1 || recurs(claim, candidates) || claim.hasTable())
+        .filter(claim -> candidates.size() == 1 || recurs.test(claim) || claim.hasTable())
         .toList();
   }
 
@@ -365,51 +411,57 @@ final class Reroutes {
     return sides.base().missing(possible).size() == possible.size();
   }
 
-  private void judge(
-      String id,
-      Set<LinkClaim> following,
-      Map<ByteString, ByteString> base,
-      Map<ByteString, ByteString> source,
-      Map<ByteString, ByteString> target) {
-    List<LinkClaim> onlyOurs = LinkClaim.lost(source, target);
-    List<LinkClaim> onlyTheirs = LinkClaim.lost(target, source);
-    Set<LinkClaim> found = Sets.newLinkedHashSet(Iterables.concat(onlyOurs, onlyTheirs));
-    found.retainAll(following);
-    for (LinkClaim gone : LinkClaim.lost(base, source)) {
-      if (gone.holdsIn(target)) {
-        continue;
-      }
-      Predicate<LinkClaim> isOther =
-          claim -> !claim.holdsIn(base) && isAlternative(claim, gone, id);
-      List<LinkClaim> ourOthers = onlyOurs.stream().filter(isOther).toList();
-      List<LinkClaim> theirOthers = onlyTheirs.stream().filter(isOther).toList();
-      List<LinkClaim> ours = successors(gone, ourOthers, theirOthers);
-      List<LinkClaim> theirs = successors(gone, theirOthers, ourOthers);
-      List<LinkClaim> both = Stream.concat(ours.stream(), theirs.stream()).toList();
-      if (!ours.isEmpty()
-          && !theirs.isEmpty()
-          && !both.stream().allMatch(LinkClaim::hasRow)
-          && found.addAll(both)
-          && listed.add(gone.link())) {
-        conflicts.route(gone.link(), keys(ours), keys(theirs));
-      }
-    }
+  private void judge(String id, List<Naming> props, List<Row> rows) {
+    var links = LinkSurvey.bySnapshot(rows);
+    Set<LinkClaim> found = new LinkedHashSet<>(LinkClaim.lost(links.get(1), links.get(2)));
+    found.addAll(LinkClaim.lost(links.get(2), links.get(1)));
+    found.retainAll(following(id, props, links));
+    Multimaps.index(Iterables.filter(rows, Reroutes::isOutgoing), Reroutes::ofItsType)
+        .asMap()
+        .values()
+        .forEach(ofOneType -> judgeReplaced(LinkSurvey.bySnapshot(ofOneType), found));
     if (!found.isEmpty()) {
       judged.add(id);
       found.forEach(claim -> disputed.put(claim.link(), claim.origin()));
     }
   }
 
-  /** Those of one side's new claims that may have taken the place of one that is gone. */
-  private static List<LinkClaim> successors(
-      LinkClaim gone, List<LinkClaim> own, List<LinkClaim> ofOtherSide) {
-    return own.stream()
-        .filter(
-            claim ->
-                claim.hasTable()
-                    ? !gone.hasTable() || claim.origin().equals(gone.origin())
-                    : recurs(claim, ofOtherSide))
-        .toList();
+  /**
+   * Adds the claims that replace one on both sides. Whatever else they may replace is in dispute
+   * too, or a link could go together with its replacement.
+   */
+  private void judgeReplaced(List<Map<ByteString, ByteString>> links, Set<LinkClaim> found) {
+    Replacements inSource = new Replacements(links.get(0), links.get(1), links.get(2));
+    Replacements inTarget = new Replacements(links.get(0), links.get(2), links.get(1));
+    Set<Group> done = new HashSet<>();
+    for (LinkClaim gone : LinkClaim.lost(links.get(0), links.get(1))) {
+      List<Group> ours = inSource.of(gone);
+      List<Group> theirs = inTarget.of(gone);
+      List<Group> both = Stream.concat(ours.stream(), theirs.stream()).toList();
+      if (gone.holdsIn(links.get(2))
+          || ours.isEmpty()
+          || theirs.isEmpty()
+          || both.stream().allMatch(group -> group.onlyOfReaches)) {
+        continue;
+      }
+      List<Group> fresh = both.stream().filter(done::add).toList();
+      List<LinkClaim> claims = new ArrayList<>();
+      fresh.forEach(group -> claims.addAll(group.made));
+      if (found.addAll(claims)) {
+        fresh.forEach(group -> claims.addAll(group.givenUp));
+        found.addAll(claims);
+        claims.addFirst(gone);
+        list(claims, links);
+      }
+    }
+  }
+
+  /** The first claim is the one that both sides have replaced. */
+  private void list(List<LinkClaim> claims, List<Map<ByteString, ByteString>> snapshots) {
+    if (listed.add(claims.getFirst().link())) {
+      conflicts.route(
+          snapshots.stream().map(links -> keys(claims.stream().filter(claim -> claim.holdsIn(links)).toList())).toList());
+    }
   }
 
   private static List<ByteString> keys(Collection<LinkClaim> claims) {
@@ -464,60 +516,13 @@ final class Reroutes {
     return id.endsWith(".0") ? id.substring(0, id.length() - 2) : id;
   }
 
-  /** By entity, the links that any of the sides has, under their outgoing keys. */
-  static Map<String, Map<ByteString, ByteString>> links(List<MergeSide> all, List<Span> spans) {
-    Map<String, Map<ByteString, ByteString>> links = new HashMap<>();
-    all.forEach(side -> addLinks(side, spans, links));
-    return links;
+  private static List<String> typeAndKey(ByteString link) {
+    var name = Keys.link(link);
+    return List.of(name.getType(), name.getKey());
   }
 
-  /** Those of an entity, until they show that it is a hub. */
-  private static void addLinks(
-      MergeSide side, List<Span> spans, Map<String, Map<ByteString, ByteString>> links) {
-    for (List<Span> asked = spans; !asked.isEmpty(); ) {
-      List<Page> pages = side.pages(asked, LINKS_MAX, false);
-      for (Version record :
-          pages.stream().flatMap(page -> Pages.versions(page).stream()).toList()) {
-        ByteString key = record.getKey();
-        links
-            .computeIfAbsent(Keys.entity(key), _ -> new TreeMap<>(Spans.ORDER))
-            .merge(
-                Keys.part(key) == Part.OUT ? key : Keys.mirrorOf(key),
-                record.getValue(),
-                Reroutes::withOriginsOfBoth);
-      }
-      asked =
-          MergeSide.rests(asked, pages).stream()
-              .filter(
-                  rest ->
-                      links.getOrDefault(Keys.entity(rest.getFrom()), Map.of()).size() < LINKS_MAX)
-              .toList();
-    }
-  }
-
-  private static ByteString withOriginsOfBoth(ByteString one, ByteString other) {
-    return Origins.with(one, Stream.of(one, other).map(Origins::of).flatMap(List::stream).toList());
-  }
-
-  /** Whether another of the links has its type and key. */
-  private static boolean recurs(LinkClaim claim, Collection<LinkClaim> others) {
-    var name = Keys.link(claim.link());
-    return keys(others).stream()
-        .filter(other -> !other.equals(claim.link()))
-        .map(Keys::link)
-        .anyMatch(
-            other ->
-                other.getType().equals(name.getType()) && other.getKey().equals(name.getKey()));
-  }
-
-  private static boolean isAlternative(LinkClaim claim, LinkClaim other, String source) {
-    return Keys.entity(claim.link()).equals(source)
-        && Keys.entity(other.link()).equals(source)
-        && Keys.link(claim.link()).getType().equals(Keys.link(other.link()).getType());
-  }
-
-  private static String farEnd(LinkClaim claim, String id) {
-    List<String> ends = Keys.ends(claim.link());
+  private static String farEnd(ByteString link, String id) {
+    List<String> ends = Keys.ends(link);
     return plain(ends.getFirst().equals(id) ? ends.getLast() : ends.getFirst());
   }
 }

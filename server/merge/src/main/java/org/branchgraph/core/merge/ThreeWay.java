@@ -78,7 +78,7 @@ final class ThreeWay {
     this.edits = edits;
     fields = new ValueMerger(sides.sourceWins(), conflicts, edits);
     fates = new DeletedEntities(sides);
-    reroutes = new Reroutes(sides, picks, conflicts, edits, junctions);
+    reroutes = new Reroutes(sides, picks, conflicts, edits, junctions, memory);
   }
 
   void decide(Difference.Slice changes) {
@@ -357,7 +357,7 @@ final class ThreeWay {
    * comes back that it may have taken, those do too.
    */
   void finish(Outcome outcome) {
-    reroutes.finish();
+    reroutes.finish(outcome);
     while (!perhapsCollected.isEmpty()) {
       MergeSide merged = sides.target().under(outcome.written());
       List<Span> outgoing =

@@ -18,6 +18,11 @@ final class WalkMemory implements AutoCloseable {
     account = heap.open();
   }
 
+  /** For what is given back sooner. */
+  WalkMemory another() {
+    return new WalkMemory(heap);
+  }
+
   /** For an entity or a link that is remembered by this name. */
   void take(String name) {
     take(2L * name.length());
