@@ -51,7 +51,7 @@ public final class Uncollected {
   private final ViewReader reader;
   private Function<List<Version>, Set<ByteString>> ignored = remains -> Set.of();
   private boolean removesFormerLinks;
- private boolean metRemains;
+  private boolean metRemains;
   private boolean metReturn;
 
   public Uncollected(ViewReader reader) {
@@ -124,7 +124,9 @@ public final class Uncollected {
       ByteString key = link.key();
       metRemains |= link.hasRemains();
       metReturn |= !link.remainsBefore().isEmpty() && link.after() != null;
-      if (link.remainsAfter().isEmpty() || (removesFormerLinks && link.before() != null) || after.contains(key)
+      if (link.remainsAfter().isEmpty()
+          || (removesFormerLinks && link.before() != null)
+          || after.contains(key)
           || !sources.contains(Keys.header(Keys.entity(key)))) {
         result.changes.add(
             new RecordChange(

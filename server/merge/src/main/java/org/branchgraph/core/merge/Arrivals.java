@@ -1,8 +1,8 @@
 package org.branchgraph.core.merge;
 
+import java.util.List;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.graph.Keys;
-import java.util.List;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.merge.StoredSides.Headers;
@@ -16,7 +16,8 @@ record Arrivals(MergeKind kind, StoredSides stored) {
   List<String> among(ChangePage changes) {
     List<String> ids =
         changes.list().stream()
-            .filter(each -> each.part() == Part.HEADER && each.before() == null && each.after() != null)
+            .filter(
+                each -> each.part() == Part.HEADER && each.before() == null && each.after() != null)
             .map(each -> Keys.entity(each.key()))
             .toList();
     return stored.where(ids, each -> Remains.areIn(each.target()) && counts(each));

@@ -1,14 +1,14 @@
 package org.branchgraph.core.merge;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
@@ -70,11 +70,17 @@ record BranchReset(
     }
   }
 
-  /** The links that live entities lose. A merge would not take a namesake's remains for a removal. */
+  /**
+   * The links that live entities lose. A merge would not take a namesake's remains for a removal.
+   */
   private Set<ByteString> unlinked(List<RecordChange> changes) {
     Set<ByteString> links =
         changes.stream()
-            .filter(each -> each.part() == Part.OUT && each.before() != null && !each.remainsAfter().isEmpty())
+            .filter(
+                each ->
+                    each.part() == Part.OUT
+                        && each.before() != null
+                        && !each.remainsAfter().isEmpty())
             .map(RecordChange::key)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     Set<String> collected = Set.copyOf(source.missing(links.stream().map(Keys::entity).toList()));

@@ -71,9 +71,10 @@ final class Bygones {
   }
 
   long partedAt() {
- return partedAt; }
+    return partedAt;
+  }
 
- /** The ids met so far that may name one entity or two, each with the side that has it live. */
+  /** The ids met so far that may name one entity or two, each with the side that has it live. */
   SortedMap<String, MergeRequest.Side> unproven() {
     return unproven;
   }

@@ -1,19 +1,20 @@
 package org.branchgraph.core.merge;
 
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
-import org.branchgraph.core.graph.Keys;
 import java.util.LinkedHashSet;
 import java.util.List;
-import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.branchgraph.core.graph.Remains;
 import java.util.Set;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the entities that a rebase, pick or revert takes out of sight, because its source has only
  * their remains. One stays if the result differs from those remains in any value or link, or if an
@@ -47,7 +48,9 @@ final class Departures {
       shown.forEach(
           Lists.transform(next, id -> Spans.links(id, false, null)),
           false,
-          links -> open.addAll(free(Lists.transform(links, each -> Keys.link(each.getKey()).getTarget()))));
+          links ->
+              open.addAll(
+                  free(Lists.transform(links, each -> Keys.link(each.getKey()).getTarget()))));
     }
   }
 
@@ -76,7 +79,9 @@ final class Departures {
         new ArrayList<>(
             stored.where(
                 all.stream().filter(id -> !staying.contains(id)).toList(),
-                each -> Remains.areIn(each.source()) && (each.isLiveInABase() || !each.target().hasValue())));
+                each ->
+                    Remains.areIn(each.source())
+                        && (each.isLiveInABase() || !each.target().hasValue())));
     ids.removeAll(Set.copyOf(shown.missing(ids)));
     return Sides.alike(ids, merged.states(ids), sides.source().states(ids));
   }

@@ -1,19 +1,20 @@
 package org.branchgraph.core.merge;
 
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import org.branchgraph.api.EntityState;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.api.LinkOrigin;
-import java.util.List;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.branchgraph.core.graph.Records;
 import java.util.Set;
-import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
+import org.branchgraph.api.EntityState;
+import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.Value;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Records;
+
 /**
  * Has the props that name the ends of a reach between junctions follow its route. Merged one by
  * one, they could name one side's start and the other's end.
@@ -49,7 +50,9 @@ record EndProps(Sides sides, MergeSide written, Edits edits) {
     for (String name : Sets.union(props.get(1).keySet(), props.get(2).keySet())) {
       if (!Objects.equals(merged.get(name), preferred.get(name))
           && (namesEnd(name, 0, routes, props) || namesEnd(name, 1, routes, props))) {
-        edits.write(Records.of(Keys.prop(id, name), preferred.getOrDefault(name, Value.getDefaultInstance())));
+        edits.write(
+            Records.of(
+                Keys.prop(id, name), preferred.getOrDefault(name, Value.getDefaultInstance())));
         merged.compute(name, (_, _) -> preferred.get(name));
       }
     }
@@ -57,11 +60,14 @@ record EndProps(Sides sides, MergeSide written, Edits edits) {
   }
 
   /** Whether it names that end of the reach's links in each snapshot. */
-  private static boolean namesEnd(String name, int end, List<Set<ByteString>> routes, List<Map<String, Value>> props) {
+  private static boolean namesEnd(
+      String name, int end, List<Set<ByteString>> routes, List<Map<String, Value>> props) {
     for (int i = 0; i < routes.size(); i++) {
       Set<String> named =
-          Reroutes.ids(props.get(i).getOrDefault(name, Value.getDefaultInstance())).collect(Collectors.toSet());
-      if (!routes.get(i).stream().allMatch(link -> named.contains(Reroutes.plain(Keys.ends(link).get(end))))) {
+          Reroutes.ids(props.get(i).getOrDefault(name, Value.getDefaultInstance()))
+              .collect(Collectors.toSet());
+      if (!routes.get(i).stream()
+          .allMatch(link -> named.contains(Reroutes.plain(Keys.ends(link).get(end))))) {
         return false;
       }
     }

@@ -1,8 +1,8 @@
 package org.branchgraph.core.merge;
 
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,26 +1,27 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import org.branchgraph.core.graph.Keys;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the links of entities in all snapshots side by side, holding only a page of each. */
 record LinkSurvey(Sides sides) {
   static final int LINKS_PER_PAGE = 1_000;
@@ -72,7 +73,8 @@ record LinkSurvey(Sides sides) {
 
   void forEach(List<Span> spans, Consumer<Row> visitor) {
     List<MergeSide> snapshots =
-        Stream.concat(sides.base().all().stream(), Stream.of(sides.source(), sides.target())).toList();
+        Stream.concat(sides.base().all().stream(), Stream.of(sides.source(), sides.target()))
+            .toList();
     for (List<Span> asked = spans; !asked.isEmpty(); ) {
       List<List<Page>> pages = new ArrayList<>();
       for (MergeSide snapshot : snapshots) {
@@ -91,7 +93,10 @@ record LinkSurvey(Sides sides) {
   private static Page visit(List<Page> pages, Consumer<Row> visitor) {
     List<Map<ByteString, ByteString>> values =
         pages.stream()
-            .map(page -> Pages.versions(page).stream().collect(Collectors.toMap(Version::getKey, Version::getValue)))
+            .map(
+                page ->
+                    Pages.versions(page).stream()
+                        .collect(Collectors.toMap(Version::getKey, Version::getValue)))
             .toList();
     int source = pages.size() - 2;
     Page joint = pages.stream().reduce(Pages.EMPTY, Pages::overlay);

@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import com.google.common.collect.Sets;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
 import com.google.common.base.Suppliers;
@@ -8,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -372,10 +372,14 @@ final class Merge {
             checked.apply(stored(targetRead)));
     Bygones bygones = bygones(source, views);
     Namesakes namesakes = new Namesakes(kind(), stored, bygones.partedAt());
-    uncollected.ignore(remains -> {
-      Set<ByteString> ofNamesakes = namesakes.among(remains);
-      return Sets.union(ofNamesakes, bygones.among(remains.stream().filter(each -> !ofNamesakes.contains(each.getKey())).toList()));
-    });
+    uncollected.ignore(
+        remains -> {
+          Set<ByteString> ofNamesakes = namesakes.among(remains);
+          return Sets.union(
+              ofNamesakes,
+              bygones.among(
+                  remains.stream().filter(each -> !ofNamesakes.contains(each.getKey())).toList()));
+        });
     if (kind() == MergeKind.REVERT || kind() == MergeKind.REBASE) {
       uncollected.removeFormerLinks();
     }
@@ -388,7 +392,8 @@ final class Merge {
         new Sides(
             bases,
             inSource.side(),
-            inTarget.side(), stored.target(),
+            inTarget.side(),
+            stored.target(),
             inSource,
             inTarget,
             request.getPrefer());
@@ -450,7 +455,8 @@ final class Merge {
         revival.settle(outcome);
         revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
         if (kind() != MergeKind.MERGE && !isLimited()) {
-          reburial(source, sides, stored, outcome.written(), edits).settle(changes, revival.revived(), memory);
+          reburial(source, sides, stored, outcome.written(), edits)
+              .settle(changes, revival.revived(), memory);
         }
       }
     }
@@ -465,7 +471,11 @@ final class Merge {
   }
 
   private void expectArrivals(
-      Iterable<ChangePage> changes, StoredSides stored, Picks picks, Resurrection revival, MergeSide written) {
+      Iterable<ChangePage> changes,
+      StoredSides stored,
+      Picks picks,
+      Resurrection revival,
+      MergeSide written) {
     // A selection of props takes no new entity.
     if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
       for (ChangePage page : changes) {
@@ -476,7 +486,8 @@ final class Merge {
     }
   }
 
-  private Reburial reburial(View source, Sides sides, StoredSides stored, MergeSide written, Edits edits) {
+  private Reburial reburial(
+      View source, Sides sides, StoredSides stored, MergeSide written, Edits edits) {
     Uncollected whole = new Uncollected(reader);
     return new Reburial(
         kind(),
@@ -492,22 +503,23 @@ final class Merge {
       View source, List<View> bases, Sides sides, Edits edits, WalkMemory memory) {
     return new JunctionRoutes(
         router.lane(),
-        changes(bases, () -> source, Part.OUT::equals), changes(bases, targetRead, Part.OUT::equals),
+        changes(bases, () -> source, Part.OUT::equals),
+        changes(bases, targetRead, Part.OUT::equals),
         sides.target(),
         edits,
         memory);
   }
 
   /** Since each of the bases in turn. */
-  private Iterable<ChangePage> changes(List<View> bases, Supplier<View> side, Predicate<Part> parts) {
+  private Iterable<ChangePage> changes(
+      List<View> bases, Supplier<View> side, Predicate<Part> parts) {
     return Iterables.concat(
         Lists.<View, Iterable<ChangePage>>transform(
             bases,
             base ->
                 () ->
                     pages(
-                            new ViewDiff(router, reader, base, side.get(), parts)
-                                .withRemains(),
+                            new ViewDiff(router, reader, base, side.get(), parts).withRemains(),
                             deadline)
                         .iterator()));
   }

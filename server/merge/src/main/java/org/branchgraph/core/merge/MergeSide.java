@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.graph.PageCursor;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -21,6 +20,7 @@ import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.compare.Nans;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
@@ -83,13 +83,19 @@ interface MergeSide {
   /** The same for a side as it is stored, with all tombstones and remains. */
   default MergeSide storedUnder(MergeSide written) {
     return (spans, limit, content) ->
-        Streams.zip(written.pages(spans, limit, content).stream(), pages(spans, limit, content).stream(), Pages::overlay).toList();
+        Streams.zip(
+                written.pages(spans, limit, content).stream(),
+                pages(spans, limit, content).stream(),
+                Pages::overlay)
+            .toList();
   }
 
   /** What readers see of a side that is read as it is stored. */
   default MergeSide shown() {
     return (spans, limit, content) ->
-        pages(spans, limit, content).stream().map(page -> Pages.retain(page, PageCursor::isLive)).toList();
+        pages(spans, limit, content).stream()
+            .map(page -> Pages.retain(page, PageCursor::isLive))
+            .toList();
   }
 
   /** Each span to its end, without content. */

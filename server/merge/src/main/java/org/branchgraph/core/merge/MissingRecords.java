@@ -1,6 +1,7 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -45,7 +46,7 @@ final class MissingRecords {
    *
    * @param exact whether all that was collected since the base has remains
    * @param upgraded whether the base is older than data format 3
-   * @param recordedAfter each later sweep still has its remains, or its {@link Condemned#SWEPT}
+   * @param recordedAfter a later tombstone is a user's, unless it has a {@link Condemned#SWEPT}
    *     record
    * @param copied whether a sync or backup of an earlier format has blurred its stamps
    * @param forgotten the parts of the bases for which pruning may have spared no remains
@@ -76,7 +77,7 @@ final class MissingRecords {
           upgraded,
           Math.max(
               upgradedAt - Retention.shortestEver(catalog),
-              forgotten.isEmpty() ? 0 : prunedUntil(catalog, branches)),
+              forgotten.isEmpty() ? 0 : copiedUntil(catalog, side)),
           upgraded
               && branches.stream()
                   .anyMatch(
@@ -96,12 +97,22 @@ final class MissingRecords {
     }
 
     /**
-     * A restored branch was pruned by the original's horizon, which this cluster's may be behind.
+     * Pruning turns no remains into a tombstone, but a sync or backup writes one for what its
+     * source lacks. A restored branch was pruned by the original's horizon, which this cluster's
+     * may be behind.
      */
-    private static long prunedUntil(CatalogView catalog, List<Branch> branches) {
-      return branches.stream()
-          .mapToLong(branch -> branch.getRestoredAt() - Retention.shortestEver(catalog))
-          .reduce(catalog.horizon(), Math::max);
+    private static long copiedUntil(CatalogView catalog, View side) {
+      long until = 0;
+      for (Layer layer : side.layers()) {
+        Branch branch = Snapshots.branch(catalog, layer.id());
+        long copied = branch.getMirror() ? layer.stamp() : branch.getRestoredAt();
+        until =
+            Longs.max(
+                until,
+                Math.min(copied, catalog.horizon()),
+                branch.getRestoredAt() - Retention.shortestEver(catalog));
+      }
+      return until;
     }
 
     /** Whether the layer is a copy of one of the side's own, at a past stamp that is not kept. */
@@ -181,8 +192,7 @@ final class MissingRecords {
       return withCause(Cause.UNKNOWN, ids);
     }
     // A tombstone is a user's, unless a forgotten snapshot had the entity. With no record at all,
-    // the
-    // base may have merged the entity from another such snapshot.
+    // the base may have merged the entity from another such snapshot.
     List<ByteString> headers = Lists.transform(ids, Keys::header);
     Set<ByteString> deleted = new HashSet<>(stored.newest(headers).keySet());
     forgotten.forEach(each -> deleted.removeAll(each.newest(headers).keySet()));

@@ -1,15 +1,15 @@
 package org.branchgraph.core.merge;
 
-import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import org.branchgraph.core.graph.Keys;
-import java.util.List;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
-import java.util.Set;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.merge.StoredSides.Headers;
 
@@ -27,9 +27,12 @@ record Namesakes(MergeKind kind, StoredSides stored, long partedAt) {
     }
     List<String> ids = remains.stream().map(each -> Keys.entity(each.getKey())).distinct().toList();
     MergeSide later = kind == MergeKind.REVERT ? stored.bases().getFirst() : stored.source();
-    Function<ByteString, Version> marks = StoredSides.lookUp(later, Lists.transform(ids, Rebirth::revival));
+    Function<ByteString, Version> marks =
+        StoredSides.lookUp(later, Lists.transform(ids, Rebirth::revival));
     Set<String> made =
-        Set.copyOf(stored.where(ids, each -> isNew(each, marks.apply(Rebirth.revival(each.id())).hasValue())));
+        Set.copyOf(
+            stored.where(
+                ids, each -> isNew(each, marks.apply(Rebirth.revival(each.id())).hasValue())));
     return remains.stream()
         .map(Version::getKey)
         .filter(key -> made.contains(Keys.entity(key)))

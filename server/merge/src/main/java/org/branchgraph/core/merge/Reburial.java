@@ -1,32 +1,33 @@
 package org.branchgraph.core.merge;
 
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.compare.ChangePage;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import org.branchgraph.core.compare.Entities;
-import java.util.function.Function;
-import java.util.HashSet;
 import com.google.common.collect.Iterables;
-import org.branchgraph.core.graph.Keys;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.branchgraph.core.graph.Part;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import org.branchgraph.core.graph.Rebirth;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
-import java.util.Set;
-import com.google.common.collect.Sets;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
 import org.branchgraph.core.graph.Version;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The last step of a rebase, pick or revert: what the source has out of sight goes out of sight in
  * the result. It gets the source's remains, since a tombstone would travel on as a deletion, also
@@ -78,11 +79,12 @@ final class Reburial {
       if (kind == MergeKind.REVERT) {
         restoreNamesakes(collected(page));
       } else if (kind == MergeKind.REBASE) {
-        copyLinks(removed(
-            page.list().stream()
-                .filter(each -> each.part() == Part.OUT && !each.remainsAfter().isEmpty())
-                .map(RecordChange::key)
-                .toList()));
+        copyLinks(
+            removed(
+                page.list().stream()
+                    .filter(each -> each.part() == Part.OUT && !each.remainsAfter().isEmpty())
+                    .map(RecordChange::key)
+                    .toList()));
       }
     }
   }
@@ -98,7 +100,12 @@ final class Reburial {
               List<ByteString> keys = Lists.transform(links, Version::getKey);
               Function<ByteString, Version> inTarget = StoredSides.lookUp(stored.target(), keys);
               for (Version link : links) {
-                edits.count(0, moreChanges(RecordChange.valueOf(inTarget.apply(link.getKey())), link.getValue(), null));
+                edits.count(
+                    0,
+                    moreChanges(
+                        RecordChange.valueOf(inTarget.apply(link.getKey())),
+                        link.getValue(),
+                        null));
               }
               copyLinks(keys);
             });
@@ -106,7 +113,8 @@ final class Reburial {
 
   /** The entities that were made under these ids have been deleted. */
   private void restoreNamesakes(List<String> collected) {
-    List<String> ids = Lists.transform(removed(Lists.transform(collected, Keys::header)), Keys::entity);
+    List<String> ids =
+        Lists.transform(removed(Lists.transform(collected, Keys::header)), Keys::entity);
     copyBodies(ids);
     wholeSource.forEach(
         Sides.links(ids),
@@ -114,7 +122,8 @@ final class Reburial {
         links -> {
           List<ByteString> keys = removed(Lists.transform(links, Version::getKey));
           Function<ByteString, String> owner = key -> Keys.link(key).getSource();
-          Set<String> hidden = Set.copyOf(result.shown().missing(keys.stream().map(owner).toList()));
+          Set<String> hidden =
+              Set.copyOf(result.shown().missing(keys.stream().map(owner).toList()));
           copyLinks(keys.stream().filter(key -> hidden.contains(owner.apply(key))).toList());
         });
   }
@@ -133,7 +142,8 @@ final class Reburial {
         List.copyOf(
             Sets.intersection(
                 Sides.alike(ids, bases.states(ids), stored.target().shown().states(ids)),
-                Sides.alike(ids, sides.target().under(written).states(ids), sides.source().states(ids)))));
+                Sides.alike(
+                    ids, sides.target().under(written).states(ids), sides.source().states(ids)))));
   }
 
   private static Set<String> puts(MergeSide stored, List<String> ids) {
@@ -144,20 +154,32 @@ final class Reburial {
 
   /** Gives them the very records that the source stores. */
   private void copyBodies(List<String> ids) {
-    var states = Stream.of(stored.target(), result, stored.source()).map(side -> side.shown().states(ids)).toList();
-    ids.forEach(_ -> edits.count(moreChanges(states.get(0).next(), states.get(1).next(), states.get(2).next()), 0));
+    var states =
+        Stream.of(stored.target(), result, stored.source())
+            .map(side -> side.shown().states(ids))
+            .toList();
+    ids.forEach(
+        _ ->
+            edits.count(
+                moreChanges(states.get(0).next(), states.get(1).next(), states.get(2).next()), 0));
     List<Span> bodies = Lists.transform(ids, Entities::body);
     result.forEach(
         bodies,
         false,
         records -> {
-          List<ByteString> keys = records.stream().filter(Reburial::holdsValue).map(Version::getKey).toList();
+          List<ByteString> keys =
+              records.stream().filter(Reburial::holdsValue).map(Version::getKey).toList();
           Function<ByteString, Version> inSource = StoredSides.lookUp(stored.source(), keys);
           keys.stream()
               .filter(key -> !holdsValue(inSource.apply(key)))
               .forEach(key -> edits.writeAtBothEnds(Records.tombstone(key)));
         });
-    stored.source().forEach(bodies, true, records -> records.stream().filter(Reburial::holdsValue).forEach(this::copy));
+    stored
+        .source()
+        .forEach(
+            bodies,
+            true,
+            records -> records.stream().filter(Reburial::holdsValue).forEach(this::copy));
   }
 
   private void copyLinks(List<ByteString> keys) {
@@ -166,16 +188,21 @@ final class Reburial {
 
   private void copy(Version record) {
     boolean lacksContent = Remains.areIn(record) && Keys.part(record.getKey()) == Part.CONTENT;
-    edits.writeAtBothEnds((lacksContent ? withContent.apply(record) : record).toBuilder().clearStamp().build());
+    edits.writeAtBothEnds(
+        (lacksContent ? withContent.apply(record) : record).toBuilder().clearStamp().build());
   }
 
   /** Those of the records that have been given a plain tombstone. */
   private List<ByteString> removed(List<ByteString> keys) {
-    return written.newest(keys).values().stream().filter(each -> !holdsValue(each)).map(Version::getKey).toList();
+    return written.newest(keys).values().stream()
+        .filter(each -> !holdsValue(each))
+        .map(Version::getKey)
+        .toList();
   }
 
   /** By how much the count of changes grows if one result takes the place of another. */
-  private static int moreChanges(@Nullable Object inTarget, @Nullable Object was, @Nullable Object is) {
+  private static int moreChanges(
+      @Nullable Object inTarget, @Nullable Object was, @Nullable Object is) {
     return (Objects.equals(inTarget, was) ? 1 : 0) - (Objects.equals(inTarget, is) ? 1 : 0);
   }
 
@@ -188,6 +215,10 @@ final class Reburial {
   }
 
   private static List<String> entities(ChangePage page, Predicate<RecordChange> which) {
-    return page.list().stream().filter(which).map(each -> Keys.entity(each.key())).distinct().toList();
+    return page.list().stream()
+        .filter(which)
+        .map(each -> Keys.entity(each.key()))
+        .distinct()
+        .toList();
   }
 }

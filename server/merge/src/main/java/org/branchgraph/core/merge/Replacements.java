@@ -1,18 +1,19 @@
 package org.branchgraph.core.merge;
 
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
-import java.util.Collection;
-import java.util.HashMap;
 import com.google.common.collect.Iterables;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.api.LinkOrigin;
-import java.util.List;
-import java.util.Map;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.branchgraph.api.LinkOrigin;
+import org.branchgraph.core.graph.Keys;
+
 /**
  * Which of one side's new claims may have taken the place of which that it gave up, among the
  * outgoing links of one entity and type.
@@ -41,12 +42,16 @@ final class Replacements {
   private final Group counted = new Group();
 
   /** The base needs its changed links, and for each of their keys another link, if it has one. */
-  Replacements(Map<ByteString, ByteString> base, Map<ByteString, ByteString> own, Map<ByteString, ByteString> other) {
+  Replacements(
+      Map<ByteString, ByteString> base,
+      Map<ByteString, ByteString> own,
+      Map<ByteString, ByteString> other) {
     List<LinkClaim> givenUp = LinkClaim.lost(base, own);
     Multimap<String, ByteString> named = Multimaps.index(base.keySet(), Replacements::key);
     Multimap<String, LinkClaim> telling =
         Multimaps.index(
-            Iterables.filter(givenUp, old -> named.get(key(old.link())).size() == 1 && !isCounted(old)),
+            Iterables.filter(
+                givenUp, old -> named.get(key(old.link())).size() == 1 && !isCounted(old)),
             old -> key(old.link()));
     for (LinkClaim claim : LinkClaim.lost(own, base)) {
       for (Group group : groupsFor(claim, telling.get(key(claim.link())))) {
@@ -73,7 +78,8 @@ final class Replacements {
   private List<Group> groupsFor(LinkClaim claim, Collection<LinkClaim> withItsKey) {
     List<Group> keyed =
         withItsKey.stream()
-            .filter(old -> !old.hasTable() || !claim.hasTable() || old.origin().equals(claim.origin()))
+            .filter(
+                old -> !old.hasTable() || !claim.hasTable() || old.origin().equals(claim.origin()))
             .map(old -> byKey.computeIfAbsent(old, _ -> new Group()))
             .toList();
     if (!keyed.isEmpty()) {

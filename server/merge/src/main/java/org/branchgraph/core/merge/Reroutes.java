@@ -1,17 +1,14 @@
 package org.branchgraph.core.merge;
 
-import com.google.common.collect.ArrayListMultimap;
-import java.util.LinkedHashMap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
-import org.branchgraph.core.merge.LinkSurvey.Row;
-import org.branchgraph.core.merge.Replacements.Group;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -21,12 +18,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,13 +37,12 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Origins;
 import org.branchgraph.core.graph.PackedLists;
-import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.merge.LinkSurvey.Row;
+import org.branchgraph.core.merge.Replacements.Group;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,15 +67,21 @@ final class Reroutes {
   private final Conflicts conflicts;
   private final Edits edits;
   private final JunctionRoutes junctions;
-private final WalkMemory memory;
+  private final WalkMemory memory;
   private final Set<String> judged = new HashSet<>();
   private final Map<LinkOrigin, List<Set<ByteString>>> disputedReaches = new LinkedHashMap<>();
   private final SetMultimap<ByteString, LinkOrigin> disputed = LinkedHashMultimap.create();
   private final Set<ByteString> listed = new HashSet<>();
   private final Set<ByteString> takenUnselected = new HashSet<>();
 
-  Reroutes(Sides sides, Picks picks, Conflicts conflicts, Edits edits, JunctionRoutes junctions, WalkMemory memory) {
-this.memory = memory;
+  Reroutes(
+      Sides sides,
+      Picks picks,
+      Conflicts conflicts,
+      Edits edits,
+      JunctionRoutes junctions,
+      WalkMemory memory) {
+    this.memory = memory;
     this.junctions = junctions;
     this.picks = picks;
     this.sides = sides;
@@ -115,15 +117,18 @@ this.memory = memory;
       undoTargetsPart();
     }
     if (sides.prefer() != MergeRequest.Side.NEITHER && !disputedReaches.isEmpty()) {
-      Set<String> leftOut = picks.entitiesLeftOut(disputedReaches.keySet().stream().map(LinkOrigin::getRow).toList());
+      Set<String> leftOut =
+          picks.entitiesLeftOut(disputedReaches.keySet().stream().map(LinkOrigin::getRow).toList());
       Iterables.partition(
-              Maps.filterKeys(disputedReaches, reach -> !leftOut.contains(reach.getRow())).entrySet(), ENTITIES_AT_ONCE)
+              Maps.filterKeys(disputedReaches, reach -> !leftOut.contains(reach.getRow()))
+                  .entrySet(),
+              ENTITIES_AT_ONCE)
           .forEach(new EndProps(sides, outcome.written(), edits)::settle);
     }
   }
 
   private void undoTargetsPart() {
-for (List<ByteString> links :
+    for (List<ByteString> links :
         Iterables.partition(disputed.keySet(), MergeSide.SPANS_PER_READ)) {
       List<@Nullable ByteString> before = sides.base().links(links);
       List<@Nullable ByteString> ours = sides.source().values(links);
@@ -202,7 +207,9 @@ for (List<ByteString> links :
     Set<ByteString> base = route(reach, links, sides.base().links(links));
     Set<ByteString> ours = route(reach, links, sides.source().values(links));
     Set<ByteString> theirs = route(reach, links, sides.target().values(links));
-    if (isInDispute(base, ours, theirs) && disputedReaches.putIfAbsent(reach, List.of(base, ours, theirs)) == null) { Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
+    if (isInDispute(base, ours, theirs)
+        && disputedReaches.putIfAbsent(reach, List.of(base, ours, theirs)) == null) {
+      Sets.symmetricDifference(ours, theirs).forEach(link -> disputed.put(link, reach));
       conflicts.route(reach, List.of(base, ours, theirs));
     }
   }
@@ -272,12 +279,17 @@ for (List<ByteString> links :
       Set<ByteString> behind = linksLeftOut(rows.values());
       for (int i = 0; i < ids.size(); i++) {
         String id = ids.get(i);
-        judge(id, named.get(i), rows.get(id).stream().filter(row -> !behind.contains(row.link())).toList());
+        judge(
+            id,
+            named.get(i),
+            rows.get(id).stream().filter(row -> !behind.contains(row.link())).toList());
       }
     }
   }
 
-  /** Those whose far ends the props name, and those that may replace one that both sides gave up. */
+  /**
+   * Those whose far ends the props name, and those that may replace one that both sides gave up.
+   */
   private ListMultimap<String, Row> linksThatMatter(
       List<String> ids, List<List<Naming>> props, List<Span> spans, WalkMemory held) {
     SetMultimap<String, String> named = LinkedHashMultimap.create();
@@ -344,7 +356,8 @@ for (List<ByteString> links :
             claim ->
                 !claim.hasRow()
                     && Keys.entity(claim.link()).equals(id) == outgoing
-                    && prop.bySnapshot().stream().anyMatch(ids -> ids.contains(farEnd(claim.link(), id)))
+                    && prop.bySnapshot().stream()
+                        .anyMatch(ids -> ids.contains(farEnd(claim.link(), id)))
                     && !farEnd(claim.link(), id).equals(id);
         List<List<LinkClaim>> claims =
             snapshots.stream()
@@ -399,8 +412,8 @@ for (List<ByteString> links :
       return List.of();
     }
     var byName = Multimaps.index(keys(candidates), Reroutes::typeAndKey);
-Predicate<LinkClaim> recurs = claim -> byName.get(typeAndKey(claim.link())).size() > 1;
-return candidates.stream()
+    Predicate<LinkClaim> recurs = claim -> byName.get(typeAndKey(claim.link())).size() > 1;
+    return candidates.stream()
         .filter(claim -> !Keys.entity(claim.link()).equals(Keys.ROOT))
         .filter(claim -> candidates.size() == 1 || recurs.test(claim) || claim.hasTable())
         .toList();
@@ -460,7 +473,9 @@ return candidates.stream()
   private void list(List<LinkClaim> claims, List<Map<ByteString, ByteString>> snapshots) {
     if (listed.add(claims.getFirst().link())) {
       conflicts.route(
-          snapshots.stream().map(links -> keys(claims.stream().filter(claim -> claim.holdsIn(links)).toList())).toList());
+          snapshots.stream()
+              .map(links -> keys(claims.stream().filter(claim -> claim.holdsIn(links)).toList()))
+              .toList());
     }
   }
 

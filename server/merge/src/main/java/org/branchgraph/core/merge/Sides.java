@@ -1,14 +1,14 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.api.EntityState;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.branchgraph.api.EntityState;
 import org.branchgraph.api.LinkOrigin;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.graph.Keys;
@@ -95,7 +95,10 @@ record Sides(
   }
 
   /** Those of the entities that have the same state in both lists. */
-  static Set<String> alike(List<String> ids, Iterator<@Nullable EntityState> one, Iterator<@Nullable EntityState> other) {
+  static Set<String> alike(
+      List<String> ids,
+      Iterator<@Nullable EntityState> one,
+      Iterator<@Nullable EntityState> other) {
     Set<String> alike = new LinkedHashSet<>();
     for (String id : ids) {
       if (Objects.equals(one.next(), other.next())) {

@@ -2,12 +2,13 @@ package org.branchgraph.core.merge;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
-import java.util.function.Function;
-import org.branchgraph.core.graph.Keys;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Version;
+
 /** The snapshots of a merge as they are stored, with their tombstones and remains. */
 record StoredSides(List<MergeSide> bases, MergeSide source, MergeSide target) {
   /** An entity's header in each snapshot; an empty version where there is none. */
@@ -19,7 +20,8 @@ record StoredSides(List<MergeSide> bases, MergeSide source, MergeSide target) {
 
   List<Headers> headers(Collection<String> ids) {
     List<ByteString> keys = ids.stream().map(Keys::header).distinct().toList();
-    List<Function<ByteString, Version>> inBases = bases.stream().map(base -> lookUp(base, keys)).toList();
+    List<Function<ByteString, Version>> inBases =
+        bases.stream().map(base -> lookUp(base, keys)).toList();
     Function<ByteString, Version> inSource = lookUp(source, keys);
     Function<ByteString, Version> inTarget = lookUp(target, keys);
     return keys.stream()

@@ -439,9 +439,6 @@ class RebaseTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a rebase lets go of the fork point that a partner's fork of the old mirror rests on",
-      failsWith = "deleted or collected")
   void soDoesItIfThatHadNoTag() {
     Pair.play(
         2,

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.testing.KnownIssue;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.History.play;
 
@@ -18,31 +20,57 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges whose bases or remains a backup does not get from the catalog's pins. */
 class RestoredMergesTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void whatWentLongAgoSinceAForgottenBaseIsNotTakenForDeleted(boolean tombstoneStays) {
+  @Test
+  void whatWentLongAgoSinceAForgottenBaseIsNotTakenForDeleted() {
     play(
         2,
         home -> {
-          History lab = home.another("lab");
-          home.sync("main", lab, "basin");
-          lab.fork("basin/main", "study");
-          home.site.forgetPartners();
-          if (tombstoneStays) {
-            home.site.tag("main", "before", 0);
-            home.site.remove("main", "r1");
-          } else {
-            home.site.branch("main").write(tx -> tx.unlink("root", "contains", "r1"));
-          }
-          home.age();
-          lab.sync("study", home, "lab");
-          home.fork("lab/study", "review");
-          home.backUp();
+          changeSinceAForgottenBase(
+              home, () -> home.site.branch("main").write(tx -> tx.unlink("root", "contains", "r1")));
 
           List<MergeConflict> doubts = conflicts(home, "main", "review");
           assertThat(doubts).extracting(MergeConflict::getId).containsExactly("r1");
           assertThat(conflicts(home.restored("restored"), "main", "review")).isEqualTo(doubts);
         });
+  }
+
+  @Test
+  void deletionSinceThenMergesWhileItsTombstoneIsStored() {
+    play(2, home -> assertOldDeletionMerges(home, () -> home));
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a restored tombstone may stand for remains that were pruned",
+      failsWith = "deleted or collected")
+  void soDoesItAfterARestore() {
+    play(2, home -> assertOldDeletionMerges(home, () -> home.restored("restored")));
+  }
+
+  private static void assertOldDeletionMerges(History home, Supplier<History> where) {
+    changeSinceAForgottenBase(
+        home,
+        () -> {
+          home.site.tag("main", "before", 0);
+          home.site.remove("main", "r1");
+        });
+    Site site = where.get().site;
+    assertThat(new Merges(site).merge("main", "review").getConflictsList())
+        .extracting(MergeConflict::getSource)
+        .isEmpty();
+    assertThat(site.graph("review")).isEqualTo(site.graph("main"));
+  }
+
+  private static void changeSinceAForgottenBase(History home, Runnable change) {
+    History lab = home.another("lab");
+    home.sync("main", lab, "basin");
+    lab.fork("basin/main", "study");
+    home.site.forgetPartners();
+    change.run();
+    home.age();
+    lab.sync("study", home, "lab");
+    home.fork("lab/study", "review");
+    home.backUp();
   }
 
   @Test

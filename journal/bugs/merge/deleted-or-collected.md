@@ -1,0 +1,15 @@
+# A merge cannot always tell an old deletion from a collection
+
+**Found by** a model, reading the code. **Still open in part.**
+
+**How it shows.** A merge stops with an `entity` conflict, `deleted or collected`, on an entity that one side simply deleted. It takes a base for which pruning spared no remains: one that only a forgotten partner kept, or data that 0.3.2 pruned, backed up or restored.
+
+**Cause.** Once its remains or its tombstone are pruned, an entity has no record either way. And a sync or backup of a whole state writes a tombstone for whatever its source lacks.
+
+**What was fixed.** A tombstone that the cluster wrote itself is [now trusted](rebase-forgets-a-partners-base.md), however old. The test that demanded the conflict there now demands the deletion.
+As a cost, a restored cluster may doubt a deletion that the original would merge.
+
+**What was weighed.** Trusting restored tombstones too would pass the test below, but a copy does not say which of them it made up, and a wrong guess deletes in silence. Marking those needs a new chunk format, and helps no existing backup.
+Where no record is left, no fix is possible short of keeping one for every entity ever collected, which is what `partner forget` is there to end.
+
+**Test.** `RestoredMergesTest.soDoesItAfterARestore` is marked as expected to fail. `whatWentLongAgo…` and `NamedSweepsTest` show that the doubt is reported, and never guessed at.
