@@ -5,19 +5,15 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -95,8 +91,9 @@ final class Merge {
   private final Supplier<View> targetRead;
   private final UnaryOperator<MergeSide> checked;
   private final Uncollected uncollected;
+  private final StoredReader reads;
   private final Conflicts conflicts = new Conflicts();
-  private final Set<String> sourcesAlone = new LinkedHashSet<>();
+  private final CutSearch cutSearch;
   private boolean sourceHasCommits;
   private int basesCount = 1;
   private long hashesDone;
@@ -141,6 +138,8 @@ final class Merge {
     this.targetRead = targetRead;
     this.checked = checked;
     uncollected = new Uncollected(reader);
+    cutSearch = new CutSearch(heap);
+    reads = new StoredReader(router, reader, deadline);
     this.deadline = deadline;
   }
 
@@ -291,7 +290,7 @@ final class Merge {
   /** Whether the target's later changes, together with the outcome, cut off what both reach. */
   boolean cutsOffWith(ChangePage changes, View later, Outcome outcome) {
     return cutting != null
-        && searchCuts(
+        && cutSearch.run(
             cutting.withTarget(side(() -> later)), outcome, cuts -> cuts.mayLoseBy(changes));
   }
 
@@ -319,26 +318,6 @@ final class Merge {
         state ->
             state != null
                 && (state.getSummarized() || !Limits.fit(PropsSize.of(state.getPropsList()))));
-  }
-
-  /**
-   * What both sides reach from the root must stay so, even if it is kept. Only where something is
-   * not can it matter what the kept entities reach.
-   *
-   * @return whether a search has returned true, after which there is no other
-   */
-  private boolean searchCuts(Sides sides, Outcome outcome, Predicate<Cuts> search) {
-    for (Reach.Roots roots : List.of(Reach.Roots.ROOT, Reach.Roots.ROOT_AND_KEPT)) {
-      try (WalkMemory memory = new WalkMemory(heap)) {
-        Cuts cuts = new Cuts(sides, outcome.written(), roots, sourcesAlone, memory);
-        if (search.test(cuts)) {
-          return true;
-        } else if (!cuts.anyCut()) {
-          break;
-        }
-      }
-    }
-    return false;
   }
 
   /** Each is read when it is wanted. */
@@ -371,32 +350,7 @@ final class Merge {
             stored(() -> source),
             checked.apply(stored(targetRead)));
     Bygones bygones = bygones(source, views);
-    Namesakes namesakes = new Namesakes(kind(), stored, bygones.partedAt());
-    uncollected.ignore(
-        remains -> {
-          Set<ByteString> ofNamesakes = namesakes.among(remains);
-          return Sets.union(
-              ofNamesakes,
-              bygones.among(
-                  remains.stream().filter(each -> !ofNamesakes.contains(each.getKey())).toList()));
-        });
-    if (kind() == MergeKind.REVERT || kind() == MergeKind.REBASE) {
-      uncollected.removeFormerLinks();
-    }
-    MissingRecords inSource = absences(side(() -> source), () -> source, views);
-    MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
-    boolean lackMarks =
-        views.stream().anyMatch(view -> !view.withUnkeptImports(catalog.view()).isEmpty());
-    Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
-    Sides sides =
-        new Sides(
-            bases,
-            inSource.side(),
-            inTarget.side(),
-            stored.target(),
-            inSource,
-            inTarget,
-            request.getPrefer());
+    Sides sides = sides(source, views, stored, bygones);
     disputes = new Disputes(sides, conflicts);
     Edits edits = new Edits(outcome);
     Picks picks = Picks.of(request.getOnly(), sides);
@@ -431,36 +385,68 @@ final class Merge {
       listUnproven(bygones, picks);
       MergeSide live = MergeSide.of(reader, source, deadline);
       if (uncollected.metReturn() && !isStopped()) {
-        Repeats repeats = new Repeats(sides, live, target, outcome.written(), edits);
-        for (View base : views) {
-          pageAll(
-              new Difference(router, reader, base, source),
-              1,
-              changes -> repeats.carry(picks.among(changes)));
-        }
+        carry(new Repeats(sides, live, target, outcome.written(), edits), source, views, picks);
       }
       if (edits.cuts() > 0 && !isStopped()) {
         cutting = sides;
         settleCuts(sides, views.getFirst(), threeWay.dropsSourcesLink(), edits, outcome);
       }
-      boolean filled = inSource.hasFilled() || inTarget.hasFilled();
+      boolean filled = sides.sourceAbsences().hasFilled() || sides.targetAbsences().hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
         UnaryOperator<List<Version>> naming =
             replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
         Resurrection revival =
             new Resurrection(sides, live, stored.source(), target, naming, edits, memory);
-        Iterable<ChangePage> changes = changes(views, () -> source, Part::isOwned);
-        expectArrivals(changes, stored, picks, revival, outcome.written());
+        Visibility visibility =
+            new Visibility(
+                kind(),
+                sides,
+                stored,
+                reads.changes(views, () -> source, Part::isOwned),
+                revival,
+                outcome);
+        // A selection of props takes no new entity.
+        if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
+          visibility.expectArrivals(picks);
+        }
         revival.settle(outcome);
         revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
         if (kind() != MergeKind.MERGE && !isLimited()) {
-          reburial(source, sides, stored, outcome.written(), edits)
-              .settle(changes, revival.revived(), memory);
+          visibility.rebury(reads, source, edits, memory);
         }
       }
     }
     return edits;
+  }
+
+  private Sides sides(View source, List<View> views, StoredSides stored, Bygones bygones) {
+    uncollected.ignore(new Namesakes(kind(), stored, bygones)::among);
+    if (kind() == MergeKind.REVERT || kind() == MergeKind.REBASE) {
+      uncollected.removeFormerLinks();
+    }
+    MissingRecords inSource = absences(side(() -> source), () -> source, views);
+    MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
+    boolean lackMarks =
+        views.stream().anyMatch(view -> !view.withUnkeptImports(catalog.view()).isEmpty());
+    Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
+    return new Sides(
+        bases,
+        inSource.side(),
+        inTarget.side(),
+        stored.target(),
+        inSource,
+        inTarget,
+        request.getPrefer());
+  }
+
+  private void carry(Repeats repeats, View source, List<View> bases, Picks picks) {
+    for (View base : bases) {
+      pageAll(
+          new Difference(router, reader, base, source),
+          1,
+          changes -> repeats.carry(picks.among(changes)));
+    }
   }
 
   private MergeKind kind() {
@@ -470,58 +456,15 @@ final class Merge {
     return request.hasRevert() ? MergeKind.REVERT : MergeKind.PICK;
   }
 
-  private void expectArrivals(
-      Iterable<ChangePage> changes,
-      StoredSides stored,
-      Picks picks,
-      Resurrection revival,
-      MergeSide written) {
-    // A selection of props takes no new entity.
-    if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
-      for (ChangePage page : changes) {
-        List<String> ids = new ArrayList<>(new Arrivals(kind(), stored).among(page));
-        ids.removeAll(picks.entitiesLeftOut(ids));
-        revival.expect(ids, written);
-      }
-    }
-  }
-
-  private Reburial reburial(
-      View source, Sides sides, StoredSides stored, MergeSide written, Edits edits) {
-    Uncollected whole = new Uncollected(reader);
-    return new Reburial(
-        kind(),
-        sides,
-        stored,
-        (spans, limit, content) -> whole.read(source, spans, limit, content, deadline.get()),
-        remains -> whole.withContent(source, remains, deadline.get()),
-        written,
-        edits);
-  }
-
   private JunctionRoutes junctionRoutes(
       View source, List<View> bases, Sides sides, Edits edits, WalkMemory memory) {
     return new JunctionRoutes(
         router.lane(),
-        changes(bases, () -> source, Part.OUT::equals),
-        changes(bases, targetRead, Part.OUT::equals),
+        reads.changes(bases, () -> source, Part.OUT::equals),
+        reads.changes(bases, targetRead, Part.OUT::equals),
         sides.target(),
         edits,
         memory);
-  }
-
-  /** Since each of the bases in turn. */
-  private Iterable<ChangePage> changes(
-      List<View> bases, Supplier<View> side, Predicate<Part> parts) {
-    return Iterables.concat(
-        Lists.<View, Iterable<ChangePage>>transform(
-            bases,
-            base ->
-                () ->
-                    pages(
-                            new ViewDiff(router, reader, base, side.get(), parts).withRemains(),
-                            deadline)
-                        .iterator()));
   }
 
   private void listDoubts(View source, View forkPoint, long exchangedUntil, Picks picks) {
@@ -587,16 +530,10 @@ final class Merge {
 
   private void settleCuts(
       Sides sides, View base, boolean droppedLink, Edits edits, Outcome outcome) {
-    Iterable<ChangePage> targetChanges =
-        () ->
-            pages(
-                    new ViewDiff(router, reader, base, targetRead.get(), Part::isOwned)
-                        .withRemains(),
-                    deadline)
-                .iterator();
+    Iterable<ChangePage> targetChanges = reads.changes(List.of(base), targetRead, Part::isOwned);
     // Settling a conflict, or a limit, may have dropped a link that the source added.
     boolean settled = droppedLink || conflicts.any() || isLimited();
-    searchCuts(
+    cutSearch.run(
         sides,
         outcome,
         cuts -> {
@@ -653,7 +590,6 @@ final class Merge {
   }
 
   private MergeSide stored(Supplier<View> view) {
-    return (spans, limit, content) ->
-        reader.readStored(view.get(), spans, limit, content, deadline.get());
+    return reads.side(view);
   }
 }

@@ -1,6 +1,7 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
@@ -16,12 +17,16 @@ import org.branchgraph.core.merge.StoredSides.Headers;
 /**
  * Finds the remains that a rebase, pick or revert must do without. These repeat or undo what users
  * have done, and whoever made an entity under a collected id never saw the old one.
- *
- * @param partedAt as for {@link Bygones}
  */
-record Namesakes(MergeKind kind, StoredSides stored, long partedAt) {
-  /** Takes remains of bodies. */
+record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
+  /** Takes remains of bodies, and names the bygones among the others too. */
   Set<ByteString> among(List<Version> remains) {
+    Set<ByteString> own = ofNamesakes(remains);
+    return Sets.union(
+        own, bygones.among(remains.stream().filter(each -> !own.contains(each.getKey())).toList()));
+  }
+
+  private Set<ByteString> ofNamesakes(List<Version> remains) {
     if (kind == MergeKind.MERGE) {
       return Set.of();
     }
@@ -48,7 +53,9 @@ record Namesakes(MergeKind kind, StoredSides stored, long partedAt) {
     }
     // A fork may still have the entity that its parent collected after they parted.
     Predicate<Version> isEarlierSweep =
-        base -> Remains.areIn(base) && (kind == MergeKind.PICK || base.getStamp() <= partedAt);
+        base ->
+            Remains.areIn(base)
+                && (kind == MergeKind.PICK || base.getStamp() <= bygones.partedAt());
     return source.hasValue() && !revived && headers.bases().stream().allMatch(isEarlierSweep);
   }
 }

@@ -1,14 +1,14 @@
 package org.branchgraph.sim.sync;
 
 import com.google.protobuf.ByteString;
-import org.branchgraph.api.Edit;
-import org.branchgraph.sim.client.Edits;
-import org.branchgraph.sim.model.Graph;
+import com.google.protobuf.TextFormat;
 import java.util.List;
 import java.util.Map;
-import com.google.protobuf.TextFormat;
-import org.branchgraph.sim.world.World;
+import org.branchgraph.api.Edit;
 import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.sim.client.Edits;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.world.World;
 
 /**
  * Random work on so few ids, values and keys that much of it repeats what has been collected.
@@ -58,7 +58,11 @@ record Churn(Site site, boolean puts, List<String> steps) {
                     edit -> {
                       if (graph.apply(edit) == null) {
                         tx.edit(edit);
-                        note("  " + TextFormat.printer().emittingSingleLine(true).printToString(edit));
+                        note(
+                            "  "
+                                + TextFormat.printer()
+                                    .emittingSingleLine(true)
+                                    .printToString(edit));
                       }
                     });
               }
@@ -82,7 +86,10 @@ record Churn(Site site, boolean puts, List<String> steps) {
       case 10, 11, 12 -> editor.unlink(from, "to", id);
       case 13 -> editor.set(id, props);
       case 14 -> editor.setContent(id, content);
-      case 15 -> editor.edit((world.chance(0.3) ? Edit.newBuilder().setKeep(id) : Edit.newBuilder().setRelease(id)).build());
+      case 15 ->
+          editor.edit(
+              (world.chance(0.3) ? Edit.newBuilder().setKeep(id) : Edit.newBuilder().setRelease(id))
+                  .build());
       default -> editor.delete(id);
     }
   }

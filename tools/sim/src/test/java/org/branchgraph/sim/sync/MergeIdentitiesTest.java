@@ -1,14 +1,15 @@
 package org.branchgraph.sim.sync;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.function.BiConsumer;
-import org.branchgraph.sim.model.Graph;
+import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.branchgraph.api.MergeRequest.Side;
 
 /**
  * Results that are known without a model of a merge, in histories that collect a few ids and use
@@ -122,7 +123,8 @@ class MergeIdentitiesTest {
             }
             site.assertSound();
           } catch (AssertionError | RuntimeException failure) {
-            throw new AssertionError(failure + "\nafter\n" + String.join("\n", churn.steps()), failure);
+            throw new AssertionError(
+                failure + "\nafter\n" + String.join("\n", churn.steps()), failure);
           }
         });
   }

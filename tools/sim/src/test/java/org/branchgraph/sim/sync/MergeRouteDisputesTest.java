@@ -1,17 +1,18 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.sim.model.Graph.Arc;
-import java.util.function.Consumer;
-import org.branchgraph.api.Edit;
-import org.branchgraph.sim.model.Graph;
-import org.branchgraph.api.Link;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.Link;
 import org.branchgraph.api.MergeConflict;
-import org.branchgraph.api.MergeResult;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.model.Graph.Arc;
+import org.junit.jupiter.api.Test;
 
 /** A route in dispute is settled whole, however many links lie around it, and nothing else is. */
 class MergeRouteDisputesTest {
@@ -38,7 +39,8 @@ class MergeRouteDisputesTest {
           boolean sourceWins = preferred(site) == Side.SOURCE;
           String loser = "c:0 d:0";
           String winner = "b:0 e:0";
-          reroute(site, "flows", "a:0 b:0", sourceWins ? winner : loser, sourceWins ? loser : winner);
+          reroute(
+              site, "flows", "a:0 b:0", sourceWins ? winner : loser, sourceWins ? loser : winner);
           assertThat(assertPreferredSideWins(site).getBase()).isEqualTo("-> a, b");
         });
   }
@@ -86,7 +88,8 @@ class MergeRouteDisputesTest {
   }
 
   private static void layPipe(Site site, String branch, String from, String to) {
-    Link.Builder link = Link.newBuilder().setSource(from).setType("flows").setTarget(to).setKey("pipe");
+    Link.Builder link =
+        Link.newBuilder().setSource(from).setType("flows").setTarget(to).setKey("pipe");
     link.addOriginsBuilder().setTable("pipes").setRow("pipe");
     site.branch(branch)
         .write(
@@ -113,7 +116,8 @@ class MergeRouteDisputesTest {
             tx -> {
               old.forEach(arc -> tx.unlink("lake", "flows", arc.target(), arc.key()));
               for (String link : links.split(" ", -1)) {
-                tx.importLink("lake", "flows", link.substring(0, 1), link.substring(2), Map.of(), tables);
+                tx.importLink(
+                    "lake", "flows", link.substring(0, 1), link.substring(2), Map.of(), tables);
               }
             });
   }
@@ -125,7 +129,9 @@ class MergeRouteDisputesTest {
   private static MergeConflict assertPreferredSideWins(Site site) {
     Graph expected = site.graph(preferred(site) == Side.SOURCE ? "study" : "main");
     MergeResult result = new Merges(site).merge("study", "main", preferred(site));
-    assertThat(result.getConflictsList()).extracting(MergeConflict::getKind).isEqualTo(List.of("route"));
+    assertThat(result.getConflictsList())
+        .extracting(MergeConflict::getKind)
+        .isEqualTo(List.of("route"));
     assertThat(site.graph("main")).isEqualTo(expected);
     return result.getConflicts(0);
   }
@@ -138,7 +144,16 @@ class MergeRouteDisputesTest {
     Site.play(
         4,
         site -> {
-          new Merges(site).draw("main", "root>lake", "root>pipe", "root>a", "root>b", "root>c", "root>d", "root>e");
+          new Merges(site)
+              .draw(
+                  "main",
+                  "root>lake",
+                  "root>pipe",
+                  "root>a",
+                  "root>b",
+                  "root>c",
+                  "root>d",
+                  "root>e");
           script.accept(site);
           site.assertSound();
         });

@@ -35,7 +35,6 @@ import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A fork moves onto its parent's present, and takes along all that is its own. */

@@ -1,17 +1,18 @@
 package org.branchgraph.sim.sync;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import org.branchgraph.sim.model.Graph;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.branchgraph.api.MergeRequest.Side;
 
 /** What a user has committed counts as a change, whatever remains lie under it. */
 class ReplaysOverRemainsTest {
@@ -140,9 +141,9 @@ class ReplaysOverRemainsTest {
           new Merges(site).draw("main", "root>river");
           site.branch("main").fork("early");
           long drawn = site.branch("main").write(ReplaysOverRemainsTest::drawGauge);
-site.tag("main", "old", drawn);
-site.age();
-site.branch("main").forkAt("keeper", drawn).write(tx -> tx.link("root", "to", "gauge"));
+          site.tag("main", "old", drawn);
+          site.age();
+          site.branch("main").forkAt("keeper", drawn).write(tx -> tx.link("root", "to", "gauge"));
           assertThat(site.hasRemainsOf("gauge")).isTrue();
           script.accept(site);
           site.assertSound();

@@ -1,7 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.sync.History.play;
 
@@ -10,13 +8,14 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges whose bases or remains a backup does not get from the catalog's pins. */
 class RestoredMergesTest {
@@ -26,7 +25,8 @@ class RestoredMergesTest {
         2,
         home -> {
           changeSinceAForgottenBase(
-              home, () -> home.site.branch("main").write(tx -> tx.unlink("root", "contains", "r1")));
+              home,
+              () -> home.site.branch("main").write(tx -> tx.unlink("root", "contains", "r1")));
 
           List<MergeConflict> doubts = conflicts(home, "main", "review");
           assertThat(doubts).extracting(MergeConflict::getId).containsExactly("r1");

@@ -1,0 +1,45 @@
+package org.branchgraph.core.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.view.View;
+
+/**
+ * Decides what readers see of an outcome whose values are settled.
+ *
+ * @param changes the source's, with their remains
+ */
+record Visibility(
+    MergeKind kind,
+    Sides sides,
+    StoredSides stored,
+    Iterable<ChangePage> changes,
+    Resurrection revival,
+    Outcome outcome) {
+  void expectArrivals(Picks picks) {
+    MergeSide written = outcome.written();
+    for (ChangePage page : changes) {
+      List<String> ids = new ArrayList<>(new Arrivals(kind, stored).among(page));
+      ids.removeAll(picks.entitiesLeftOut(ids));
+      revival.expect(ids, written);
+    }
+  }
+
+  void rebury(StoredReader reads, View source, Edits edits, WalkMemory memory) {
+    Uncollected whole = new Uncollected(reads.reader());
+    Supplier<Deadline> deadline = reads.deadline();
+    new Reburial(
+            kind,
+            sides,
+            stored,
+            (spans, limit, content) -> whole.read(source, spans, limit, content, deadline.get()),
+            remains -> whole.withContent(source, remains, deadline.get()),
+            outcome.written(),
+            edits)
+        .settle(changes, revival.revived(), memory);
+  }
+}
