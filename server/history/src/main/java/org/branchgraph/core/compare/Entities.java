@@ -3,9 +3,12 @@ package org.branchgraph.core.compare;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
@@ -44,8 +47,19 @@ public final class Entities {
 
   /** As the other, for the reader's next body, which need not fit in memory. */
   public static @Nullable EntityState state(SpanReader bodies) {
+    return state(bodies, bytes -> {});
+  }
+
+  /** As the other, and tells the payer after each page how many bytes it has read. */
+  public static @Nullable EntityState state(SpanReader bodies, LongConsumer payer) {
     StateBuilder state = new StateBuilder();
-    bodies.next((span, page) -> Pages.versions(page).forEach(state::add));
+    AtomicLong read = new AtomicLong();
+    bodies.next(
+        (span, page) -> {
+          // Of an entity past the limit, only a summary is kept.
+          payer.accept(Math.min(read.addAndGet(page.bytes()), Limits.PROPS_BYTES_MAX));
+          Pages.versions(page).forEach(state::add);
+        });
     return state.build();
   }
 

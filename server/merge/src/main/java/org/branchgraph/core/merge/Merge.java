@@ -12,13 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.branchgraph.api.EntityChange;
-import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
@@ -27,26 +26,20 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Difference;
-import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Uncollected;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.graph.Page;
-import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.PropsSize;
 import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
-import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
@@ -59,12 +52,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out one merge, from a snapshot of the source into one of the target. */
 final class Merge {
-  private static final int PAGE_RECORDS_MAX = 2500;
-  private static final int PAGE_BYTES = 4 << 20;
-  private static final int COPIES = 5;
-
-  /** A small change can bring a large entity with it, so pages start small. */
-  private static final int FIRST_PAGE_RECORDS = 64;
 
   interface Factory {
     Merge create(
@@ -87,6 +74,7 @@ final class Merge {
   private final @Nullable Replay replay;
   private final boolean intoDraft;
   private final Supplier<Deadline> deadline;
+  private final ChangePager pager;
   private final MergeSide target;
   private final Supplier<View> targetRead;
   private final UnaryOperator<MergeSide> checked;
@@ -96,7 +84,7 @@ final class Merge {
   private final CutSearch cutSearch;
   private boolean sourceHasCommits;
   private int basesCount = 1;
-  private long hashesDone;
+
   private @Nullable MergeResult earlier;
 
   private @Nullable Disputes disputes;
@@ -141,6 +129,7 @@ final class Merge {
     cutSearch = new CutSearch(heap);
     reads = new StoredReader(router, reader, deadline);
     this.deadline = deadline;
+    pager = new ChangePager(heap, request, deadline);
   }
 
   /** Whether this request has been merged before, so that the result has its stamp already. */
@@ -177,7 +166,7 @@ final class Merge {
   }
 
   float shareDone() {
-    return Math.min(1, (float) hashesDone / Spans.HASHES / basesCount);
+    return Math.min(1, (float) pager.hashesDone() / Spans.HASHES / basesCount);
   }
 
   /**
@@ -324,7 +313,10 @@ final class Merge {
   static Stream<ChangePage> pages(ViewDiff delta, Supplier<Deadline> deadline) {
     Function<ByteString, ChangePage> from =
         key ->
-            delta.page(Spans.between(key, Spans.all().getTo()), PAGE_RECORDS_MAX, deadline.get());
+            delta.page(
+                Spans.between(key, Spans.all().getTo()),
+                ChangePager.PAGE_RECORDS_MAX,
+                deadline.get());
     return Stream.iterate(
         from.apply(Spans.all().getFrom()),
         Objects::nonNull,
@@ -371,14 +363,15 @@ final class Merge {
             memory.take(link.getSerializedSize());
             formerLinks.add(Records.detached(link));
           },
-          changes -> {
+          (changes, paid) -> {
             Difference.Slice picked = picks.among(changes);
             counterparts.note(changes, picked);
-            threeWay.decide(picked);
+            threeWay.decide(picked, paid);
           });
       if (isLimited()) {
         counterparts.settle(
-            reader -> forEachChange(source, views, sides, fibers, link -> {}, reader),
+            each ->
+                forEachChange(source, views, sides, fibers, _ -> {}, (it, _) -> each.accept(it)),
             threeWay::decideUnselected);
       }
       threeWay.finish(outcome);
@@ -442,10 +435,11 @@ final class Merge {
 
   private void carry(Repeats repeats, View source, List<View> bases, Picks picks) {
     for (View base : bases) {
-      pageAll(
+      pager.pageAll(
+          router.lane(),
           new Difference(router, reader, base, source),
           1,
-          changes -> repeats.carry(picks.among(changes)));
+          (changes, _) -> repeats.carry(picks.among(changes)));
     }
   }
 
@@ -472,11 +466,11 @@ final class Merge {
       AmbiguousChanges doubts =
           new AmbiguousChanges(
               stored(() -> source), stored(targetRead), forkPoint.stamp(), exchangedUntil);
-      page(
-          new Difference(router, reader, targetRead.get(), source, uncollected),
-          Spans.all(),
-          differences -> doubts.list(picks.among(differences), conflicts));
-      hashesDone = 0;
+      new ChangePager(heap, request, deadline)
+          .page(
+              new Difference(router, reader, targetRead.get(), source, uncollected),
+              Spans.all(),
+              (differences, _) -> doubts.list(picks.among(differences), conflicts));
     }
   }
 
@@ -487,16 +481,18 @@ final class Merge {
       Sides sides,
       int fibers,
       Consumer<Version> formerLinks,
-      Consumer<Difference.Slice> slices) {
+      BiConsumer<Difference.Slice, Deadline> slices) {
     for (int i = 0; i < views.size(); i++) {
       int base = i;
-      pageAll(
+      pager.pageAll(
+          router.lane(),
           new Difference(router, reader, views.get(base), source, uncollected)
               .onFormerLinks(formerLinks),
           fibers,
-          changes -> {
+          (changes, paid) -> {
             sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
-            slices.accept(sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)));
+            slices.accept(
+                sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)), paid);
           });
     }
   }
@@ -544,44 +540,6 @@ final class Merge {
           }
           return isStopped();
         });
-  }
-
-  /** Hands over the source's changes. */
-  private void pageAll(Difference difference, int fibers, Consumer<Difference.Slice> decide) {
-    Parallel.forEach(
-        router.lane(), Slices.of(fibers), fibers, span -> page(difference, span, decide));
-  }
-
-  private void page(Difference difference, Span whole, Consumer<Difference.Slice> decide) {
-    int most = Math.min(PAGE_RECORDS_MAX, SmallMerge.recordsMax(request));
-    int records = Math.min(FIRST_PAGE_RECORDS, most);
-    for (Span span = whole; span != null; ) {
-      Difference.Slice changes;
-      try (Account account = heap.open()) {
-        Deadline paid = deadline.get().chargedTo(account);
-        changes = difference.page(span, records, paid);
-        account.cover(weightOfDeciding(changes), paid);
-        decide.accept(changes);
-      }
-      long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
-      records =
-          Math.clamp(Math.min(4L * records, (long) records * PAGE_BYTES / (bytes + 1)), 1, most);
-      Page page = Pages.EMPTY.resumingAt(changes.resume());
-      hashesDone += Slices.hashes(Spans.covered(span, page));
-      span = Spans.after(span, page);
-    }
-  }
-
-  /** The states of all three sides are held, while props and contents are copied one by one. */
-  private static long weightOfDeciding(Difference.Slice changes) {
-    long states = 0;
-    long largest = 0;
-    for (EntityChange change : changes.entities()) {
-      EntityState after = change.getAfter();
-      states += 3 * Math.max(Entities.weight(change.getBefore()), Entities.weight(after));
-      largest = Math.max(largest, Math.max(after.getSerializedSize(), after.getContentSize()));
-    }
-    return states + COPIES * largest;
   }
 
   private MergeSide side(Supplier<View> view) {

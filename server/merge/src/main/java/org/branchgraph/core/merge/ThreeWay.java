@@ -36,6 +36,7 @@ import org.branchgraph.core.merge.DeletedEntities.Bodies;
 import org.branchgraph.core.merge.DeletedEntities.Fate;
 import org.branchgraph.core.merge.DeletedEntities.Verdict;
 import org.branchgraph.core.merge.Sides.Attached;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.view.SpanReader;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +82,8 @@ final class ThreeWay {
     reroutes = new Reroutes(sides, picks, conflicts, edits, junctions, memory);
   }
 
-  void decide(Difference.Slice changes) {
-    mergeEntities(changes.entities());
+  void decide(Difference.Slice changes, Deadline paid) {
+    mergeEntities(changes.entities(), paid);
     mergeLinks(changes.links());
   }
 
@@ -98,12 +99,16 @@ final class ThreeWay {
   }
 
   /** Some at a time, since they may be far larger in the target. */
-  private void mergeEntities(List<EntityChange> changes) {
+  private void mergeEntities(List<EntityChange> changes, Deadline paid) {
     SpanReader inTarget = sides.target().bodies(Lists.transform(changes, EntityChange::getId));
     for (int from = 0, to = 0; from < changes.size(); from = to) {
       List<Bodies> bodies = new ArrayList<>();
       for (long bytes = 0; to < changes.size() && bytes < BODIES_BYTES; to++) {
-        EntityState theirs = Entities.state(inTarget);
+        long earlier = bytes;
+        EntityState theirs =
+            Entities.state(
+                inTarget,
+                read -> paid.account().cover(ChangePager.COPIES * (earlier + read), paid));
         bytes += theirs == null ? 0 : theirs.getSerializedSize();
         bodies.add(bodies(changes.get(to), theirs));
       }

@@ -24,7 +24,6 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,7 +74,6 @@ class LargeEntityMemoryTest {
   }
 
   @Test
-  @KnownIssue(cause = "the target is read on no account", failsWith = "to be false")
   void aMergeWaitsForMemoryForAnEntityThatIsLargeOnlyInItsTarget() {
     play(
         512 * MIB,
