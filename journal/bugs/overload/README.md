@@ -13,6 +13,7 @@
 | [dry-run-exhausts-heap](dry-run-exhausts-heap.md) | A collection's dry run ended a majority |
 | [fatal-call-goes-to-every-node](fatal-call-goes-to-every-node.md) | A client took a fatal call to every node |
 | [first-rows-stall-a-lane](first-rows-stall-a-lane.md) | The first rows in a large cache held a lane for a second |
+| [flood-of-large-commits](flood-of-large-commits.md) | A flood of large commits slows the other users |
 | [forks-of-a-fork-exhaust-heap](forks-of-a-fork-exhaust-heap.md) | One commit on each of many forks of a fork killed the nodes |
 | [frame-of-flagged-fork-halts-nodes](frame-of-flagged-fork-halts-nodes.md) | A frame of a fork with flagged garbage halted every node |
 | [frames-of-a-fork-chain-exhaust-heap](frames-of-a-fork-chain-exhaust-heap.md) | Frames at the end of a chain of forks killed the nodes |
@@ -28,6 +29,8 @@
 | [large-values-outside-the-budget](large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |
 | [long-lists-exhaust-heap](long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
 | [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
+| [merge-into-large-entities-exhausts-heap](merge-into-large-entities-exhausts-heap.md) | Merges into entities that were large only in the target ended a node |
+| [one-user-keeps-others-out](one-user-keeps-others-out.md) | One reader could keep every other user out of a lane |
 | [path-holds-a-page-for-each-step](path-holds-a-page-for-each-step.md) | A long path over parallel links ended a majority |
 | [paused-client-keeps-memory](paused-client-keeps-memory.md) | A client that was paused in mid-upload kept its memory for good |
 | [puts-starve](puts-starve.md) | Many puts never committed beside one writer |

@@ -54,6 +54,12 @@ class ExtremeShapesTest {
   }
 
   @Test
+  void aSearchForOverAMillionIdsIsRefused() {
+    assertRefusedByTheBudget(
+        "MATCH (n) WHERE n.`~id` IN [i IN range(1, 1400000) | toString(i)] RETURN count(*)");
+  }
+
+  @Test
   void keepingValuesOfJustOverHalfARegionIsRefused() {
     for (int i = 0; i < 200; i++) {
       Transaction tx = main.transaction(WEAK);

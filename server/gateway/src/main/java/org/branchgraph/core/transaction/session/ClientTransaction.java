@@ -57,7 +57,7 @@ final class ClientTransaction implements Task {
 
   private final Transactions transactions;
   private final Views views;
-  private final AdmissionControl admission;
+  private final AdmissionControl.User admission;
   private final LaneShares shares;
   private final HeapBudget heap;
   private final QueryEngine.Factory queryEngines;
@@ -89,7 +89,7 @@ final class ClientTransaction implements Task {
   ClientTransaction(
       Transactions transactions,
       Views views,
-      AdmissionControl admission,
+      AdmissionControl.User admission,
       LaneShares shares,
       HeapBudget heap,
       QueryEngine.Factory queryEngines,

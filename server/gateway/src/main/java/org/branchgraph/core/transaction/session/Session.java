@@ -49,7 +49,7 @@ public final class Session {
   }
 
   private final Clock clock;
-  private final AdmissionControl admission;
+  private final AdmissionControl.User admission;
   private final ReplyBursts bursts;
   private final Referrals referrals;
   private final Resolver resolver;
@@ -79,7 +79,7 @@ public final class Session {
   Session(
       Lane lane,
       Clock clock,
-      AdmissionControl admission,
+      AdmissionControl.User admission,
       ReplyBursts bursts,
       StartQueue starts,
       Referrals referrals,

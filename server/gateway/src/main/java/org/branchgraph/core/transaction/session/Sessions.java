@@ -88,7 +88,7 @@ public final class Sessions {
             new ClientTransaction(
                 transactions,
                 resolver.views(),
-                admission,
+                admission.of(caller.user()),
                 starts.shares(),
                 heap,
                 queries,
@@ -100,7 +100,7 @@ public final class Sessions {
         new Session(
             lane,
             clock,
-            admission,
+            admission.of(caller.user()),
             bursts,
             starts,
             referrals,

@@ -12,6 +12,7 @@ import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Signature;
 import org.branchgraph.core.query.graph.Graph;
 import org.branchgraph.core.query.plan.Step;
+import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.QueryMemory;
 
@@ -32,14 +33,17 @@ record MatchOperators(Context context, RowLayout input) {
 
   private List<NodeValue> named(Formula ids, Object[] row) {
     Set<NodeValue> nodes = new LinkedHashSet<>();
+    long mark = context.meter().scratch().bytes();
     if (ids.on(row, Signature.LIST, "IN") instanceof List<?> list) {
       for (Object id : list) {
         context.meter().tick(2);
         if (id instanceof String text) {
+          context.meter().allocate(Meter.ENTRY_BYTES + context.meter().weigh(text));
           nodes.add(new NodeValue(text));
         }
       }
     }
+    context.meter().scratch().shrinkTo(mark);
     return List.copyOf(nodes);
   }
 

@@ -1,6 +1,8 @@
 package org.branchgraph.core.shard.leader;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -16,12 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up whether the entities of a large commit's checks exist, ahead of time and over several
- * turns of the lane. The step that admits the commit then looks again only at those that have been
- * written since.
+ * turns of the lane. The step that admits the commit then looks again only at those that have since
+ * been created or deleted, or may have grown too large.
  */
 final class Presences implements Watches.Watcher, AutoCloseable {
   /** Writers could otherwise keep a commit looking for ever. */
   private static final int ROUNDS_MAX = 3;
+
+  /** What a record takes in a page beyond its stored form, at most. */
+  private static final int RECORD_OVERHEAD_BYTES = 16;
 
   /**
    * @param bodyBytes of the layer's own header and props, if the check asks for room
@@ -34,7 +39,13 @@ final class Presences implements Watches.Watcher, AutoCloseable {
   private final int layer;
   private final Function<Check, Presence> lookUp;
   private final @Nullable Presence[] known;
+
+  /** The positions of the entities whose headers have been written since they were looked up. */
   private LongSet written = new LongOpenHashSet();
+
+  /** By position, at least what has been written to props since the first look-up. */
+  private final Long2LongOpenHashMap grown = new Long2LongOpenHashMap();
+
   private List<Long> stages = List.of();
   private boolean isWhole;
 
@@ -69,19 +80,30 @@ final class Presences implements Watches.Watcher, AutoCloseable {
     }
   }
 
-  /** As of all that the replica has applied. It does not wait. */
-  Presence of(int check) {
+  /**
+   * As of all that the replica has applied. It does not wait. A size that is within the room may be
+   * too high.
+   */
+  Presence of(int check, long room) {
     Presence ahead = known[check];
-    return ahead == null || hasMissedAStage() || written.contains(positionOf(check))
+    long position = positionOf(check);
+    if (ahead == null || hasMissedAStage() || written.contains(position)) {
+      return lookUp.apply(checks.get(check));
+    }
+    long most = LongMath.saturatedAdd(ahead.bodyBytes(), grown.get(position));
+    return most > room && grown.containsKey(position)
         ? lookUp.apply(checks.get(check))
-        : ahead;
+        : new Presence(ahead.exists(), most);
   }
 
   @Override
   public void written(byte[] stored, byte[] value) {
     Part part = Keys.storedPart(stored);
-    if (part == Part.HEADER || part == Part.PROP) {
+    if (part == Part.HEADER) {
       written.add(Longs.fromByteArray(stored));
+    } else if (part == Part.PROP) {
+      grown.addTo(
+          Longs.fromByteArray(stored), (long) RECORD_OVERHEAD_BYTES + stored.length + value.length);
     }
   }
 

@@ -163,8 +163,9 @@ final class Validation implements AutoCloseable {
         throw new CacheMiss();
       }
       Check check = request.getChecks(i);
-      Presence presence = presences == null ? lookUp(check) : presences.of(i);
-      if (check.hasRoom() && presence.bodyBytes() > roomLeft(check)) {
+      long room = check.hasRoom() ? roomLeft(check) : Long.MAX_VALUE;
+      Presence presence = presences == null ? lookUp(check) : presences.of(i, room);
+      if (presence.bodyBytes() > room) {
         throw Failure.Kind.NEAR_LIMIT.because("an entity has large props");
       } else if (presence.exists() != check.getExists()) {
         String id = Keys.entity(check.getKey());
