@@ -5,8 +5,10 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Int64Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -80,14 +82,17 @@ public final class Rebases {
 
   /** Tells the branches that live, or that users have deleted, from those that were replaced. */
   public static Predicate<Branch> lastOfTheirLines(CatalogView catalog) {
-    Set<Integer> replaced = new HashSet<>();
-    for (Branch heir : catalog.branches().toList()) {
-      replaced.addAll(heir.getTagHoldersList());
-      if (replacedIfListed(catalog, heir) instanceof Branch earlier) {
-        replaced.add(earlier.getId());
+    Set<Integer> tagged = new HashSet<>();
+    Map<String, Long> lastRebases = new HashMap<>();
+    for (Branch heir : catalog.branches().filter(each -> !each.getName().isEmpty()).toList()) {
+      tagged.addAll(heir.getTagHoldersList());
+      if (heir.getRebasedAt() != 0) {
+        lastRebases.merge(firstOfLine(heir), heir.getRebasedAt(), Math::max);
       }
     }
-    return branch -> !replaced.contains(branch.getId());
+    return branch ->
+        !tagged.contains(branch.getId())
+            && branch.getRebasedAt() >= lastRebases.getOrDefault(firstOfLine(branch), 0L);
   }
 
   /**
