@@ -174,7 +174,8 @@ class KeptStampTest {
   /** Two of three nodes are lost, and the third has missed the work on some shards. */
   static void reviveWithout(Site site, Predicate<Shard> behind, Runnable work) {
     SimCluster cluster = site.cluster;
-    site.world.sleep(2000);
+    // A crash sets the survivor's kept stamp back by up to two seconds.
+    site.world.sleep(5000);
     List<SimNode> lost = new ArrayList<>(cluster.nodes());
     SimNode survivor = lost.removeFirst();
     List<Shard> shards =

@@ -2,7 +2,9 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -185,7 +187,19 @@ class RebaseTwinsTest {
       both(name -> site.client.protect(name, "admin", user));
     }
 
+    /** When garbage goes depends on which stored branches share it, so the shared ones are kept. */
     private void collect() {
+      List<String> suffixes = Stream.concat(Stream.of(""), forks.stream()).toList();
+      Multiset<String> ids = HashMultiset.create(site.graph("main").entities().keySet());
+      suffixes.forEach(suffix -> ids.addAll(site.graph(PLAIN + suffix).entities().keySet()));
+      for (String suffix : suffixes) {
+        List<Edit> keeps =
+            site.graph(PLAIN + suffix).entities().keySet().stream()
+                .filter(id -> ids.count(id) > 1)
+                .map(id -> Edit.newBuilder().setKeep(id).build())
+                .toList();
+        both(name -> site.branch(name + suffix).write(tx -> keeps.forEach(tx::edit)));
+      }
       site.age();
       moments.clear();
     }
