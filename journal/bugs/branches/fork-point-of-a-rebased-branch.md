@@ -14,4 +14,4 @@ With `at=WHEN` the user chooses the stamp, and may know it as one of the branch.
 
 **Other ways, and wrong guesses.** Treating any `forked_at` as the new branch's is one line. But a barrier's stamp is also what weak reads on that shard get, so a snapshot of the old branch could have changed its meaning afterwards.
 
-**Test.** `RebasedNameTest.itsForkPointShowsTheParentForAsLongAsItLives`.
+**Test.** `RebasedNameTest.itsForkPointShowsTheParentForAsLongAsItLives`. `soDoesAForkPointThatTheUserChose` is expected to fail. No fix was tried for that case, since two promises claim its stamp.

@@ -145,6 +145,16 @@ public final class MergeFactory {
 
   Rebase rebase(JobLease driver, Caller caller, MergeRequest request, Rebase.MergeStep merges) {
     return new Rebase(
-        catalog, clock, router, views, reader, landing(driver, 0), driver, caller, request, merges);
+        catalog,
+        clock,
+        router,
+        views,
+        reader,
+        transactions,
+        landing(driver, 0),
+        driver,
+        caller,
+        request,
+        merges);
   }
 }

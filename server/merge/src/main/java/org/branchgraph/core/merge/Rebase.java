@@ -34,6 +34,7 @@ import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.transaction.Transactions;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ final class Rebase {
   private final Landing landing;
 
   private final ViewReader reader;
+  private final Transactions transactions;
   private final MergeStep merges;
 
   /** The stamp of the old branch that was merged last. */
@@ -79,6 +81,7 @@ final class Rebase {
       Router router,
       Views views,
       ViewReader reader,
+      Transactions transactions,
       Landing landing,
       JobLease driver,
       Caller caller,
@@ -93,6 +96,7 @@ final class Rebase {
     this.router = router;
     this.views = views;
     this.reader = reader;
+    this.transactions = transactions;
     this.landing = landing;
   }
 
@@ -188,14 +192,21 @@ final class Rebase {
     } else if (!isLarge(sofar)) {
       return null;
     }
+    driver.lease(() -> transactions.lease(sofar.getStamp()));
     MergeResult late = merge();
-    return late.getConflictCount() > 0 || meetsParentsChanges(earlier, sofar.getConflictCount() > 0)
-        ? null
-        : sofar.toBuilder()
-            .setStamp(late.getStamp())
-            .setEntities(sofar.getEntities() + late.getEntities())
-            .setLinks(sofar.getLinks() + late.getLinks())
-            .build();
+    if (late.getConflictCount() > 0 || meetsParentsChanges(earlier, sofar.getConflictCount() > 0)) {
+      return null;
+    }
+    CatalogView catalogView = catalog.view();
+    Branch draft = Snapshots.branch(catalogView, driver.job().getDraft());
+    MergeResult.Builder all = sofar.toBuilder().setStamp(late.getStamp());
+    new Recount(router, reader, Snapshots.inherited(catalogView, draft), driver::step)
+        .update(
+            all,
+            Snapshots.view(catalogView, draft, sofar.getStamp()),
+            Snapshots.view(catalogView, draft, late.getStamp()));
+    // Pruning must not have taken anything from under these comparisons.
+    return catalog.refresh(driver.step()).horizon() <= sofar.getStamp() ? all.build() : null;
   }
 
   private boolean meetsParentsChanges(long since, boolean disputed) {

@@ -2,7 +2,6 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimUser;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A rebase of a branch that is being written ends soon, and gives what one at an instant would. */
@@ -97,29 +97,37 @@ class RebaseBesideWritersTest {
 
   @Test
   void writersOfALargeBranchWaitOnlyForItsLastMoment() {
-    Site.play(
-        2,
-        site -> {
-          SimBranch old = site.branch("main").fork("wet");
-          site.populate("wet", "r", 1500);
-          site.populate("main", "a", 1);
-          List<Long> commitTimes = new ArrayList<>();
-          long began = site.world.millis();
+    Site.play(2, site -> assertShortFreeze(site, "r0"));
+  }
 
-          rebaseBeside(
-              site,
-              request -> request.setPieceRecords(100),
-              () -> {
-                long asked = site.world.millis();
-                old.write(tx -> tx.set("r0", Map.of("flow", asked)));
-                commitTimes.add(site.world.millis());
-              });
+  @Test
+  @KnownIssue(
+      cause = "a large branch is merged anew while frozen if its writers meet the parent's changes",
+      failsWith = "the freeze")
+  void soDoThoseWhoWriteWhatTheParentHasChanged() {
+    Site.play(2, site -> assertShortFreeze(site, "a0"));
+  }
 
-          long took = site.world.millis() - began;
-          assertThat(commitTimes.getLast() - began)
-              .as("the time of the last commit")
-              .isGreaterThan(took / 2);
-        });
+  private static void assertShortFreeze(Site site, String written) {
+    site.populate("main", "a", 1);
+    SimBranch old = site.branch("main").fork("wet");
+    site.populate("wet", "r", 1500);
+    new Names(site).setFlow("main", "a0", 1);
+    long began = site.world.millis();
+    AtomicLong lastCommit = new AtomicLong(began);
+
+    MergeResult result =
+        rebaseBeside(
+            site,
+            request -> request.setPieceRecords(10).setPrefer(Side.SOURCE),
+            () -> {
+              old.write(tx -> tx.set(written, Map.of("flow", site.world.millis())));
+              lastCommit.set(site.world.millis());
+            });
+
+    long ended = site.world.millis();
+    assertAsAtOneInstant(site, Side.SOURCE, result);
+    assertThat(ended - lastCommit.get()).as("the freeze").isLessThan((ended - began) / 4);
   }
 
   @Test
@@ -224,6 +232,9 @@ class RebaseBesideWritersTest {
     site.branch("main").fork("twin");
     MergeResult merge = new Merges(site).merge("last", "twin", prefer);
     assertThat(site.graph("wet")).isEqualTo(site.graph("twin"));
+    assertThat(rebase)
+        .returns(merge.getEntities(), MergeResult::getEntities)
+        .returns(merge.getLinks(), MergeResult::getLinks);
     assertThat(rebase.getConflictsList())
         .containsExactlyInAnyOrderElementsOf(merge.getConflictsList());
   }

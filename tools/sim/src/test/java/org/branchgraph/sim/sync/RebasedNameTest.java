@@ -19,6 +19,7 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** To its users a rebased branch is one branch, though it is stored as several. */
@@ -219,6 +220,23 @@ class RebasedNameTest {
           site.branch("wet").forkAt("again", point);
           assertThat(site.graph("again")).isEqualTo(parent);
           assertThat(names.graphAt("again", point)).isEqualTo(parent);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a stamp that the user chose as the fork point still means the replaced branch",
+      failsWith = "from before 'wet' was rebased")
+  void soDoesAForkPointThatTheUserChose() {
+    play(
+        names -> {
+          Site site = names.site();
+          long point = names.setFlow("main", "r0", 1);
+          new Commits(site).run("wet", "wet", request -> request.setRebaseAt(point));
+          site.age();
+
+          site.branch("wet").forkAt("again", point);
+          assertThat(site.graph("again")).isEqualTo(site.graph("main"));
         });
   }
 
