@@ -44,9 +44,8 @@ public record SettingsApi(Catalog catalog, Clock clock, Router router) {
     } else if (!request.getUser().isEmpty()) {
       TokenApi.checkUser(request.getUser());
     }
-    make(
-        ClientChange.of(caller.token(), request, catalog, clock, deadline),
-        update -> Quotas.set(update, request));
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
+    make(change, update -> Quotas.set(change, update, request));
     LOG.info("User '{}' changed the quota of '{}'", caller.user(), request.getUser());
     return Accepted.getDefaultInstance();
   }
@@ -62,6 +61,7 @@ public record SettingsApi(Catalog catalog, Clock clock, Router router) {
         change,
         update -> {
           if (ofCluster) {
+            change.requireUnchanged(update, Figure.RETENTION);
             Retention.setForCluster(update, length);
           } else {
             setOwn(
@@ -86,6 +86,8 @@ public record SettingsApi(Catalog catalog, Clock clock, Router router) {
       throw INVALID_ARGUMENT.because("a branch's retention cannot be shorter than the cluster's");
     }
     Retention.setOwn(update, branch.getId(), length);
+    // Late copies are checked against the branch's row: that of its retention comes and goes.
+    update.put(branch.toBuilder());
   }
 
   private static void make(ClientChange change, Consumer<Catalog.Update> body) {

@@ -77,6 +77,10 @@ public record ClientChange(
     }
   }
 
+  public void requireUnchanged(Catalog.Update update, Figure figure) {
+    requireUnchanged(update, CatalogTable.FIGURES, figure.name());
+  }
+
   public Branch requireUnchanged(Catalog.Update update, Branch branch) {
     requireUnchanged(update, CatalogTable.BRANCHES, Integer.toString(branch.getId()));
     return branch;

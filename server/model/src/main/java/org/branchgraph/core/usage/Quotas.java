@@ -10,6 +10,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClientChange;
 
 /** Limits on the branches that a user owns, and on what those store. */
 public final class Quotas {
@@ -40,10 +41,11 @@ public final class Quotas {
         .build();
   }
 
-  public static void set(Catalog.Update update, SetQuotaRequest request) {
+  public static void set(ClientChange change, Catalog.Update update, SetQuotaRequest request) {
     if (Math.min(request.getBranches(), request.getBytes()) < NO_LIMIT) {
       throw INVALID_ARGUMENT.because("a quota cannot be negative");
     }
+    change.requireUnchanged(update, RULES, "");
     Map<String, QuotaLimits> rules = new TreeMap<>(rules(update));
     QuotaLimits.Builder limits =
         rules.getOrDefault(request.getUser(), QuotaLimits.getDefaultInstance()).toBuilder();
