@@ -8,10 +8,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class AcceptBranchesRequest(_message.Message):
-    __slots__ = ["branches"]
+    __slots__ = ["branches", "request_id", "ticket"]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     branches: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, branches: _Optional[_Iterable[str]] = ...) -> None: ...
+    request_id: int
+    ticket: _changes_pb2.Ticket
+    def __init__(self, branches: _Optional[_Iterable[str]] = ..., request_id: _Optional[int] = ..., ticket: _Optional[_Union[_changes_pb2.Ticket, _Mapping]] = ...) -> None: ...
 
 class Accepted(_message.Message):
     __slots__ = []

@@ -102,7 +102,7 @@ public final class ClusterApi {
     if (request.getAcceptLoss()) {
       LOG.warn("User '{}' gives up the data on {}", caller.user(), request.getLostList());
     }
-    return membership.revive(lane, request, deadline);
+    return membership.revive(lane, caller.token(), request, deadline);
   }
 
   private LostNodeReply declareLost(Caller caller, LostNode request, Deadline deadline) {
@@ -116,14 +116,19 @@ public final class ClusterApi {
       throw INVALID_ARGUMENT.because("name from 1 to 100 branches, or use a glob such as '*'");
     }
     request.getBranchesList().forEach(pattern -> Limits.checkName("branch name", pattern));
-    catalog.change(
-        deadline,
-        update ->
-            Quarantine.accept(
-                update,
-                request.getBranchesList().stream()
-                    .flatMap(pattern -> matching(update, pattern).stream())
-                    .toList()));
+    ClientChange change = ClientChange.of(caller.token(), request, catalog, clock, deadline);
+    change.make(
+        update -> {
+          List<Branch> branches =
+              request.getBranchesList().stream()
+                  .flatMap(pattern -> matching(update, pattern).stream())
+                  .toList();
+          branches.stream()
+              .filter(Quarantine::covers)
+              .forEach(each -> change.requireUnchanged(update, each));
+          Quarantine.accept(update, branches);
+          return Receipt.newBuilder();
+        });
     LOG.warn("User '{}' accepts what is left of {}", caller.user(), request.getBranchesList());
     return Accepted.getDefaultInstance();
   }

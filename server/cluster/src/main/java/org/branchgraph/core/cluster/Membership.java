@@ -296,9 +296,9 @@ public final class Membership {
   }
 
   /** For a fiber of any lane. */
-  RevivalList revive(Lane caller, ReviveRequest request, Deadline deadline) {
+  RevivalList revive(Lane caller, long token, ReviveRequest request, Deadline deadline) {
     return caller
-        .on(lane, () -> reviver.revive(request, new Deadline(lane, deadline.nanos())))
+        .on(lane, () -> reviver.revive(token, request, new Deadline(lane, deadline.nanos())))
         .await();
   }
 

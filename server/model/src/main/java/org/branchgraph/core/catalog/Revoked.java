@@ -16,10 +16,13 @@ public final class Revoked {
     return DENIED.because("this token has been revoked; ask an admin for another");
   }
 
-  /** Makes the update fail if a revocation comes first. The cluster's own jobs have token 0. */
-  public static void guardAgainst(Catalog.Update update, long token) {
+  /**
+   * In an update, it also stops one that a revocation overtakes. The cluster's own jobs have token
+   * 0.
+   */
+  public static void guardAgainst(CatalogView catalog, long token) {
     if (token != 0
-        && update
+        && catalog
             .rows(CatalogTable.TOKENS, HexFormat.of().toHexDigits(token, ID_LENGTH))
             .values()
             .stream()

@@ -27,6 +27,7 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.RevivalRecord;
+import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeParts;
@@ -74,14 +75,14 @@ public final class UnsafeRecovery {
     this.rejoining = rejoining;
   }
 
-  public RevivalList revive(ReviveRequest request, Deadline deadline) {
+  public RevivalList revive(long token, ReviveRequest request, Deadline deadline) {
     RevivalList.Builder reply = RevivalList.newBuilder();
     if (request.getLostCount() > 0) {
       Census census = inventories.census();
       reply.addAllRevivals(
           Inventories.catalogHasLeader(census)
-              ? reviveShards(census, request, deadline)
-              : reviveCatalog(census, request, deadline));
+              ? reviveShards(token, census, request, deadline)
+              : reviveCatalog(token, census, request, deadline));
     }
     for (Branch branch : Quarantine.branches(catalog.view())) {
       reply
@@ -93,7 +94,8 @@ public final class UnsafeRecovery {
   }
 
   /** The catalog's rows are right, so each shard is judged by itself. */
-  private List<Revival> reviveShards(Census census, ReviveRequest request, Deadline deadline) {
+  private List<Revival> reviveShards(
+      long token, Census census, ReviveRequest request, Deadline deadline) {
     Casualties casualties = Casualties.of(census.view, census, request.getLostList(), Set.of());
     List<Shard> stopped =
         census.groups().stream()
@@ -112,11 +114,13 @@ public final class UnsafeRecovery {
         new ShardRevivals(
             casualties, stopped.stream().map(row -> plan(planner, row, request)).toList());
     if (request.getAcceptLoss() && !shards.kept().isEmpty()) {
+      Revoked.guardAgainst(catalog.view(), token);
       stopWaitingFor(casualties);
       RevivalRecord record = newRecord().build();
       catalog.change(
           deadline,
           update -> {
+            Revoked.guardAgainst(update, token);
             RevivalLog.add(update, record);
             shards.write(update, clock.now());
           });
@@ -144,7 +148,8 @@ public final class UnsafeRecovery {
   }
 
   /** Any row may be wrong, so this revives the catalog with all shards, or nothing. */
-  private List<Revival> reviveCatalog(Census census, ReviveRequest request, Deadline deadline) {
+  private List<Revival> reviveCatalog(
+      long token, Census census, ReviveRequest request, Deadline deadline) {
     List<NodeReport> reports = Inventories.reports(census);
     List<ReplicaInventory> replicas =
         inventories.replicasOn(reports.stream().map(NodeReport::getAddress).toList(), deadline);
@@ -155,6 +160,7 @@ public final class UnsafeRecovery {
             .toList();
     Delta newest = inventories.newestCatalog(members, deadline);
     CatalogView view = Draft.viewOf(newest);
+    Revoked.guardAgainst(view, token);
     Set<String> unlisted = unlistedVoters(view, replicas);
     Casualties casualties = Casualties.of(view, census, request.getLostList(), unlisted);
     ShardPlanner planner = new ShardPlanner(casualties, replicas);
