@@ -157,6 +157,11 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   @Override
+  public void outdateEarlierCopies(Lane lane) {
+    host.syncs().start(lane, () -> host.wal().sync(log(Ceiling.GROUP).ledger().restate())).await();
+  }
+
+  @Override
   public List<Integer> doubted() {
     // Until the seal is renewed, a restart would bring back the doubt about every member.
     return mayBeOld() ? members.keySet().stream().sorted().toList() : List.of();

@@ -60,7 +60,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new SettingsApi(catalog, clock, router).register(api);
     new IndexApi(catalog, clock).register(api, views);
     new Upgrades(catalog, router).register(api);
-    new TokenApi(rpc, catalog, clock, host.secrets(), host.store()).register(api);
+    new TokenApi(rpc, catalog, clock, host.secrets(), host.store(), host.replication())
+        .register(api);
     new ChangeApi(catalog, clock, router, host.secrets()).register(api);
     new ClusterApi(gateway.lane(), catalog, clock, membership).register(api);
     int clientLanes = Math.max(1, host.lanes().size() - 1);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
@@ -26,13 +27,15 @@ final class Announcer {
   private final Rpc rpc;
   private final Catalog catalog;
   private final Store store;
+  private final Replication replication;
   private final Batcher<Done, Done> flushes;
   private long durableVersion;
 
-  Announcer(Rpc rpc, Catalog catalog, Store store) {
+  Announcer(Rpc rpc, Catalog catalog, Store store, Replication replication) {
     this.rpc = rpc;
     this.catalog = catalog;
     this.store = store;
+    this.replication = replication;
     flushes = new Batcher<>(rpc.lane(), asked -> flush());
     rpc.serve(HEAR, (slot, version) -> hear(version));
   }
@@ -79,6 +82,7 @@ final class Announcer {
               return DONE;
             })
         .await();
+    replication.outdateEarlierCopies(rpc.lane());
     durableVersion = version;
     return DONE;
   }

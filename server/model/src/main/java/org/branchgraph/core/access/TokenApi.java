@@ -31,6 +31,7 @@ import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.TokenRow;
+import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
@@ -50,11 +51,17 @@ public final class TokenApi {
   private final RandomGenerator secrets;
   private final Announcer announcer;
 
-  public TokenApi(Rpc rpc, Catalog catalog, Clock clock, RandomGenerator secrets, Store store) {
+  public TokenApi(
+      Rpc rpc,
+      Catalog catalog,
+      Clock clock,
+      RandomGenerator secrets,
+      Store store,
+      Replication replication) {
     this.catalog = catalog;
     this.clock = clock;
     this.secrets = secrets;
-    announcer = new Announcer(rpc, catalog, store);
+    announcer = new Announcer(rpc, catalog, store, replication);
   }
 
   public static void checkUser(String user) {

@@ -37,6 +37,12 @@ public interface Replication {
   /** Whether the folder cannot be shown to be current, as after a boot, and has yet to catch up. */
   boolean mayBeOld();
 
+  /**
+   * Makes every earlier copy of the folder one that {@link #mayBeOld}, which a change to the store
+   * alone does not. Waits for the disk, in a fiber of that lane.
+   */
+  void outdateEarlierCopies(Lane lane);
+
   /** The groups that have members here while the folder {@link #mayBeOld}. */
   List<Integer> doubted();
 

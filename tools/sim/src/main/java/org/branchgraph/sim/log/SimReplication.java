@@ -109,6 +109,11 @@ public final class SimReplication {
       }
 
       @Override
+      public void outdateEarlierCopies(Lane lane) {
+        replication.outdateEarlierCopies(lane);
+      }
+
+      @Override
       public List<Integer> doubted() {
         return replication.doubted();
       }
