@@ -8,6 +8,6 @@ The guards of its changes counted those rows, and never held. The same can follo
 
 **Fix.** Every answer carries the sum of the hashes of all rows. A copy whose own sum differs at that version asks the leader for all rows, and takes them with the next version.
 
-**Cost.** Eight bytes an answer, and a hash for each row in memory. The copy stays wrong until the catalog's next change, which a refused change of its own also is.
+**Cost.** Eight bytes an answer, and a hash for each row in memory. The copy stayed wrong until the catalog had overtaken it, which [a later fix](catalog-copy-ahead.md) ended.
 
 **Tests.** `LastCopyTest.aCopyOfTheCatalogDropsWhatTheCatalogHasForgotten`. The failing seed passed with only this fix laid over its commit, and the sums differed once.

@@ -90,7 +90,7 @@ final class CatalogPoller {
       Deadline nextPoll = lane.deadline(RELAYED_POLL_MILLIS_MIN);
       long asked = lane.nanos();
       if (parent == null) {
-        service.askLeader(POLL_LEADER, null, deadline);
+        service.followLeader(POLL_LEADER, deadline);
       } else {
         service.ask(parent, POLL_COPY, null, deadline);
       }

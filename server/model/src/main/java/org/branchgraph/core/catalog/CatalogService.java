@@ -64,8 +64,7 @@ public final class CatalogService {
     bulletin = new Bulletin(lane, copy);
     feed = new CatalogPoller(rpc, copy, bulletin, this);
     successions = new Successions(rpc, store, copy, this);
-    refreshes =
-        new Batcher<>(lane, asked -> askLeader(SETTLE, null, lane.deadline(REFRESH_MILLIS)));
+    refreshes = new Batcher<>(lane, asked -> followLeader(SETTLE, lane.deadline(REFRESH_MILLIS)));
     rpc.serve(SETTLE, (slot, question) -> requireMember().settle(question));
     rpc.serve(CatalogPoller.POLL_LEADER, (slot, question) -> requireMember().poll(question));
     rpc.serve(LeaderFinder.WHO_LEADS, (slot, request) -> whoLeads());
@@ -217,7 +216,22 @@ public final class CatalogService {
         "the catalog did not answer, and may or may not have made the change; look, or try again");
   }
 
-  CatalogAnswer askLeader(
+  /**
+   * Brings the copy into line with the leader's catalog. A copy's version only rises, since caches
+   * go by it. So one that has what the catalog forgot moves the catalog past its own version, by
+   * amendments that change nothing, and then gets all rows.
+   */
+  CatalogAnswer followLeader(Method<CatalogQuestion, CatalogAnswer> method, Deadline deadline) {
+    long known = view().version();
+    CatalogAnswer answer = askLeader(method, null, deadline);
+    while (parted || answer.getDelta().getVersion() < known) {
+      Amendment.Builder nothing = Amendment.newBuilder().setId(lane.random().nextLong() | 1);
+      answer = askLeader(SETTLE, nothing.setBase(answer.getDelta().getVersion()).build(), deadline);
+    }
+    return answer;
+  }
+
+  private CatalogAnswer askLeader(
       Method<CatalogQuestion, CatalogAnswer> method,
       @Nullable Amendment amendment,
       Deadline deadline) {
