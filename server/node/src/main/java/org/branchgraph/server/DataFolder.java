@@ -243,7 +243,7 @@ final class DataFolder implements AutoCloseable {
     if (only == holdsOnlyCopy()) {
       return;
     } else if (only) {
-      Files.writeString(onlyCopyMark(), "", CREATE, WRITE, SYNC);
+      Files.writeString(onlyCopyMark(), UUID.randomUUID().toString(), CREATE, WRITE, SYNC);
     } else {
       Files.deleteIfExists(onlyCopyMark());
     }
@@ -252,6 +252,13 @@ final class DataFolder implements AutoCloseable {
 
   boolean holdsOnlyCopy() {
     return Files.exists(onlyCopyMark());
+  }
+
+  /**
+   * Tells one time of holding an only copy from another. Empty if there is none, or before 0.4.1.
+   */
+  synchronized String onlyCopyId() throws IOException {
+    return holdsOnlyCopy() ? new String(Files.readAllBytes(onlyCopyMark()), UTF_8) : "";
   }
 
   boolean hasSetDataAside() throws IOException {

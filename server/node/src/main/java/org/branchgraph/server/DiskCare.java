@@ -22,6 +22,7 @@ final class DiskCare {
   private static final Duration BETWEEN_MEASUREMENTS = Duration.ofSeconds(2);
 
   private final DataFolder folder;
+  private final MachineNotes notes;
   private final RocksStore store;
   private final Replication replication;
   private final BooleanSupplier holdsOnlyCopy;
@@ -32,11 +33,13 @@ final class DiskCare {
 
   DiskCare(
       DataFolder folder,
+      MachineNotes notes,
       Machinery machinery,
       BooleanSupplier holdsOnlyCopy,
       Emergencies emergencies) {
     this.holdsOnlyCopy = holdsOnlyCopy;
     this.folder = folder;
+    this.notes = notes;
     store = machinery.store();
     replication = machinery.replication();
     this.emergencies = emergencies;
@@ -79,6 +82,9 @@ final class DiskCare {
   private boolean noteOnlyCopy() {
     boolean only = holdsOnlyCopy.getAsBoolean();
     try {
+      if (!only) {
+        notes.noteCopied(folder);
+      }
       folder.noteOnlyCopy(only);
     } catch (IOException e) {
       throw new IOError(e);

@@ -71,6 +71,21 @@ final class MachineNotes {
     write(membership, address.getBytes(UTF_8));
   }
 
+  /**
+   * Call it before the folder loses its mark of an only copy, which a rollback would bring back.
+   */
+  void noteCopied(DataFolder folder) throws IOException {
+    String id = folder.onlyCopyId();
+    if (!id.isEmpty()) {
+      write(pathOf("copied", id), address.getBytes(UTF_8));
+    }
+  }
+
+  /** Whether peers have since got what the folder takes for an only copy. */
+  boolean wasCopied(DataFolder folder) throws IOException {
+    return Files.exists(pathOf("copied", folder.onlyCopyId()));
+  }
+
   private Path pathOf(String kind, String subject) {
     return dir.resolve(kind + "-" + UUID.nameUUIDFromBytes((address + subject).getBytes(UTF_8)));
   }

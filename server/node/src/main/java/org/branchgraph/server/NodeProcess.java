@@ -12,6 +12,7 @@ import java.util.concurrent.TimeoutException;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.cluster.NodeSettings;
 import org.branchgraph.core.node.Node;
+import org.branchgraph.raft.DamagedLogException;
 import org.branchgraph.raft.wal.Tallies;
 import org.branchgraph.server.bolt.BoltServer;
 import org.branchgraph.server.front.GrpcServer;
@@ -60,11 +61,17 @@ public final class NodeProcess {
       // Until the catalog can be read: a folder of release 0.1.0 has no such note.
       folder.noteOnlyCopy(true);
     }
+    var notes =
+        new MachineNotes(
+            settings.notesDir(), settings.credentials(), settings.address().forPeers());
     var emergencies = new Emergencies(folder);
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> emergencies.failed(error));
     try {
-      new NodeProcess(settings, credentials, folder, emergencies).run(folder, emergencies);
+      new NodeProcess(settings, credentials, folder, notes, emergencies).run(folder, emergencies);
     } catch (IOException | IOError e) {
+      if (e instanceof DamagedLogException && notes.wasCopied(folder)) {
+        folder.noteOnlyCopy(false);
+      }
       if (Emergencies.isDamage(e)) {
         emergencies.failed(e);
       }
@@ -108,13 +115,14 @@ public final class NodeProcess {
       ServerSettings settings,
       LiveCredentials credentials,
       DataFolder folder,
+      MachineNotes notes,
       Emergencies emergencies)
       throws IOException {
     this.settings = settings;
     this.credentials = credentials;
     Address address = settings.address();
     folder.requireStoreAndLog();
-    notes = new MachineNotes(settings.notesDir(), settings.credentials(), address.forPeers());
+    this.notes = notes;
     NodeSettings nodeSettings = nodeSettings(folder);
 
     loadNativeLibrary(folder, settings);
@@ -140,7 +148,7 @@ public final class NodeProcess {
     node.warmUpWith(new Rehearsal(folder, settings.clientTls()));
 
     node.carryThrough(new Outbound(settings.clientTls()));
-    diskCare = new DiskCare(folder, machinery, node::holdsOnlyCopy, emergencies);
+    diskCare = new DiskCare(folder, notes, machinery, node::holdsOnlyCopy, emergencies);
     node.reportFolder(diskCare::use);
     Metrics metrics = metrics(folder);
     node.reportTimings(metrics.recentTimings(lanes.all().getFirst()));

@@ -8,6 +8,7 @@ import org.branchgraph.api.StatusQuery;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.DeniedException;
+import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.UnavailableException;
@@ -43,7 +44,7 @@ final class Readiness {
     try (Database db = Database.connect(through)) {
       db.branch("main").run(Isolation.STRONG, tx -> tx.get("root"));
       return true;
-    } catch (NotFoundException mainWasDeleted) {
+    } catch (NotFoundException | InvalidArgumentException mainIsDeletedOrQuarantined) {
       return true;
     } catch (DeniedException e) {
       // The first token was revoked, or a stranger has the port, in which case our node will exit.

@@ -132,6 +132,8 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     lastEpochs(ReplicaInventory::getRetiredMap)
         .forEach((layer, epoch) -> tellIfLive(update, layer, epoch));
     casualties.markAbsent(update);
+    // A survivor may have missed the cluster's version, so the shards are told again.
+    Figure.VERSION_LOGGED.set(update, 0);
   }
 
   private static void write(Catalog.Update update, Plan plan, long revival, long now) {
