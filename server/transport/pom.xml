@@ -43,5 +43,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.branchgraph</groupId>
+      <artifactId>branchgraph-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -327,6 +328,27 @@ class TransportTest {
       }
 
       assertThat(a.transport.network().reaches(address)).isTrue();
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a full queue drops a dial just as a cut does",
+      failsWith = "the frozen peer in reach")
+  void aPeerWhoseAcceptQueueOthersHaveFilledStaysInReach() throws Exception {
+    Peer a = start("one", freeAddress("127.0.0.1"));
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try (var frozen = new ServerSocket(0, 1, host);
+        var first = new Socket(host, frozen.getLocalPort());
+        var second = new Socket(host, frozen.getLocalPort())) {
+      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
+      String address = host.getHostAddress() + ":" + frozen.getLocalPort();
+
+      for (int dial = 0; dial < 20; dial++) {
+        a.send(address, (byte) 1);
+        a.losses.take();
+        assertThat(a.transport.network().reaches(address)).as("the frozen peer in reach").isTrue();
+      }
     }
   }
 

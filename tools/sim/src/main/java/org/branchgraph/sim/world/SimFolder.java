@@ -41,6 +41,11 @@ public final class SimFolder implements Folder, Seal {
     return Set.copyOf(versions.getFirst().keySet());
   }
 
+  /** The number that a real node keeps in its tally. */
+  public long syncedBatch() {
+    return syncedBatch;
+  }
+
   /** Whether it has ever come back old. */
   public boolean wasRestored() {
     return restored;

@@ -2,6 +2,7 @@ package org.branchgraph.sim.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.control.Outages.offTheCatalog;
 import static org.branchgraph.sim.control.RevivalOfShardsTest.ids;
 import static org.branchgraph.sim.control.RevivalOfShardsTest.revive;
 import static org.branchgraph.sim.control.RevivalOfShardsTest.revivedOnFirstNode;
@@ -313,11 +314,6 @@ class LostNodesReturnTest {
               cluster,
               status -> status.getShardsList().stream().allMatch(s -> s.getReplicasCount() == 3));
         });
-  }
-
-  private static List<SimNode> offTheCatalog(SimCluster cluster) {
-    List<String> catalog = cluster.status().getShards(0).getReplicasList();
-    return cluster.nodes().stream().filter(node -> !catalog.contains(node.name())).toList();
   }
 
   /** An id that {@code main} would store on the node. */

@@ -241,8 +241,8 @@ public final class StatusReport {
     waiting.forEach(
         (silent, replicas) ->
             addProblem(
-                ("Replicas wait for %1$s, since their own folders may be old. Start it, or if its"
-                        + " data is gone for good, run `branchgraph retire %1$s --lost`")
+                ("Replicas wait for %1$s, since their own folders may be old. Start it on the disk"
+                        + " that it had, or if its data is gone for good, run `branchgraph retire %1$s --lost`")
                     .formatted(silent),
                 replicas));
   }

@@ -1,0 +1,11 @@
+# A revival brings back an entry that never committed
+
+**Still open. Found by** a model, reading the code.
+
+**How it shows.** A leader is cut off with one entry in its log. The others go on without it, and are then lost. After a revival from the old leader and `--accept-branch`, that entry's entity exists.
+
+**Cause.** A revival applies the survivor's whole log.
+
+**Why there is no fix.** Had the entry reached a follower just before the cut, the next leader would have committed it, and the survivor's disk would be the same. Dropping the end of the log would therefore lose acknowledged commits, and on a follower nearly always the last one. The quarantine gives the admin both states: the kept stamp has no such entry.
+
+**Test.** `LimitsOfRevivalTest.anEntryThatNeverCommittedDoesNotComeBack`, marked as expected to fail.

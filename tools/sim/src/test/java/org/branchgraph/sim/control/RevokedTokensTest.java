@@ -1,0 +1,173 @@
+package org.branchgraph.sim.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import com.google.common.primitives.Bytes;
+import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.StatusQuery;
+import org.branchgraph.api.TokenRole;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimUser;
+import org.branchgraph.sim.world.SimFolder;
+import org.branchgraph.sim.world.SimNetwork;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Credentials that were taken away, in recoveries and on nodes that have missed it. */
+class RevokedTokensTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdminWhoIsRevokedDuringTheCallNeitherRevivesNorAccepts(boolean accepts) {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 6);
+          List<SimNode> others = Outages.offTheCatalog(cluster);
+          SimNode gateway = others.getFirst();
+          List<SimNode> lost = others.subList(1, 3);
+          SimUser otto =
+              SimUser.create(cluster.client(cluster.leaderOf(0)), "otto", TokenRole.ADMIN);
+          lost.forEach(SimNode::crash);
+          world.sleep(5000);
+          if (accepts) {
+            Admin.at(cluster).revive(lost);
+          }
+          byte[] row = "branch/".getBytes(UTF_8);
+          Runnable release =
+              world
+                  .network()
+                  .tap(
+                      (from, to, frame) ->
+                          from.equals(gateway.address()) && Bytes.indexOf(frame, row) >= 0
+                              ? SimNetwork.Tap.DROP
+                              : 0);
+          world.start(
+              () -> {
+                world.sleep(10_000);
+                codeOf(otto::revoke);
+                release.run();
+              });
+          Admin revoked = new Admin(otto.via(List.of(gateway)).withTimeout(90_000));
+          Runnable call = accepts ? () -> revoked.accept("*") : () -> revoked.revive(lost);
+          assertThat(codeOf(call)).isEqualTo(ErrorCode.DENIED);
+          assertThat(Admin.at(cluster).plan(List.of()).getQuarantinedCount())
+              .isEqualTo(accepts ? 1 : 0);
+        });
+  }
+
+  @Test
+  void anOldFolderOfANodeWithoutReplicasAcceptsNoToken() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode spare = Outages.addSpare(cluster);
+          SimFolder folder = spare.host().folder();
+          assertRefusedAfter(
+              cluster,
+              spare,
+              restore -> {
+                long tally = folder.syncedBatch();
+                restore.run();
+                // A real seal has nothing else to go by.
+                if (folder.syncedBatch() == tally) {
+                  folder.renew();
+                }
+              });
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the tally goes back with the folder",
+      failsWith = "the revoked token's refusal")
+  void aMachineThatIsRolledBackWithItsMemoryAcceptsNoRevokedToken() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode node = cluster.node(0);
+          assertRefusedAfter(
+              cluster,
+              node,
+              restore -> {
+                restore.run();
+                node.host().folder().renew();
+              });
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "no message reaches it, and it must go on serving",
+      failsWith = "the revoked token's refusal")
+  void aNodeThatIsCutOffServesNoRevokedToken() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimUser otto = SimUser.create(cluster.client(cluster.node(0)), "otto", TokenRole.READER);
+          List<SimNode> side = List.of(cluster.node(2));
+          SimBranch main = otto.via(side).branch("main");
+          cluster.isolate(side);
+          assertThatThrownBy(otto::revoke).hasMessageContaining("may still accept it");
+          assertThat(codeOf(() -> main.weak().get("root")))
+              .as("the revoked token's refusal")
+              .isNotNull();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "every holder of a node's certificate counts as a member",
+      failsWith = "the retired node's copy")
+  void aRetiredNodeIsToldNothingMore() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode retired = Outages.addSpare(cluster);
+          cluster.retire(retired);
+          world.sleep(30_000);
+          cluster.client(cluster.node(0)).branch("main").fork("later");
+          world.sleep(5000);
+          assertThat(retired.gateway().catalog().view().branchNamed("later"))
+              .as("the retired node's copy")
+              .isNull();
+        });
+  }
+
+  private static void assertRefusedAfter(
+      SimCluster cluster, SimNode node, Consumer<Runnable> rollBack) {
+    SimUser otto = SimUser.create(cluster.client(), "otto", TokenRole.ADMIN);
+    cluster.world().sleep(3000);
+    node.host().store().flush();
+    Runnable restore = node.host().backUp();
+    otto.revoke();
+    cluster.isolate(List.of(node));
+    rollBack.accept(restore);
+    cluster.replication().forgetHistory();
+    node.start();
+    cluster.world().await("the start", 30_000, node::isReady);
+    SimClient client = otto.via(List.of(node));
+    assertThat(
+            codeOf(
+                () ->
+                    client.call(
+                        ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance())))
+        .as("the revoked token's refusal")
+        .isNotNull();
+  }
+}

@@ -1,0 +1,101 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import java.util.List;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Disks go back in time, and no node that is asked can show it. */
+class UnseenRollbacksTest {
+  /** As after a resume with memory, a return to a former machine, or a boot that is trusted. */
+  @Test
+  @KnownIssue(
+      cause = "a rollback that leaves the seal whole looks like a restart",
+      failsWith = "the acknowledged commit")
+  void aCommitOutlastsARollbackUnderAWholeSealWhileItsOtherHolderIsSilent() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = rolledBackBesideADeadWitness(world);
+          cluster.node(0).host().folder().renew();
+          startTheOthers(cluster);
+          assertKeptOrUnavailable(cluster);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the command gives up what only that node holds",
+      failsWith = "the acknowledged commit")
+  void aCommitThatGoesWithANodeDeclaredLostIsNotSilentlyMissing() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = rolledBackBesideADeadWitness(world);
+          startTheOthers(cluster);
+          cluster.declareLost(cluster.node(1));
+          assertKeptOrUnavailable(cluster);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "only a sync or backup between the snapshots leaves a mark to miss",
+      failsWith = "all of the commit or none")
+  void snapshotsOfDifferentMomentsShowNoPartOfACommit() {
+    Seeds.run(
+        1,
+        world -> {
+          SimSpec spec =
+              SimSpec.of(2)
+                  .withShards(4, 1)
+                  .withRules(rules -> rules.setReplicas(1).setBalance(false));
+          SimCluster cluster = SimCluster.start(world, spec);
+          world.sleep(5000);
+          Runnable earlier = cluster.node(0).host().backUp();
+          Checks.create(cluster.client().branch("main"), "e", 40);
+          world.sleep(5000);
+          cluster.node(1).host().backUp().run();
+          earlier.run();
+          cluster.replication().forgetHistory();
+          cluster.nodes().forEach(SimNode::start);
+          world.sleep(100_000);
+          codeOf(
+              () ->
+                  assertThat(Checks.entities(cluster.client().branch("main")))
+                      .as("all of the commit or none")
+                      .isIn(1, 41));
+        });
+  }
+
+  private static SimCluster rolledBackBesideADeadWitness(World world) {
+    SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+    cluster.node(2).crash();
+    Runnable restore = cluster.node(0).host().backUp();
+    Checks.create(cluster.client().branch("main"), "e", 1);
+    cluster.node(1).crash();
+    restore.run();
+    cluster.replication().forgetHistory();
+    return cluster;
+  }
+
+  private static void startTheOthers(SimCluster cluster) {
+    List.of(cluster.node(0), cluster.node(2)).forEach(SimNode::start);
+    cluster.world().sleep(30_000);
+  }
+
+  private static void assertKeptOrUnavailable(SimCluster cluster) {
+    codeOf(
+        () ->
+            assertThat(Checks.entities(cluster.client().branch("main")))
+                .as("the acknowledged commit")
+                .isEqualTo(2));
+  }
+}
