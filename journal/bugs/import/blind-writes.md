@@ -28,4 +28,13 @@ A link from `root` is added only if there is none yet.
 A hub's links are read again for each MiB of its edits, which becomes slow at millions of outgoing links. An import beside other writers may plan up to 20 times, and a later plan may refuse a row after some were written.
 The counts of removed links and deleted entities are then those of the largest plan.
 
+These are imports of 100,000 entities and 200,000 links into three nodes, which shared four cores with the importer and with other work. The two builds ran in turn.
+
+| Links | 0.4.0 | With the check |
+| --- | --- | --- |
+| Between random entities | 14 s, 10 s, 13 s | 14 s, 16 s, 13 s |
+| All from one hub | 10 s | 13 s |
+
+Rerouting 20,000 reaches took 14 s and one plan while four threads made 6,193 `add`s to two of them, none of which was lost. The cost on many shards was not measured.
+
 **Test.** The first five of `ImportBesideOthersTest`, which act between the plan and the first commit.

@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
@@ -99,7 +100,9 @@ class ImportBesideOthersTest extends Imports {
     Branch parent = branch;
     branch = parent.fork(UUID.randomUUID().toString());
     assertThat(run("revert", rangeOf(done)).err()).contains(other.toString());
-    branch = parent;
+    branch = parent.rebase(0, MergeRequest.Side.NEITHER).branch();
+    assertThat(run("revert", rangeOf(done)).err()).contains("--all");
+    assertThat(entity("gauge")).isPresent();
     succeed("revert --all", rangeOf(done));
     assertThat(entity("gauge")).isEmpty();
     assertThat(entity("new")).isEmpty();

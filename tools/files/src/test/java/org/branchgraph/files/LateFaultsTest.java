@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.branchgraph.client.Link;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Faults that lie far down in a file, or in a file that is no table. */
@@ -66,6 +68,16 @@ class LateFaultsTest extends RiverTables {
     Files.writeString(list, text);
     river("id,to\na,c\n");
     assertThat(links()).containsExactly("a link c 0");
+  }
+
+  @Test
+  @KnownIssue(cause = "the branch's type of a prop is judged from a sample", failsWith = "km.=3L")
+  void aRarePropOfLinksDecidesItsColumnsType() throws IOException {
+    IntStream.range(0, 2_000).forEach(i -> graph.put("m" + i, "", Map.of()));
+    graph.put("z", "", Map.of());
+    graph.link(new Link("z", "link", "a", "0", Map.of("km", 1.5)));
+    canals("source,target,km\na,b,3\n");
+    assertThat(graph.links.get(List.of("a", "link", "b", "0")).props()).containsEntry("km", 3.0);
   }
 
   private static String rows(int count, String form) {

@@ -1,6 +1,5 @@
 package org.branchgraph.files;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
