@@ -36,6 +36,7 @@ import org.branchgraph.local.Poll;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Workers;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -307,6 +308,27 @@ class RepositoryTest {
     assertThat(Cli.run(flat("backup", "verify", repo)).out()).contains(key + " is missing");
     on(source, "backup", repo);
     assertThat(kinds(repo)).containsExactly("true", "true");
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A restore silently takes an older backup if an index is missing",
+      failsWith = "not to be equal")
+  void aRestoreDoesNotPassOverABackupWhoseChainHasAGap() {
+    List<Object> repo = List.of("--repo", dir);
+    List<String> stamps =
+        Stream.generate(() -> on(source, "backup", repo).get("stamp_text").asText())
+            .limit(3)
+            .toList();
+    ObjectStore store = ObjectStore.at(dir.toString(), null);
+    store.list("indexes/").stream()
+        .map(ObjectStore.Listed::key)
+        .filter(key -> key.startsWith("indexes/" + stamps.get(1)))
+        .forEach(store::delete);
+
+    assertThat(failure(source, "restore", repo, "--branch", "main", "--as", "gap"))
+        .contains(stamps.getLast(), "is missing");
+    on(source, "restore", repo, "--branch", "main", "--as", "gap", "--at", stamps.getFirst());
   }
 
   /** For each backup, whether it is full. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.FindStampRequest;
@@ -19,6 +20,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -202,6 +204,67 @@ class LastCopiesTest {
           for (long kept : List.of(stamps.getFirst(), stamps.getLast())) {
             assertThat(stampSoonAfter(pair.target, kept)).isEqualTo(kept);
           }
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A branch that is named like a glob makes a sync skip all others",
+      failsWith = "to raise a throwable")
+  void aBranchThatIsNamedLikeAGlobDoesNotHideTheOthers() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.branch("main").forkMany(List.of("night-*", "night-1"), 0);
+
+          assertThatThrownBy(() -> pair.sync(0, "night-*")).hasMessageContaining("is also a glob");
+
+          pair.sync(0, "night-[*]");
+          assertThat(pair.target.branchNames()).containsOnly("main", "origin/night-*");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "One name with no room for the origin fails the sync of other branches",
+      failsWith = "mirrors")
+  void aNameWithNoRoomForTheOriginDoesNotStopOtherBranches() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.branch("main").forkMany(List.of("a".repeat(510), "wet"), 0);
+
+          assertThatThrownBy(() -> pair.sync(0, "*")).hasMessageContaining("512");
+
+          assertThat(pair.target.branchNames()).as("mirrors").contains("origin/wet");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A replaced mirror that was undeleted is overwritten although it is ahead",
+      failsWith = "to raise a throwable")
+  void aReplacedMirrorThatIsUndeletedIsStillSpared() {
+    Pair.play(
+        1,
+        SimSpec.of(1),
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          Runnable putBack = TwoHistoriesTest.coldCopy(pair.source);
+          pair.source.populate("wet", "precious", 1);
+          pair.sync(0, "wet");
+          pair.source.client.deleteBranch("wet");
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "wet");
+          BranchName mirror = BranchName.newBuilder().setName("origin/wet").build();
+          pair.target.client.deleteBranch(mirror.getName());
+          pair.target.client.call(BranchesGrpc.getPurgeBranchMethod(), mirror);
+          pair.target.client.call(BranchesGrpc.getUndeleteBranchMethod(), mirror);
+          putBack.run();
+
+          assertThatThrownBy(() -> pair.sync(0, "wet")).hasMessageContaining("--take-over");
         });
   }
 

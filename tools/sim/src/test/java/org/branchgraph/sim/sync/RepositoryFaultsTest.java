@@ -20,6 +20,7 @@ import org.branchgraph.backup.Repository;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever goes wrong with a repository, its last good backup stays, and is the one restored. */
 class RepositoryFaultsTest {
-  private static final Instant NOW = Instant.parse("2200-01-01T00:00:00Z");
+  /** By then every file of the test is old. */
+  private static final Instant LATER = Instant.parse("2200-01-01T00:00:00Z");
 
   @TempDir private Path dir;
 
@@ -41,11 +43,13 @@ class RepositoryFaultsTest {
   }
 
   private static Repository repository(Site site, ObjectStore store) {
-    return new Repository(store, site.workers, () -> NOW);
+    return new Repository(store, site.workers, () -> LATER);
   }
 
   private static Backup backUp(Site site, ObjectStore store, boolean full) {
-    Repository repository = repository(site, store);
+    Repository repository =
+        new Repository(
+            store, site.workers, () -> Instant.ofEpochMilli(site.world.unixMicros() / 1000));
     Pump pump = new Pump(site.client.remote(), site.workers);
     long stamp =
         repository
@@ -56,7 +60,8 @@ class RepositoryFaultsTest {
   }
 
   private static Site restore(Site site, ObjectStore store, Backup backup) {
-    Site heir = new Site(site.world, SimSpec.of(1).named("heir" + backup.stamp()));
+    Site heir =
+        new Site(site.world, SimSpec.of(1).named("heir" + site.world.random().nextInt(1 << 30)));
     repository(heir, store).restore(backup).into(heir.client.remote(), heir.workers, moved -> {});
     return heir;
   }
@@ -195,6 +200,64 @@ class RepositoryFaultsTest {
               .hasMessage("the command died");
 
           assertThat(repository(site, store).list()).as("backups").hasSize(confirmed.get() ? 3 : 1);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A cluster that was restored for a drill buries the live one's backups",
+      failsWith = "to raise a throwable")
+  void aClusterThatWasRestoredForADrillDoesNotBuryLaterBackups() {
+    play(
+        (live, store) -> {
+          Site drill = restore(live, store, backUp(live, store, true));
+          live.world.sleep(2000);
+          Backup later = backUp(live, store, false);
+
+          assertThatThrownBy(() -> backUp(drill, store, false)).hasMessageContaining("--take-over");
+          assertThat(backUp(live, store, false).since()).isEqualTo(later.stamp());
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A cluster that was restored for a drill buries the live one's backups",
+      failsWith = "another cluster")
+  void aSecondRestoreOfTheOriginalGoesOnWithTheRepository() {
+    play(
+        (site, store) -> {
+          Backup good = backUp(site, store, true);
+          Site first = restore(site, store, good);
+          backUp(first, store, false);
+          site.world.sleep(2000);
+          Site second = restore(site, store, good);
+
+          Backup last = backUp(second, store, false);
+
+          assertThatThrownBy(() -> backUp(first, store, false)).hasMessageContaining("--take-over");
+          repository(second, store).removeBefore(Instant.MAX);
+          assertThat(repository(second, store).list()).containsExactly(last);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A backup that races --full makes later ones go on from the old chain",
+      failsWith = "base")
+  void backupsGoOnFromTheNewestFullOne() {
+    play(
+        (site, store) -> {
+          backUp(site, store, true);
+          Fault overtaken =
+              (call, real) -> {
+                if (call.startsWith("put indexes/")) {
+                  backUp(site, store, false);
+                }
+                return real.call();
+              };
+          Backup full = backUp(site, with(store, overtaken), true);
+
+          assertThat(backUp(site, store, false).since()).as("base").isEqualTo(full.stamp());
         });
   }
 

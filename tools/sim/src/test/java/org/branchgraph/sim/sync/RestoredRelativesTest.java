@@ -3,17 +3,25 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.branchgraph.api.Manifest;
 import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.SetRetentionRequest;
+import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,6 +150,74 @@ class RestoredRelativesTest {
           site.client.deleteBranch("wet");
 
           assertThat(site.restoredAs("heir").graph("whole")).isEqualTo(site.graph("whole"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A backup cannot finish if a branch is deleted meanwhile and retention passes",
+      failsWith = "EXPIRED|NOT_FOUND")
+  void aBackupOutlastsTheRetentionOfABranchThatIsDeletedMeanwhile() {
+    play(
+        site -> {
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          String saved = site.digest("wet");
+          AtomicBoolean begun = new AtomicBoolean();
+          List<ByteString> chunks = new ArrayList<>();
+          Consumer<Moved> slow =
+              moved -> {
+                if (!begun.getAndSet(true)) {
+                  site.client.deleteBranch("wet");
+                  site.age();
+                  site.world.sleep(200_000);
+                }
+              };
+          int id = site.branch("wet").id();
+
+          Manifest manifest =
+              new Pump(site.client.remote(), site.workers)
+                  .backup(List.of("*"), 0, slow, (wave, chunk) -> chunks.add(chunk.bytes()))
+                  .manifest();
+
+          site.age();
+          site.world.sleep(400_000);
+          site.age();
+          assertThat(site.cluster.node(0).gateway().catalog().view().branch(id)).isNull();
+          Site heir = new Site(site.world, SimSpec.of(1).named("heir"));
+          heir.restore(chunks, List.of(manifest));
+          assertThat(heir.digest("wet")).isEqualTo(saved);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "After a restore, entities are collected within their branch's own retention",
+      failsWith = "entities")
+  void aRestoredBranchKeepsWhatItsOwnRetentionCovers() {
+    play(
+        site -> {
+          site.client.call(
+              SettingsGrpc.getSetRetentionMethod(),
+              SetRetentionRequest.newBuilder().setBranch("main").setMillis(200_000).build());
+          site.branch("main").write(tx -> tx.create("loose", "Reach", Map.of()));
+          List<ByteString> chunks = new ArrayList<>();
+          Pump pump = new Pump(site.client.remote(), site.workers);
+          Pump.Sink sink = (wave, chunk) -> chunks.add(chunk.bytes());
+          Manifest full = pump.backup(List.of("*"), 0, moved -> {}, sink).manifest();
+          site.world.sleep(190_000);
+          site.branch("main").write(tx -> tx.link("root", "contains", "loose"));
+          site.branch("main").write(tx -> tx.unlink("root", "contains", "loose"));
+          Manifest later = pump.backup(List.of("*"), full.getStamp(), moved -> {}, sink).manifest();
+          Site heir = new Site(site.world, site.cluster.spec().named("heir"));
+
+          heir.restore(chunks, List.of(full, later));
+          heir.age();
+
+          assertThat(heir.graph("main").entities()).as("entities").containsKey("loose");
+          site.world.sleep(200_000);
+          heir.age();
+          assertThat(heir.graph("main").entities()).doesNotContainKey("loose");
         });
   }
 
