@@ -1,6 +1,6 @@
 # A vast first mirror filled the catalog
 
-**Found by** a model, from the code; nobody has run it at that size. **It is still open for sets that wait in a spool.**
+**Found by** a model, from the code; nobody has run it at that size.
 
 **Cause.** A run had one row of the catalog for each chunk that was in, until it was published, and every node holds the catalog on its heap. A chunk has at most about 4 MiB, so 30 TB are over seven million rows.
 
@@ -8,6 +8,6 @@
 
 **Cost.** The command opens each file once more. The hashes would have been computed at the end anyway.
 
-**Still open.** A spool finds each chunk by its receipt. That concerns files which move an existing mirror, or come before their base.
+**Spools.** That first fix left out files which move an existing mirror, or come before their base, since a spool finds each chunk by its receipt. From cluster version 2 on, adjacent receipts move into the spool as a list, and one row leads to it. Two simpler designs failed on paper. Keying a chunk by its first key, so that each leads to the next, breaks when a run is cut again in another size. Joining whole stretches each time makes a chain of lists as deep as the run is long, so a list must have twice the chunks of its largest member. Chunks that come in random order have few neighbours until most are in.
 
-**Tests.** `JobMemoryTest`. `setThatWaitsInASpoolTakesFewRowsOfTheCatalog` is marked as expected to fail.
+**Tests.** `JobMemoryTest`, with `setThatWaitsInASpoolTakesFewRowsOfTheCatalog`.

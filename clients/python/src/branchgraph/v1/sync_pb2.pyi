@@ -207,7 +207,7 @@ class ListPartnersRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Manifest(_message.Message):
-    __slots__ = ["all_listed_at", "branches", "complete", "globs", "histories", "inherited_until", "lost_stamps", "since", "stamp"]
+    __slots__ = ["all_listed_at", "branches", "complete", "globs", "histories", "inherited_until", "lost_stamps", "restored_unix_millis", "since", "stamp", "unix_millis"]
     class AllListedAtEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -232,11 +232,12 @@ class Manifest(_message.Message):
         pin: Manifest.Pin
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., pin: _Optional[_Union[Manifest.Pin, _Mapping]] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "keeps_remains", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "pins", "rebased_at", "retention", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "fork_point_is_own", "keeps_remains", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "pins", "rebased_at", "retention", "stamp", "writers"]
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         EARLIER_TAGS_FIELD_NUMBER: _ClassVar[int]
         EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
+        FORK_POINT_IS_OWN_FIELD_NUMBER: _ClassVar[int]
         KEEPS_REMAINS_FIELD_NUMBER: _ClassVar[int]
         MIRROR_OF_FIELD_NUMBER: _ClassVar[int]
         NAME_FIELD_NUMBER: _ClassVar[int]
@@ -253,6 +254,7 @@ class Manifest(_message.Message):
         branch: SourceBranch
         earlier_tags: _containers.RepeatedCompositeFieldContainer[Manifest.EarlierTag]
         expires_at: int
+        fork_point_is_own: bool
         keeps_remains: bool
         mirror_of: SourceBranch
         name: str
@@ -265,7 +267,7 @@ class Manifest(_message.Message):
         retention: int
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ..., fork_point_is_own: bool = ...) -> None: ...
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -298,8 +300,10 @@ class Manifest(_message.Message):
     HISTORIES_FIELD_NUMBER: _ClassVar[int]
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
+    RESTORED_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
     all_listed_at: _containers.ScalarMap[int, int]
     branches: _containers.RepeatedCompositeFieldContainer[Manifest.Entry]
     complete: bool
@@ -307,9 +311,11 @@ class Manifest(_message.Message):
     histories: _containers.RepeatedCompositeFieldContainer[ClusterHistory]
     inherited_until: _containers.ScalarMap[int, int]
     lost_stamps: _containers.ScalarMap[int, int]
+    restored_unix_millis: int
     since: int
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., inherited_until: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    unix_millis: int
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., unix_millis: _Optional[int] = ..., restored_unix_millis: _Optional[int] = ...) -> None: ...
 
 class MatchRequest(_message.Message):
     __slots__ = ["branches", "holdings"]
@@ -371,20 +377,22 @@ class PartnerList(_message.Message):
     def __init__(self, partners: _Optional[_Iterable[_Union[PartnerList.Partner, _Mapping]]] = ...) -> None: ...
 
 class PlanRequest(_message.Message):
-    __slots__ = ["backup", "branches", "forgotten", "holdings", "since", "take_over"]
+    __slots__ = ["backup", "branches", "forgotten", "holdings", "since", "skips_unfit", "take_over"]
     BACKUP_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
     HOLDINGS_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
+    SKIPS_UNFIT_FIELD_NUMBER: _ClassVar[int]
     TAKE_OVER_FIELD_NUMBER: _ClassVar[int]
     backup: bool
     branches: _containers.RepeatedScalarFieldContainer[str]
     forgotten: int
     holdings: Holdings
     since: int
+    skips_unfit: bool
     take_over: bool
-    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ..., backup: bool = ..., take_over: bool = ..., forgotten: _Optional[int] = ...) -> None: ...
+    def __init__(self, branches: _Optional[_Iterable[str]] = ..., holdings: _Optional[_Union[Holdings, _Mapping]] = ..., since: _Optional[int] = ..., backup: bool = ..., take_over: bool = ..., forgotten: _Optional[int] = ..., skips_unfit: bool = ...) -> None: ...
 
 class PruneRequest(_message.Message):
     __slots__ = ["mirrors", "origin"]
@@ -579,7 +587,7 @@ class SpreadResult(_message.Message):
     def __init__(self) -> None: ...
 
 class SyncPlan(_message.Message):
-    __slots__ = ["begun_at", "forgotten", "goals", "manifest", "waves"]
+    __slots__ = ["begun_at", "forgotten", "goals", "manifest", "unfit", "waves"]
     class Wave(_message.Message):
         __slots__ = ["runs"]
         RUNS_FIELD_NUMBER: _ClassVar[int]
@@ -589,13 +597,15 @@ class SyncPlan(_message.Message):
     FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
     GOALS_FIELD_NUMBER: _ClassVar[int]
     MANIFEST_FIELD_NUMBER: _ClassVar[int]
+    UNFIT_FIELD_NUMBER: _ClassVar[int]
     WAVES_FIELD_NUMBER: _ClassVar[int]
     begun_at: int
     forgotten: int
     goals: _containers.RepeatedCompositeFieldContainer[_compare_pb2.NamedSnapshot]
     manifest: Manifest
+    unfit: _containers.RepeatedScalarFieldContainer[str]
     waves: _containers.RepeatedCompositeFieldContainer[SyncPlan.Wave]
-    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., manifest: _Optional[_Union[Manifest, _Mapping]] = ..., forgotten: _Optional[int] = ..., begun_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, waves: _Optional[_Iterable[_Union[SyncPlan.Wave, _Mapping]]] = ..., goals: _Optional[_Iterable[_Union[_compare_pb2.NamedSnapshot, _Mapping]]] = ..., manifest: _Optional[_Union[Manifest, _Mapping]] = ..., forgotten: _Optional[int] = ..., begun_at: _Optional[int] = ..., unfit: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class SyncProgress(_message.Message):
     __slots__ = ["incoming", "mirrors"]

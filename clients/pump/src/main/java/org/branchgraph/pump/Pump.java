@@ -56,7 +56,10 @@ public final class Pump {
     this(source, workers, false);
   }
 
-  /** With {@code takeOver}, it also replaces mirrors that have commits which the source lost. */
+  /**
+   * With {@code takeOver}, it also replaces mirrors that have commits which the source lost, and
+   * backs up into a repository that a related cluster has used since.
+   */
   public Pump(Remote source, Workers workers, boolean takeOver) {
     this(source, workers, takeOver, null);
   }
@@ -67,6 +70,10 @@ public final class Pump {
     this.source = source;
     this.workers = workers;
     this.takeOver = takeOver;
+  }
+
+  public boolean takesOver() {
+    return takeOver;
   }
 
   /** One that has the nodes carry the chunks where they can, and otherwise says why not. */
@@ -102,10 +109,18 @@ public final class Pump {
       // What an interrupted sync left ready to publish need not travel again.
       partner.settle(List.of());
       SyncPlan plan =
-          plan(PlanRequest.newBuilder().addAllBranches(branches).setHoldings(partner.holdings()));
+          plan(
+              PlanRequest.newBuilder()
+                  .addAllBranches(branches)
+                  .setHoldings(partner.holdings())
+                  .setSkipsUnfit(true));
       unpublished = deliver(plan, partner, dealer);
       if (unpublished.isEmpty()) {
         source.call(SyncSourceGrpc.getReleaseMethod(), partner.holdings());
+        if (plan.getUnfitCount() > 0) {
+          throw new IllegalStateException(
+              "all else is synced, but " + String.join("; ", plan.getUnfitList()));
+        }
         return new Result(meter.total(), plan.getGoalsList());
       }
     }

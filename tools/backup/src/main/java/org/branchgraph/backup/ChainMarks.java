@@ -48,15 +48,15 @@ final class ChainMarks {
     return closed.contains(full.id());
   }
 
-  static void setGeneration(ObjectStore store, Backup full, int generation) {
+  static void setGeneration(ObjectStore store, Backup backup, int generation) {
     if (generation != 0) {
-      put(store, full, GENERATION + generation);
+      put(store, backup, GENERATION + generation);
     }
   }
 
-  /** How often the repository's stamps had gone back when the chain began. */
-  int generation(Backup full) {
-    return generations.getOrDefault(full.id(), 0);
+  /** How often the repository's stamps had gone back when the backup was made. */
+  int generation(Backup backup) {
+    return generations.getOrDefault(backup.id(), 0);
   }
 
   /** The marks of all but the backups with these ids. */
@@ -64,7 +64,7 @@ final class ChainMarks {
     return List.copyOf(Maps.filterValues(chainOf, id -> !ids.contains(id)).keySet());
   }
 
-  private static void put(ObjectStore store, Backup full, String fact) {
-    store.put(PREFIX + full.id() + "/" + fact, new byte[1]);
+  private static void put(ObjectStore store, Backup backup, String fact) {
+    store.put(PREFIX + backup.id() + "/" + fact, new byte[1]);
   }
 }

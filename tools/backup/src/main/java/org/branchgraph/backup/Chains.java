@@ -17,7 +17,7 @@ final class Chains {
   private final Map<Backup, List<Backup>> byFullBackup = new LinkedHashMap<>();
 
   Chains(ObjectStore store) {
-    all =
+    List<Backup> byStamp =
         store.list(Backup.INDEXES).stream()
             .flatMap(index -> Backup.ofIndex(index.key()).stream())
             .sorted(
@@ -28,19 +28,20 @@ final class Chains {
     // A generation is stored before its index, and so is listed after it.
     marks = new ChainMarks(store);
     Map<Long, Backup> starts = new HashMap<>();
-    for (Backup backup : all) {
+    for (Backup backup : byStamp) {
       Backup start = backup.isFull() ? backup : starts.get(backup.since());
       if (start != null && whole.putIfAbsent(backup.stamp(), backup) == null) {
         starts.put(backup.stamp(), start);
         byFullBackup.computeIfAbsent(start, unused -> new ArrayList<>()).add(backup);
       }
     }
-    restorable =
-        whole.values().stream()
+    all =
+        byStamp.stream()
             .sorted(
                 Comparator.comparingInt(
                     each -> marks.generation(starts.getOrDefault(each.stamp(), each))))
             .toList();
+    restorable = all.stream().filter(each -> each.equals(whole.get(each.stamp()))).toList();
   }
 
   /** Those whose chains are there, oldest first. */
@@ -53,16 +54,26 @@ final class Chains {
     return restorable.isEmpty() ? List.of() : upTo(restorable.getLast());
   }
 
+  /** That of the newest full backup, even if a racing command has added to an older one since. */
+  List<Backup> youngest() {
+    return restorable.reversed().stream()
+        .filter(Backup::isFull)
+        .findFirst()
+        .map(byFullBackup::get)
+        .map(family -> upTo(family.getLast()))
+        .orElse(List.of());
+  }
+
   ChainMarks marks() {
     return marks;
   }
 
-  /** The generation that puts a new full backup after all of these, whatever their clocks were. */
-  int generationOfNext(Backup full) {
-    List<Backup> last = last();
-    return last.isEmpty()
+  /** The generation that puts a new backup after all of these, whatever their clocks were. */
+  int generationOfNext(Backup next) {
+    return all.isEmpty()
         ? 0
-        : marks.generation(last.getFirst()) + (full.stamp() < last.getLast().stamp() ? 1 : 0);
+        : marks.generation(upTo(all.getLast()).getFirst())
+            + (next.stamp() < all.getLast().stamp() ? 1 : 0);
   }
 
   /** Whether a backup with the stamp is listed, in a chain that no command has begun to remove. */

@@ -15,8 +15,8 @@ import org.branchgraph.pump.Workers;
 
 /**
  * Removes old chains from a repository, and what failed commands have left there. What cannot be
- * read or listed proves nothing, so a backup goes only once a newer one of its own cluster, or of
- * an heir, has been read back.
+ * read or listed proves nothing, so a backup goes only once a newer one of its own cluster, or of a
+ * relative, has been read back.
  */
 record Expiry(ObjectStore store, Workers workers, Instant now) {
   /** A cluster keeps the snapshots of an unfinished backup for one day. */
@@ -72,7 +72,7 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
 
   /** A chain without a sound run passes here, and fails when it is read back. */
   private static boolean mayReplace(Audit audit, List<Backup> chain, Run old) {
-    return audit.anyRun(chain).stream().allMatch(run -> Repository.succeeds(run, old));
+    return audit.anyRun(chain).stream().allMatch(run -> Repository.areRelated(run, old));
   }
 
   private static boolean hasGrown(List<Backup> family, Chains now) {

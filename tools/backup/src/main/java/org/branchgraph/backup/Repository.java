@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Run;
@@ -31,6 +33,11 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     return new Chains(store).restorable();
   }
 
+  /** As {@link #list}, with those that go on from a backup which is missing. */
+  public List<Backup> listWithBroken() {
+    return new Chains(store).all();
+  }
+
   /**
    * Backs up all branches, going on from the last backup if its chain is whole. One that was
    * interrupted is finished first.
@@ -39,7 +46,7 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
    */
   public Pump.Backup backUp(Pump pump, Instant chainStart, Consumer<Moved> progress) {
     Chains chains = new Chains(store);
-    List<Backup> chain = chains.last();
+    List<Backup> chain = chains.youngest();
     List<String> problems = new ArrayList<>();
     List<BackupIndex> earlier = audit().inspect(chain, problems::add);
     Optional<Run> owner =
@@ -59,7 +66,7 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     Upload begun = toResume(chain, since);
     if (begun != null) {
       // The cluster goes on from a backup only if it still has all the commits of that.
-      Upload next = begin(pump, begun.manifest().getStamp(), owner);
+      Upload next = begin(pump, begun.manifest().getStamp(), owner, chains);
       Moved moved = next.manifest().getSince() == 0 ? null : resume(begun, pump, progress);
       if (moved != null) {
         List<BackupIndex> longer = enter(begun, earlier, chains);
@@ -69,7 +76,7 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
             new Pump.Result(moved.plus(written.moved()), written.branches()), next.manifest());
       }
     }
-    Upload upload = begin(pump, since, owner);
+    Upload upload = begin(pump, since, owner, chains);
     Pump.Result written = upload.run(pump, progress);
     enter(upload, earlier, chains);
     return new Pump.Backup(written, upload.manifest());
@@ -103,21 +110,40 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     }
   }
 
-  /** The timer of a cluster that was founded anew must not bury the backups of the lost one. */
-  private Upload begin(Pump pump, long since, Optional<Run> owner) {
+  private Upload begin(Pump pump, long since, Optional<Run> owner, Chains chains) {
     Upload upload = new Upload(store, clock, pump.planBackup(List.of(Glob.ALL), since));
-    if (owner.isPresent() && !succeeds(upload.runs().getFirst(), owner.get())) {
-      throw new IllegalStateException(
-          store + " holds another cluster's backups; restore from it first, or use another path");
-    }
+    owner.ifPresent(run -> requireSuccessor(upload, run, chains.all().getLast(), pump.takesOver()));
     return upload;
   }
 
-  /** Whether the later run's cluster made the earlier one, or was restored from that one's. */
-  static boolean succeeds(Run later, Run earlier) {
-    long cluster = earlier.getBranch().getCluster();
-    return later.getBranch().getCluster() == cluster
-        || later.getPredecessorsList().contains(cluster);
+  /** The timer of a new cluster, or of a drill, must not bury the backups of the real one. */
+  private void requireSuccessor(Upload upload, Run owner, Backup last, boolean takesOver) {
+    Run own = upload.runs().getFirst();
+    long cluster = owner.getBranch().getCluster();
+    long restored = upload.manifest().getRestoredUnixMillis();
+    boolean succeeds =
+        restored == 0
+            ? own.getPredecessorsList().contains(cluster)
+            : restored >= last.time().toEpochMilli();
+    if (!areRelated(own, owner)) {
+      throw new IllegalStateException(
+          store + " holds another cluster's backups; restore from it first, or use another path");
+    } else if (own.getBranch().getCluster() != cluster && !succeeds && !takesOver) {
+      throw new IllegalStateException(
+          "%s holds another cluster's backups up to %s, and that relative of this one may be in use; use another path, or add --take-over"
+              .formatted(store, last.time()));
+    }
+  }
+
+  /** Whether the runs' clusters are the same, or go back to one by restores. */
+  static boolean areRelated(Run one, Run other) {
+    return !Collections.disjoint(lineOf(one), lineOf(other));
+  }
+
+  private static List<Long> lineOf(Run run) {
+    return Stream.concat(
+            Stream.of(run.getBranch().getCluster()), run.getPredecessorsList().stream())
+        .toList();
   }
 
   /** Lists a backup whose chunks are stored, and returns its chain. */
@@ -134,9 +160,7 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
         throw new IllegalStateException(
             absent.getFirst() + "; check the nodes' mounts, or add --through-command");
       }
-      if (backup.isFull()) {
-        ChainMarks.setGeneration(store, backup, before.generationOfNext(backup));
-      }
+      ChainMarks.setGeneration(store, backup, before.generationOfNext(backup));
       store.put(backup.indexKey(), needed.getLast().encode());
     }
     upload.removeNotes();
@@ -149,6 +173,11 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
 
   public Restore restore(Backup backup) {
     List<Backup> chain = new Chains(store).upTo(backup);
+    if (!chain.getFirst().isFull()) {
+      throw new IllegalStateException(
+          "backup %s goes on from %s, whose index is missing; put that back, or choose one of `backup list` with --at"
+              .formatted(backup.stamp(), chain.getFirst().since()));
+    }
     return plan(chain.stream().map(each -> BackupIndex.read(store, each)).toList());
   }
 

@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.branchgraph.api.Manifest;
 import org.branchgraph.api.NamedSnapshot;
 import org.branchgraph.backup.Backup;
 import org.branchgraph.backup.DamagedChainException;
@@ -37,6 +39,12 @@ final class BackupCommand extends BulkCommand {
   private boolean full;
 
   @Option(
+      names = "--take-over",
+      description =
+          "With --repo: go on although a related cluster, such as a drill, made the last backup.")
+  private boolean takeOver;
+
+  @Option(
       names = "--out",
       paramLabel = "DIR",
       description = "A new or empty folder, in place of a repository.")
@@ -58,8 +66,8 @@ final class BackupCommand extends BulkCommand {
   void checkOptions() {
     if (repository.isGiven() == (folder != null)) {
       throw new Failure("say where the backup goes, with either --repo URL or --out DIR");
-    } else if (folder != null && (keep != null || full)) {
-      throw new Failure("--keep and --full go with --repo");
+    } else if (folder != null && (keep != null || full || takeOver)) {
+      throw new Failure("--take-over, --keep and --full go with --repo");
     } else if (folder == null && (since != 0 || !branches.equals(BranchOption.ALL))) {
       throw new Failure(
           "--branch and --since go with --out; a repository has all branches, and knows its last stamp");
@@ -69,7 +77,7 @@ final class BackupCommand extends BulkCommand {
   @Override
   void run(Database db) throws IOException {
     Transfer transfer = new Transfer(output);
-    Pump pump = carrying.of(new Pump(db::call, Transfer.workers()), transfer);
+    Pump pump = carrying.of(new Pump(db::call, Transfer.workers(), takeOver), transfer);
     Pump.Backup made =
         folder == null
             ? repository.use(opened -> toRepository(opened, pump, transfer))
@@ -86,11 +94,11 @@ final class BackupCommand extends BulkCommand {
     int removed = 0;
     if (keep != null) {
       try {
-        removed = opened.removeBefore(limit).size();
+        removed = opened.removeBefore(expiry(keep, Instant.now(), made.manifest())).size();
       } catch (DamagedChainException damage) {
         output.progress("Making a full backup: " + damage.getMessage() + ".");
         made = opened.backUp(pump, Instant.MAX, transfer::progress);
-        removed = opened.removeBefore(limit).size();
+        removed = opened.removeBefore(expiry(keep, Instant.now(), made.manifest())).size();
       }
     }
     long earlier = made.manifest().getSince();
@@ -99,6 +107,12 @@ final class BackupCommand extends BulkCommand {
       transfer.note("Removed " + Words.count(removed, "old backup") + ".");
     }
     return made;
+  }
+
+  /** A backup is old only if the cluster's clock says so too, where that is known. */
+  static Instant expiry(Duration keep, Instant now, Manifest newest) {
+    long there = newest.getUnixMillis();
+    return (there == 0 ? now : Comparators.min(now, Instant.ofEpochMilli(there))).minus(keep);
   }
 
   private Pump.Backup toFolder(BackupFolder backup, Pump pump, Transfer transfer)

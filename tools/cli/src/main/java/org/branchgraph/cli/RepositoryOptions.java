@@ -38,7 +38,7 @@ final class RepositoryOptions {
   }
 
   static List<Backup> requireBackups(Repository repository) {
-    List<Backup> backups = repository.list();
+    List<Backup> backups = repository.listWithBroken();
     if (backups.isEmpty()) {
       throw new Failure(repository.store() + " holds no whole backup; check the path");
     }

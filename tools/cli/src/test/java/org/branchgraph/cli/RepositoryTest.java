@@ -36,7 +36,6 @@ import org.branchgraph.local.Poll;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.pump.Workers;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -208,6 +207,7 @@ class RepositoryTest {
       SyncPlan plan = pump.planBackup(List.of("doomed"), 0);
       cut.addPiecesBuilder().setRun(plan.getWavesList().getLast().getRuns(0).getRun());
       large.deleteBranch("doomed");
+      on(own, "branch", "purge", "doomed");
       on(own, "retention", "1s");
       ThrowingCallable read = () -> large.call(SyncSourceGrpc.getCutChunksMethod(), cut.build());
       assertThat(
@@ -311,9 +311,6 @@ class RepositoryTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A restore silently takes an older backup if an index is missing",
-      failsWith = "not to be equal")
   void aRestoreDoesNotPassOverABackupWhoseChainHasAGap() {
     List<Object> repo = List.of("--repo", dir);
     List<String> stamps =

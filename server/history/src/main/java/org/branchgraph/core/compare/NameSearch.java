@@ -48,6 +48,19 @@ public final class NameSearch {
     return List.copyOf(found.values());
   }
 
+  /** For a job that nobody watches, where a name that hides a glob would go unnoticed. */
+  public void requireUnambiguous(List<String> patterns) {
+    for (String pattern : patterns) {
+      if (catalog.branchNamed(pattern) != null
+          && !new Glob(pattern).start().equals(pattern)
+          && matchGlob(pattern, false).stream().anyMatch(each -> !each.getName().equals(pattern))) {
+        throw INVALID_ARGUMENT.because(
+            "the name of the branch '%s' is also a glob that matches others; delete it, or ask for it alone as '%s'"
+                .formatted(pattern, pattern.replaceAll("[*?\\[]", "[$0]")));
+      }
+    }
+  }
+
   /** A glob matches mirrors only if it has a slash. */
   public List<String> unmatched(List<String> globs) {
     requireFeasible(globs);

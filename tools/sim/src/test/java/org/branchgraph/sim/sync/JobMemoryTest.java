@@ -20,7 +20,6 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Long jobs draw on the same memory as clients do. */
@@ -104,6 +103,8 @@ class JobMemoryTest {
           List<ByteString> chunks = pair.export(0, 2, "main").chunks();
           pair.apply(chunks.subList(1, chunks.size()));
           assertThat(receipts(pair.target)).isLessThan(chunks.size() / 2);
+          assertThat(pair.apply(chunks.subList(0, 20))).isEmpty();
+          pair.assertMirrored("main");
 
           assertThat(pair.apply(chunks)).isEmpty();
           pair.assertMirrored("main");
@@ -111,9 +112,6 @@ class JobMemoryTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "each chunk in a spool is found by a row of its own",
-      failsWith = "to be less than")
   void setThatWaitsInASpoolTakesFewRowsOfTheCatalog() {
     Pair.play(
         1,

@@ -20,7 +20,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -208,9 +207,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A branch that is named like a glob makes a sync skip all others",
-      failsWith = "to raise a throwable")
   void aBranchThatIsNamedLikeAGlobDoesNotHideTheOthers() {
     Pair.play(
         1,
@@ -226,9 +222,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "One name with no room for the origin fails the sync of other branches",
-      failsWith = "mirrors")
   void aNameWithNoRoomForTheOriginDoesNotStopOtherBranches() {
     Pair.play(
         1,
@@ -243,9 +236,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A replaced mirror that was undeleted is overwritten although it is ahead",
-      failsWith = "to raise a throwable")
   void aReplacedMirrorThatIsUndeletedIsStillSpared() {
     Pair.play(
         1,

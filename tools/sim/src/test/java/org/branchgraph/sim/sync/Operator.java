@@ -20,6 +20,7 @@ import org.branchgraph.api.RunStatus;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
+import org.branchgraph.pump.Restore;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.world.World;
@@ -79,6 +80,39 @@ final class Operator {
       case 15 -> attempt("wait", "", this::letTimePass);
       case 16, 17 -> sync(sent, other);
       default -> export(sent, other);
+    }
+  }
+
+  /** A step that changes what a branch stands on, or takes commits back. */
+  void rewrite() {
+    String own = world.pick(site.ownBranchNames());
+    String name = world.pick(NAMES);
+    long past = world.pick(stamps.reversed().stream().limit(8).toList());
+    Commits commits = new Commits(site);
+    switch (world.random().nextInt(7)) {
+      case 0, 1 -> attempt("rebase", own, () -> commits.rebase(own, Side.SOURCE));
+      case 2 -> attempt("reset to " + past, own, () -> commits.reset(own, past));
+      case 3 -> attempt("revert " + past, own, () -> commits.revert(own, past, Side.SOURCE));
+      case 4 -> attempt("tag start of", own, () -> site.tag(own, "t" + steps.size(), startOf(own)));
+      case 5 ->
+          attempt(
+              "fork %.5s at start of".formatted(name),
+              own,
+              () -> site.branch(own).forkAt(name, startOf(own)));
+      default -> attempt("restore as %.5s".formatted(name), own, () -> restoreAlone(own, name));
+    }
+  }
+
+  private long startOf(String branch) {
+    return site.branch(branch).info().getForkedAt();
+  }
+
+  private void restoreAlone(String branch, String name) {
+    if (!site.branchNames().contains(name)) {
+      Restore.Loaded loaded =
+          RestoredRelativesTest.backUp(site)
+              .asMirror(branch, name, null, site.client.remote(), site.workers, moved -> {});
+      RestoredRelativesTest.finish(site, loaded, name);
     }
   }
 

@@ -20,7 +20,6 @@ import org.branchgraph.backup.Repository;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,9 +203,6 @@ class RepositoryFaultsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A cluster that was restored for a drill buries the live one's backups",
-      failsWith = "to raise a throwable")
   void aClusterThatWasRestoredForADrillDoesNotBuryLaterBackups() {
     play(
         (live, store) -> {
@@ -216,13 +212,13 @@ class RepositoryFaultsTest {
 
           assertThatThrownBy(() -> backUp(drill, store, false)).hasMessageContaining("--take-over");
           assertThat(backUp(live, store, false).since()).isEqualTo(later.stamp());
+          Pump insisting = new Pump(drill.client.remote(), drill.workers, true);
+          repository(drill, store).backUp(insisting, Instant.MIN, moved -> {});
+          assertThat(repository(drill, store).list()).hasSize(4);
         });
   }
 
   @Test
-  @KnownIssue(
-      cause = "A cluster that was restored for a drill buries the live one's backups",
-      failsWith = "another cluster")
   void aSecondRestoreOfTheOriginalGoesOnWithTheRepository() {
     play(
         (site, store) -> {
@@ -241,9 +237,6 @@ class RepositoryFaultsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A backup that races --full makes later ones go on from the old chain",
-      failsWith = "base")
   void backupsGoOnFromTheNewestFullOne() {
     play(
         (site, store) -> {

@@ -21,7 +21,6 @@ import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,9 +153,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A backup cannot finish if a branch is deleted meanwhile and retention passes",
-      failsWith = "EXPIRED|NOT_FOUND")
   void aBackupOutlastsTheRetentionOfABranchThatIsDeletedMeanwhile() {
     play(
         site -> {
@@ -191,9 +187,6 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "After a restore, entities are collected within their branch's own retention",
-      failsWith = "entities")
   void aRestoredBranchKeepsWhatItsOwnRetentionCovers() {
     play(
         site -> {
@@ -221,7 +214,7 @@ class RestoredRelativesTest {
         });
   }
 
-  private static Restore backUp(Site site) {
+  static Restore backUp(Site site) {
     List<StoredChunk> chunks = new ArrayList<>();
     Pump.Backup backup =
         new Pump(site.client.remote(), site.workers)
@@ -237,7 +230,7 @@ class RestoredRelativesTest {
     return backup.asMirror("main", name, null, site.client.remote(), site.workers, moved -> {});
   }
 
-  private static void finish(Site site, Restore.Loaded loaded, String name) {
+  static void finish(Site site, Restore.Loaded loaded, String name) {
     site.branch(loaded.mirror()).forkAt(name, loaded.stamp());
     site.client.deleteBranch(loaded.mirror());
   }

@@ -68,11 +68,20 @@ class RoundTripTest {
 
   @Test
   void everyChainRestoresToTheSameSnapshotsAndMerges() {
+    playAll(24, false);
+  }
+
+  @Test
+  void soItDoesAfterRebasesRevertsAndRestoresOfSingleBranches() {
+    playAll(12, true);
+  }
+
+  private static void playAll(int seeds, boolean rewrites) {
     Seeds.run(
-        24,
+        seeds,
         world -> {
           List<String> steps = new ArrayList<>();
-          Throwable failure = catchThrowable(() -> play(world, steps));
+          Throwable failure = catchThrowable(() -> play(world, steps, rewrites));
           if (failure != null) {
             throw new AssertionError(failure.getMessage() + "\nafter " + steps, failure);
           }
@@ -87,7 +96,7 @@ class RoundTripTest {
     return world.seed() % 4 >= 2;
   }
 
-  private static void play(World world, List<String> steps) {
+  private static void play(World world, List<String> steps, boolean rewrites) {
     List<Operator> both =
         List.of(
             new Operator(world, "home", steps, hasGarbage(world), true),
@@ -97,6 +106,8 @@ class RoundTripTest {
       int side = world.random().nextInt(2);
       if (world.chance(0.1)) {
         backUp(both.get(side), chains.get(side));
+      } else if (rewrites && world.chance(0.25)) {
+        both.get(side).rewrite();
       } else {
         both.get(side).takeRandomStep(both.get(1 - side));
       }
@@ -229,6 +240,10 @@ class RoundTripTest {
     for (String source : sources) {
       for (String target : site.ownBranchNames()) {
         var request = History.request(source, target).setDryRun(true).setPrefer(Side.SOURCE);
+        // No mirror is restored, so none can be rebased onto.
+        if (source.equals(target) && !site.branch(target).info().getParent().contains("/")) {
+          request.setRebaseAt(0);
+        }
         String merge = "%.10s into %.10s".formatted(source, target);
         try {
           MergeResult result = History.send(site, request);

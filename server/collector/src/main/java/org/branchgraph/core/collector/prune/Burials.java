@@ -14,6 +14,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Clock;
@@ -25,9 +26,9 @@ import org.branchgraph.core.shard.route.Router;
 
 /**
  * Removes deleted branches, in two steps. A layer is erased once the horizon has passed its
- * deletion, nothing descends from it or has its tags, and it is no merge base. For a while its
- * shards then refuse to read it, so that a node with an old catalog does not take it for empty;
- * after that its row goes and its id is free.
+ * deletion, nothing descends from it or has its tags, it is no merge base, and no running backup or
+ * export reads it, unless it was purged. For a while its shards then refuse to read it, so that a
+ * node with an old catalog does not take it for empty; after that its row goes and its id is free.
  */
 public final class Burials {
   /** Keyed by decimal branch id: when the layer was erased. */
@@ -61,9 +62,10 @@ public final class Burials {
     CatalogView catalogView = catalog.view();
     long now = clock.now();
     long mourned = Ages.now(catalog, clock).ago(MOURNING);
+    long givenUp = Ages.now(catalog, clock).ago(PlanPins.LIFETIME);
     Milestone erased = Milestone.newBuilder().setStamp(now).build();
     advance(
-        router.lane().offload(() -> erasable(catalogView)).await(),
+        router.lane().offload(() -> erasable(catalogView, givenUp)).await(),
         LayerState.Life.DROPPED,
         (update, layers) -> {
           for (int layer : layers) {
@@ -92,7 +94,7 @@ public final class Burials {
   }
 
   /** Forks come before their parents. */
-  private static List<Integer> erasable(CatalogView catalog) {
+  private static List<Integer> erasable(CatalogView catalog, long givenUp) {
     Collection<Branch> all = catalog.branches().toList();
     List<Branch> standing = all.stream().filter(branch -> !isErased(catalog, branch)).toList();
     Multiset<Integer> forks = HashMultiset.create(Lists.transform(standing, Branch::getParent));
@@ -100,7 +102,9 @@ public final class Burials {
     List<Integer> erasable = new ArrayList<>();
     for (Branch leaf : standing.stream().filter(each -> !forks.contains(each.getId())).toList()) {
       Branch branch = leaf;
-      while (branch != null && isUnneeded(branch, catalog) && !forks.contains(branch.getId())) {
+      while (branch != null
+          && isUnneeded(branch, catalog, givenUp)
+          && !forks.contains(branch.getId())) {
         erasable.add(branch.getId());
         forks.remove(branch.getParent());
         branch = catalog.branch(branch.getParent());
@@ -109,8 +113,10 @@ public final class Burials {
     return erasable;
   }
 
-  private static boolean isUnneeded(Branch branch, CatalogView catalog) {
+  private static boolean isUnneeded(Branch branch, CatalogView catalog, long givenUp) {
+    boolean purged = branch.getDeletedAt() == 1;
     return isPast(branch, catalog)
+        && (purged || !PlanPins.hold(catalog, branch.getId(), givenUp))
         && catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty();
   }
 

@@ -2,8 +2,10 @@ package org.branchgraph.core.collector.sweep;
 
 import com.google.common.collect.Lists;
 import java.util.List;
+import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
@@ -27,7 +29,9 @@ public final class Youth {
   public static boolean isAllYoung(CatalogView catalog, Branch branch, long old) {
     for (Branch each = branch; each != null; ) {
       Branch parent = catalog.branch(each.getParent());
-      if (each.getRestoredAt() > old
+      long longerBy = Retention.of(catalog, each.getId()) - catalog.retention();
+      if ((each.getRestoredAt() != 0
+              && each.getRestoredAt() > Ages.at(catalog, old).before(old, longerBy))
           || (parent != null && parent.getMirror() && each.getForkedAt() > old)) {
         return true;
       }

@@ -23,6 +23,7 @@ import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
+import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Copies;
@@ -72,6 +73,16 @@ public final class ManifestWriter {
     Manifest.Builder manifest = Manifest.newBuilder().setStamp(stamp).setComplete(true);
     entries.values().forEach(manifest::addBranches);
     manifest.putAllInheritedUntil(Predecessors.inheritedUntil(catalog));
+    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog)) {
+      WallTimes times = new WallTimes(catalog);
+      manifest.setUnixMillis(times.toUnixMillis(stamp));
+      catalog
+          .branches()
+          .filter(each -> each.getRestoredAt() != 0)
+          .mapToLong(Branch::getSettledAt)
+          .max()
+          .ifPresent(restored -> manifest.setRestoredUnixMillis(times.toUnixMillis(restored)));
+    }
     Set<String> globs = new LinkedHashSet<>(patterns);
     entries.values().forEach(entry -> globs.remove(entry.getName()));
     return manifest.addAllGlobs(globs);
@@ -215,6 +226,7 @@ public final class ManifestWriter {
             .setBranch(Runs.identity(Runs.cluster(catalog), branch))
             .setOrigin(Copies.originOf(catalog, branch))
             .setRebasedAt(branch.getRebasedAt())
+            .setForkPointIsOwn(branch.getForkPointIsOwn())
             .setKeepsRemains(branch.getMirror() || branch.getKeepsRemains());
     Copies.Held mirror = Copies.at(catalog, id);
     return mirror == null ? entry : entry.setMirrorOf(mirror.copy().getSource());

@@ -235,6 +235,7 @@ public record Restorer(
         .setDescent(new Descents(update.unguarded()).of(copy.branch()))
         .setRestoredAt(copy.last())
         .setRebasedAt(entry.getRebasedAt())
+        .setForkPointIsOwn(entry.getForkPointIsOwn())
         .setRestoredFrom(TimelineStamp.in(copy.branch(), copy.last()).timeline())
         .setMirror(false)
         .setCopiedFrom(entry.getOrigin())

@@ -28,6 +28,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Limits;
@@ -55,14 +56,6 @@ public final class SyncPins {
 
   /** A younger pin may belong to a run that the partner has not heard of yet. */
   private static final long GRACE = 3600 * Stamps.SECOND;
-
-  /**
-   * Until a plan for files has finished, its pins are its own: their keys end in this and its time.
-   */
-  private static final char OF_PLAN = '_';
-
-  /** Nothing says that an export or a backup has failed, so it counts as running for this long. */
-  private static final long PLAN_LIFETIME = 24 * 3600 * Stamps.SECOND;
 
   /** So that a command that fails again and again cannot fill the catalog. */
   private static final int PLANS_RUNNING_MAX = 32;
@@ -166,7 +159,7 @@ public final class SyncPins {
       claimOwnerless(branch);
     }
     String end = !isForFiles() ? BASE : run.getOfBackup() ? BACKUP : EXPORT;
-    String plan = isForFiles() ? OF_PLAN + HexFormat.of().toHexDigits(begunAt) : "";
+    String plan = isForFiles() ? PlanPins.MARK + HexFormat.of().toHexDigits(begunAt) : "";
     for (long stop : run.getStopsList()) {
       put(branch, stop == Runs.stamp(run) ? end : STOP, stop, plan);
     }
@@ -228,7 +221,7 @@ public final class SyncPins {
     Ages ages = Ages.at(update.unguarded(), now);
     long recent = ages.ago(GRACE);
     Map<String, Pin> pins = afterFinishing(holdings.getFinishedPlan());
-    Set<Long> running = plansBegunAfter(ages.ago(PLAN_LIFETIME), pins.keySet());
+    Set<Long> running = plansBegunAfter(ages.ago(PlanPins.LIFETIME), pins.keySet());
     int released = 0;
     for (Map.Entry<String, Pin> entry : newestFirst(pins)) {
       Pin pin = entry.getValue();
@@ -238,7 +231,7 @@ public final class SyncPins {
                   ? isAmongLast(entry.getKey(), pin, newer)
                   : pin.getStamp() >= furthest.getOrDefault(pin.getBranch(), recent));
       if (!kept
-          && !running.contains(unfinishedPlan(entry.getKey()))
+          && !running.contains(PlanPins.begunAt(entry.getKey()))
           && mayRelease(pin)
           && !needed.contains(Pins.of(pin.getBranch(), pin.getStamp()))
           && !bases.contains(descents.name(pin.getBranch(), pin.getStamp()))) {
@@ -257,8 +250,8 @@ public final class SyncPins {
     Map<String, Pin> pins = new TreeMap<>();
     for (Map.Entry<String, Pin> entry : mine(CatalogTable.PINS).entrySet()) {
       String key = entry.getKey();
-      if (plan != 0 && unfinishedPlan(key) == plan) {
-        key = key.substring(0, key.lastIndexOf(OF_PLAN));
+      if (plan != 0 && PlanPins.begunAt(key) == plan) {
+        key = key.substring(0, key.lastIndexOf(PlanPins.MARK));
         update.movePin(entry.getKey(), key);
       }
       pins.put(key, entry.getValue());
@@ -268,18 +261,12 @@ public final class SyncPins {
 
   private static Set<Long> plansBegunAfter(long stamp, Set<String> keys) {
     return keys.stream()
-        .map(SyncPins::unfinishedPlan)
+        .map(PlanPins::begunAt)
         .filter(plan -> plan > Math.max(0, stamp))
         .distinct()
         .sorted(Comparator.reverseOrder())
         .limit(PLANS_RUNNING_MAX)
         .collect(Collectors.toSet());
-  }
-
-  /** The time of the plan for files whose own pin this is; else 0. */
-  private static long unfinishedPlan(String key) {
-    int mark = key.lastIndexOf(OF_PLAN);
-    return mark > key.lastIndexOf('/') ? HexFormat.fromHexDigitsToLong(key.substring(mark + 1)) : 0;
   }
 
   private Map<String, Pin> mine(CatalogTable<Pin> table) {
@@ -307,9 +294,9 @@ public final class SyncPins {
    * finished one.
    */
   private static boolean isAmongLast(String key, Pin pin, SetMultimap<List<Object>, Long> newer) {
-    String unfinished = kind(key) + OF_PLAN;
+    String unfinished = kind(key) + PlanPins.MARK;
     List<String> ranks =
-        unfinishedPlan(key) == 0 ? List.of(kind(key), BASE, unfinished) : List.of(unfinished);
+        PlanPins.begunAt(key) == 0 ? List.of(kind(key), BASE, unfinished) : List.of(unfinished);
     ranks.forEach(rank -> newer.put(List.of(pin.getBranch(), rank), pin.getStamp()));
     return newer.get(List.of(pin.getBranch(), ranks.getFirst())).size() <= EXPORTS_KEPT;
   }

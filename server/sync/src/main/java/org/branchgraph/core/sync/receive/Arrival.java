@@ -1,11 +1,9 @@
 package org.branchgraph.core.sync.receive;
 
-import com.google.common.collect.Iterables;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.core.catalog.Branch;
@@ -91,10 +89,12 @@ public record Arrival(CatalogView catalog, Delivery delivery, String key) {
 
   /** The chunks that are in, written or not. */
   List<ChunkReceipt> received() {
-    Map<Span, ChunkReceipt> bySpan = new LinkedHashMap<>();
-    Iterables.concat(spooled(), written())
-        .forEach(each -> bySpan.put(Span.of(each.getSpan()), each));
-    return List.copyOf(bySpan.values());
+    List<Span> unspooled = gaps(spooled());
+    return Stream.concat(
+            spooled().stream(),
+            written().stream()
+                .filter(each -> unspooled.stream().anyMatch(gap -> Stretches.overlaps(each, gap))))
+        .toList();
   }
 
   List<Span> missing() {
@@ -107,8 +107,7 @@ public record Arrival(CatalogView catalog, Delivery delivery, String key) {
 
   boolean has(long epoch, Span span) {
     return catalog.get(RECEIPTS, receiptKey(epoch, span)) != null
-        || (delivery.getSpool() == 0
-            && receipts(epoch).stream().anyMatch(each -> Stretches.includes(each, span)));
+        || receipts(epoch).stream().anyMatch(each -> Stretches.includes(each, span));
   }
 
   String receiptKey(long epoch, Span span) {

@@ -203,13 +203,13 @@ public final class Bookings {
   }
 
   /** Puts one receipt in place of a stretch, unless another step has taken any of that. */
-  void join(Arrival seen, List<ChunkReceipt> stretch) {
+  void join(Arrival seen, List<ChunkReceipt> stretch, ChunkReceipt joined) {
     List<String> keys =
         stretch.stream()
             .map(each -> seen.receiptKey(each.getEpoch(), Span.of(each.getSpan())))
             .toList();
-    if (keys.stream().allMatch(key -> update.get(Arrival.RECEIPTS, key) != null)) {
-      ChunkReceipt joined = Stretches.joined(stretch);
+    if (current(seen).delivery().getSpool() == seen.delivery().getSpool()
+        && keys.stream().allMatch(key -> update.get(Arrival.RECEIPTS, key) != null)) {
       String whole = seen.receiptKey(joined.getEpoch(), Span.of(joined.getSpan()));
       keys.stream()
           .filter(key -> !key.equals(whole))

@@ -1,13 +1,14 @@
 package org.branchgraph.core.sync.receive;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,15 +22,14 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.BranchNames;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.SentMarks;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.compare.Lookups;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -47,8 +47,6 @@ import org.branchgraph.core.sync.chunk.PackedCargo;
 import org.branchgraph.core.sync.chunk.Retries;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.send.ShardMarker;
-import org.branchgraph.core.view.Layer;
-import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 
 /** Takes chunks in: into their run's layer if it has one, and else into a spool. */
@@ -61,9 +59,6 @@ public final class ChunkInbox {
   private static final int RECEIPTS_PER_JOIN = 64;
 
   private static final long JOIN_MILLIS = 600_000;
-
-  /** The stamp of every record in a spool. */
-  private static final long SPOOL_STAMP = 1;
 
   private record Parcel(Chunk chunk, ByteString bytes, String label) {}
 
@@ -182,9 +177,7 @@ public final class ChunkInbox {
   /** By chance, or all the calls that overlap would do it. If it fails, a later one does. */
   private void considerJoining(Arrival seen) {
     Arrival arrival = seen.in(catalog.view());
-    // A spool's receipts say where its chunks lie, and are matched with those written.
-    if (arrival.delivery().getSpool() == 0
-        && arrival.written().size() > RECEIPTS_PER_JOIN
+    if (arrival.written().size() + arrival.spooled().size() > RECEIPTS_PER_JOIN
         && router.lane().random().nextInt(RECEIPTS_PER_JOIN) == 0) {
       Promise<Done> unused = router.lane().start(() -> joinReceipts(arrival));
     }
@@ -197,23 +190,31 @@ public final class ChunkInbox {
       new RunWriter(
               catalog, router, reader, new Lookups(reader), arrival.catalog(), arrival.delivery())
           .finishWithin(stretches, deadline);
-      book(0, deadline, bookings -> stretches.forEach(each -> bookings.join(arrival, each)));
+      book(
+          0,
+          deadline,
+          bookings ->
+              stretches.forEach(each -> bookings.join(arrival, each, Stretches.joined(each))));
     }
+    List<List<ChunkReceipt>> waiting = Stretches.balanced(arrival.spooled());
+    if (!waiting.isEmpty()
+        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, arrival.catalog())) {
+      Map<List<ChunkReceipt>, ChunkReceipt> listed =
+          Maps.toMap(waiting, spoolOf(arrival, deadline)::list);
+      book(
+          0,
+          deadline,
+          bookings -> listed.forEach((each, list) -> bookings.join(arrival, each, list)));
+    }
+  }
+
+  Spool spoolOf(Arrival arrival, Deadline deadline) {
+    return new Spool(router, lookups, arrival, deadline);
   }
 
   /** Writes a chunk that has been waiting in the spool. */
   Optional<Stored> unspool(Arrival arrival, ChunkReceipt spooled, Deadline deadline) {
-    View spool =
-        new View(
-            List.of(
-                new Layer(
-                    arrival.delivery().getSpool(), SPOOL_STAMP, spooled.getSettledAt(), true)));
-    Span span = Spans.of(Keys.content(Runs.fingerprint(spooled.getSpan())));
-    List<Version> found = lookups.records(spool, List.of(span), true, deadline).getFirst();
-    if (found.isEmpty()) {
-      throw NOT_FOUND.because("a chunk that was waiting has been lost; apply its set again");
-    }
-    ByteString bytes = found.getFirst().getContent();
+    ByteString bytes = spoolOf(arrival, deadline).chunkOf(spooled);
     String label = "a chunk that was waiting";
     return store(arrival, new Parcel(ChunkFormat.read(bytes, label), bytes, label), deadline);
   }
@@ -262,23 +263,9 @@ public final class ChunkInbox {
           writable
               ? new RunWriter(catalog, router, reader, lookups, arrival.catalog(), delivery)
                   .write(span, cargo, deadline)
-              : spool(delivery, parcel, deadline);
+              : spoolOf(arrival, deadline).put(chunk, parcel.bytes());
       return Optional.of(new Stored(arrival, receipt));
     }
-  }
-
-  private ChunkReceipt spool(Delivery delivery, Parcel parcel, Deadline deadline) {
-    Span span = Span.of(parcel.chunk().getSpan());
-    Version record =
-        Records.content(Runs.fingerprint(span.toMessage()), parcel.bytes()).toBuilder()
-            .setStamp(SPOOL_STAMP)
-            .build();
-    long settled = new LayerWriter(router, delivery.getSpool(), 0).put(List.of(record), deadline);
-    return ChunkReceipt.newBuilder()
-        .setSpan(span.toMessage())
-        .setRecords(parcel.chunk().getRecords())
-        .setSettledAt(settled)
-        .build();
   }
 
   private static void requireUnneeded(Arrival arrival) {

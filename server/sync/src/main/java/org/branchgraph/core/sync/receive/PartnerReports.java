@@ -45,7 +45,7 @@ public final class PartnerReports {
               .addBranchesBuilder()
               .setBranch(held.copy().getSource())
               .setName(
-                  held.isHidden() || held.copy().getReplaced()
+                  held.isHidden() || Replacement.isSetAside(held)
                       ? ""
                       : held.branch().getName().substring(origin.length() + 1))
               .addAllPublished(stamps);

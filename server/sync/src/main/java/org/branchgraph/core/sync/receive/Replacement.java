@@ -1,5 +1,6 @@
 package org.branchgraph.core.sync.receive;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 import org.branchgraph.api.Descent;
 import org.branchgraph.core.catalog.Branch;
@@ -55,6 +56,14 @@ record Replacement(Catalog.Update update, Copies.Held mirror) {
     copy.clearPredecessors().addAllPredecessors(heir.getPredecessorsList());
     Copies.forget(update, mirror.layer(), mirror.copy());
     Copies.add(update, mirror.layer(), copy);
+  }
+
+  /** As opposed to one that was deleted, and may have been undeleted under its own name. */
+  static boolean isSetAside(Copies.Held mirror) {
+    return mirror.copy().getReplaced()
+        && CharMatcher.is('~')
+            .trimTrailingFrom(mirror.branch().getName())
+            .endsWith("~" + mirror.layer());
   }
 
   private String otherName() {

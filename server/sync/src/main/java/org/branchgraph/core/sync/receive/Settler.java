@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.Run;
@@ -51,6 +52,7 @@ public final class Settler {
   private static final int RUNS_PER_ROUND = 1000;
   private static final int RUNS_AT_ONCE = 128;
   private static final int CHUNKS_PER_ROUND = 64;
+  private static final int CHUNKS_CONSIDERED = 4 * CHUNKS_PER_ROUND;
   private static final int CHUNKS_AT_ONCE = 4;
   private static final int CHUNK_RECORDS = 10_000;
   private static final int CHUNKS_PER_CATCH_UP = 8;
@@ -188,9 +190,9 @@ public final class Settler {
   private boolean unspool() {
     List<Spooled> due = new ArrayList<>();
     for (Arrival arrival : some(each -> each.delivery().getSpool() != 0 && each.isWritable())) {
-      arrival.spooled().stream()
-          .filter(
-              receipt -> !arrival.has(arrival.delivery().getEpoch(), Span.of(receipt.getSpan())))
+      orDrop(
+              arrival,
+              () -> inbox.spoolOf(arrival, deadline).unwritten(CHUNKS_CONSIDERED - due.size()))
           .forEach(receipt -> due.add(new Spooled(arrival, receipt)));
     }
     // Callers that settle at the same time then mostly take different chunks.
@@ -200,13 +202,18 @@ public final class Settler {
     return !due.isEmpty();
   }
 
-  /** A run whose chunk can never be written must not hold up the origin's others for ever. */
   private Optional<ChunkInbox.Stored> unspool(Spooled spooled) {
+    return orDrop(
+        spooled.arrival(), () -> inbox.unspool(spooled.arrival(), spooled.receipt(), deadline));
+  }
+
+  /** A run whose chunk can never be written must not hold up the origin's others for ever. */
+  private <T> T orDrop(Arrival arrival, Supplier<T> step) {
     try {
-      return inbox.unspool(spooled.arrival(), spooled.receipt(), deadline);
+      return step.get();
     } catch (Failure failure) {
       if (!failure.isTransient()) {
-        book(List.of(spooled.arrival()), Bookings::drop);
+        book(List.of(arrival), Bookings::drop);
       }
       throw failure;
     }

@@ -36,6 +36,27 @@ final class Stretches {
     return stretches.stream().filter(stretch -> stretch.size() > 1).toList();
   }
 
+  /**
+   * Parts of stretches, each with at least twice the chunks of its largest receipt. So a chunk's
+   * receipt is joined only a few times, however long its run grows.
+   */
+  static List<List<ChunkReceipt>> balanced(Collection<ChunkReceipt> receipts) {
+    List<List<ChunkReceipt>> parts = new ArrayList<>();
+    for (List<ChunkReceipt> stretch : of(receipts)) {
+      long most = stretch.stream().mapToLong(ChunkReceipt::getMoreChunks).max().orElseThrow();
+      parts.addAll(
+          chunks(stretch) >= 2 * (most + 1)
+              ? List.of(stretch)
+              : balanced(stretch.stream().filter(each -> each.getMoreChunks() < most).toList()));
+    }
+    return parts;
+  }
+
+  static boolean overlaps(ChunkReceipt receipt, Span span) {
+    return Spans.ORDER.compare(receipt.getSpan().getFrom(), span.getTo()) < 0
+        && Spans.ORDER.compare(span.getFrom(), receipt.getSpan().getTo()) < 0;
+  }
+
   static ChunkReceipt joined(List<ChunkReceipt> stretch) {
     ByteString to =
         stretch.stream().map(each -> each.getSpan().getTo()).max(Spans.ORDER).orElseThrow();

@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -39,9 +40,11 @@ import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Timelines;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Lookups;
+import org.branchgraph.core.compare.NameSearch;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.ViewDiff;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Account;
@@ -120,7 +123,27 @@ public final class SyncSource {
   }
 
   public SyncPlan plan(Caller caller, PlanRequest request, Deadline deadline) {
-    List<Branch> branches = snapshots.match(request.getBranchesList(), false, deadline);
+    List<Branch> fit = new ArrayList<>();
+    List<String> unfit = new ArrayList<>();
+    for (Branch branch : snapshots.match(request.getBranchesList(), false, deadline)) {
+      String mirror = request.getHoldings().getOrigin() + "/" + branch.getName();
+      if (request.getSkipsUnfit() && Utf8.encodedLength(mirror) > Limits.NAME_BYTES_MAX) {
+        unfit.add(
+            "the mirror's name '%s' would be over %s bytes; fork the branch under a shorter one"
+                .formatted(mirror, Limits.NAME_BYTES_MAX));
+      } else {
+        fit.add(branch);
+      }
+    }
+    if (fit.isEmpty()) {
+      throw INVALID_ARGUMENT.because(unfit.getFirst());
+    }
+    new NameSearch(catalog.view(), deadline).requireUnambiguous(request.getBranchesList());
+    return planFor(fit, caller, request, deadline).toBuilder().addAllUnfit(unfit).build();
+  }
+
+  private SyncPlan planFor(
+      List<Branch> branches, Caller caller, PlanRequest request, Deadline deadline) {
     // A backup is a full one unless its `since` is on record.
     if (request.getSince() != 0 && !request.getBackup()) {
       views.requirePast(request.getSince());
