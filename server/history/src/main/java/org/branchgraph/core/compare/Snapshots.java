@@ -236,7 +236,9 @@ public final class Snapshots {
       Branch branch = catalog.branch(snapshot.getBranch());
       long stamp = snapshot.getStamp();
       if (branch == null
-          || !(retained.holds(branch, stamp) || retained.holdsForDeletedFork(branch, stamp))) {
+          || !(retained.holds(branch, stamp)
+              || retained.holdsForDeletedFork(branch, stamp)
+              || retained.holdsForEarlierTags(branch, stamp))) {
         return snapshot;
       }
     }
