@@ -31,6 +31,7 @@ final class Attempts {
   private long startedAt = System.nanoTime();
   private int failures;
   private int slowFailures;
+  private boolean outlastsCrashes;
 
   Attempts(Nodes nodes, Nodes lanes, long deadline) {
     this.nodes = nodes;
@@ -144,6 +145,11 @@ final class Attempts {
     return deadline - now > RESERVE;
   }
 
+  /** For a call of bounded size, which crashes are not blamed on. */
+  void outlastCrashes() {
+    outlastsCrashes = true;
+  }
+
   void sentOn(Session session) {
     if (sentOn.isEmpty()) {
       sentOn = List.of(session);
@@ -157,7 +163,7 @@ final class Attempts {
    * call may be the cause.
    */
   @Nullable UnavailableException harm() {
-    if (slowFailures < 2) {
+    if (slowFailures < 2 || outlastsCrashes) {
       return null;
     }
     List<String> ended =

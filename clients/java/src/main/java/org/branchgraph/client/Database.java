@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,6 +27,7 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchList;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CarrierGrpc;
 import org.branchgraph.api.ChangeFields;
 import org.branchgraph.api.ClusterGrpc;
 import org.branchgraph.api.Commit;
@@ -40,6 +42,8 @@ import org.branchgraph.api.SetQuotaRequest;
 import org.branchgraph.api.SetRetentionRequest;
 import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.api.StatusQuery;
+import org.branchgraph.api.SyncSourceGrpc;
+import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.api.TablePage;
 import org.branchgraph.api.TableRequest;
 import org.branchgraph.api.UsageReport;
@@ -63,6 +67,11 @@ import org.branchgraph.pump.Workers;
  * }</pre>
  */
 public final class Database implements AutoCloseable {
+  /** A sync or backup always has calls under way, so every crash hits some. */
+  private static final ImmutableSet<String> CHUNK_SERVICES =
+      ImmutableSet.of(
+          SyncSourceGrpc.SERVICE_NAME, SyncTargetGrpc.SERVICE_NAME, CarrierGrpc.SERVICE_NAME);
+
   private static final int INSPECTOR_THREADS = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -299,6 +308,9 @@ public final class Database implements AutoCloseable {
   public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     Futures.requireMayBlock();
     var attempts = newAttempts(timeout.toNanos());
+    if (method.isIdempotent() && CHUNK_SERVICES.contains(method.getServiceName())) {
+      attempts.outlastCrashes();
+    }
     if (!method.isIdempotent() && request instanceof Message fields && ChangeFields.areIn(fields)) {
       return CatalogChange.make(this, method, request, attempts);
     }
