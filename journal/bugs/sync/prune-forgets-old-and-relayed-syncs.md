@@ -10,4 +10,6 @@
 
 **Cost.** A table in the catalog, from cluster version 2 on. Mirrors that only a predecessor has synced still stay, and are named: a restored cluster cannot show that it ever had their state.
 
+**Still open.** Pruning those up to the stamp of the restore was considered and not built: the original may itself have lost the branch, in a rollback that no timeline shows. Backups would have to carry the record of syncs. `aRestoredClusterPrunesTheMirrorsThatItsOriginalSynced` is expected to fail.
+
 **Test.** `LastCopiesTest.aMirrorIsPrunedHoweverManyPlansCameAfterItsLastSync`, `LastCopiesTest.theMirrorOfAPrunedMirrorIsPruned`.

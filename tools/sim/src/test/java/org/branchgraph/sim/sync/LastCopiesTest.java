@@ -20,6 +20,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -255,6 +256,24 @@ class LastCopiesTest {
           putBack.run();
 
           assertThatThrownBy(() -> pair.sync(0, "wet")).hasMessageContaining("--take-over");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A restored cluster does not prune mirrors that only its original has synced",
+      failsWith = "pruned")
+  void aRestoredClusterPrunesTheMirrorsThatItsOriginalSynced() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "wet");
+          Site heir = pair.source.restoredAs("heir");
+          heir.client.deleteBranch("wet");
+
+          assertThat(prune(heir, pair.target, "w*")).as("pruned").containsExactly("origin/wet");
         });
   }
 

@@ -21,6 +21,7 @@ import org.branchgraph.pump.StoredChunk;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,6 +212,27 @@ class RestoredRelativesTest {
           site.world.sleep(200_000);
           heir.age();
           assertThat(heir.graph("main").entities()).doesNotContainKey("loose");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "A branch that was restored alone from an old backup has false merge conflicts",
+      failsWith = "deleted or collected")
+  void aBranchThatIsRestoredFromAnOldBackupMergesWithoutFalseConflicts() {
+    play(
+        site -> {
+          Restore backup = backUp(site);
+          site.remove("main", "r0");
+          for (int i = 0; i < 5; i++) {
+            backUp(site);
+          }
+          site.age();
+          finish(site, load(site, backup, "monday"), "monday");
+
+          assertThat(new Merges(site).merge("main", "monday").getConflictsList())
+              .as("conflicts")
+              .isEmpty();
         });
   }
 
