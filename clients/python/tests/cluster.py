@@ -4,11 +4,12 @@ import atexit
 import json
 import os
 import random
+import shutil
 import socket
 import subprocess
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -56,6 +57,30 @@ class Cluster:
         environment = {**os.environ, "XDG_STATE_HOME": str(self.folder.parent)}
         command = [str(LAUNCHER), *arguments, "--json"]
         return json.loads(subprocess.check_output(command, env=environment))
+
+
+@contextmanager
+def cut_off(cluster: Cluster, node: int) -> Iterator[None]:
+    """Parts a node from its peers. Clients, which connect from 127.0.0.1, still reach it."""
+    hosts, ports = zip(*(each["address"].split(":") for each in cluster.nodes), strict=True)
+    others = "{" + ",".join(host for host in hosts if host != hosts[node]) + "}"
+    table = f"inet branchgraph_test_{ports[0]}"
+    rules = "".join(
+        f"ip saddr {source} ip daddr {target} tcp {end} {ports[0]}-{int(ports[-1]) + 9} drop\n"
+        for source, target in ((hosts[node], others), (others, hosts[node]))
+        for end in ("sport", "dport")
+    )
+    script = f"table {table} {{\nchain cut {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", *table.split()], check=True)
+
+
+def may_filter_packets() -> bool:
+    listing = ["nft", "list", "tables"]
+    return bool(shutil.which("nft")) and not subprocess.run(listing, capture_output=True).returncode
 
 
 def eventually(attempt: Callable[[], T], *passing: type[Exception]) -> T:

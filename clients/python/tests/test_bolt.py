@@ -229,23 +229,23 @@ def test_an_index_serves_drivers_and_forks(session: neo4j.Session, branch: Branc
 class Bare:
     """A connection that sends whatever it is given."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, hello: bytes = b"\xa0") -> None:
         self.socket = socket.create_connection(address(cluster), timeout=120)
         self.stream = self.socket.makefile("rb")
         self.socket.sendall(HANDSHAKE)
         assert self.stream.read(4) == b"\0\0\4\5"
-        assert self.ask(b"\xb1\x01\xa0") == SUCCESS
+        assert self.ask(b"\xb1\x01" + hello) == SUCCESS
 
-    def send(self, message: bytes) -> None:
-        for start in range(0, len(message), 60_000):
-            chunk = message[start : start + 60_000]
-            self.socket.sendall(struct.pack(">H", len(chunk)) + chunk)
-        self.socket.sendall(b"\0\0")
+    def send(self, *messages: bytes) -> None:
+        chunks = []
+        for message in messages:
+            chunks += [message[at : at + 60_000] for at in range(0, len(message), 60_000)] + [b""]
+        self.socket.sendall(b"".join(struct.pack(">H", len(chunk)) + chunk for chunk in chunks))
 
     def answer(self) -> int:
         """The tag of the next message."""
         message = b""
-        while size := struct.unpack(">H", self.stream.read(2))[0]:
+        while (size := struct.unpack(">H", self.stream.read(2))[0]) or not message:
             message += self.stream.read(size)
         return message[1]
 

@@ -197,3 +197,11 @@ def test_a_branchs_rows_of_a_table_are_written_back_unchanged(
         before = each.digest().digest
         each.write_frame(table.loc[each.name])
         assert each.digest().digest == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas drops attrs in a join")
+def test_integers_among_doubles_survive_a_join(branch: Branch) -> None:
+    branch.run(lambda tx: tx.set("b", {"flow": 2.5}))
+    read = branch.run(lambda tx: tx.entities_frame(ids=["a", "b"]))
+    branch.write_frame(read.join(pd.DataFrame({"peak": [3.5, 4.5]}, index=["a", "b"])))
+    assert type(props(branch)["flow"]) is int

@@ -1,17 +1,15 @@
 """The guarantees at their edges, on a cluster of its own, since these tests write to main."""
 
 import shutil
-import subprocess
 import time
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from functools import partial
 from typing import Literal
 
 import pytest
-from cluster import Cluster, eventually
+from cluster import Cluster, cut_off, eventually, may_filter_packets
 from reading import props, set_flow
 
 from branchgraph import (
@@ -47,30 +45,6 @@ def create(branch: Branch, count: int) -> list[str]:
         for id in ids:
             tx.create(id, props={"flow": 0})
     return ids
-
-
-@contextmanager
-def cut_off(cluster: Cluster, node: int) -> Iterator[None]:
-    """Parts a node from its peers. Clients, which connect from 127.0.0.1, still reach it."""
-    hosts, ports = zip(*(each["address"].split(":") for each in cluster.nodes), strict=True)
-    others = "{" + ",".join(host for host in hosts if host != hosts[node]) + "}"
-    table = f"inet branchgraph_test_{ports[0]}"
-    rules = "".join(
-        f"ip saddr {source} ip daddr {target} tcp {end} {ports[0]}-{int(ports[-1]) + 9} drop\n"
-        for source, target in ((hosts[node], others), (others, hosts[node]))
-        for end in ("sport", "dport")
-    )
-    script = f"table {table} {{\nchain cut {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["nft", "delete", "table", *table.split()], check=True)
-
-
-def may_filter_packets() -> bool:
-    listing = ["nft", "list", "tables"]
-    return bool(shutil.which("nft")) and not subprocess.run(listing, capture_output=True).returncode
 
 
 def test_any_text_of_up_to_512_bytes_is_an_id(anywhere: Branch) -> None:

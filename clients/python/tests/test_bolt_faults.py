@@ -1,0 +1,206 @@
+"""What our own clients do for freshness, renewal and failover, the node does for a driver."""
+
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import neo4j
+import pytest
+from cluster import Cluster, cut_off, eventually, may_filter_packets
+from neo4j import exceptions
+from test_bolt import ENDLESS, SUCCESS, Bare, config, connect, packed, run, value
+
+from branchgraph import Branch, Unavailable
+
+WEAK = {"isolation": "weak"}
+LEVEL = "MATCH (g {`~id`: 'gauge'}) RETURN g.level"
+needs_nft = pytest.mark.skipif(not may_filter_packets(), reason="needs the right to use nft")
+
+
+@pytest.fixture
+def own(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster to break, with a gauge whose level every node knows."""
+    started = Cluster(tmp_path / "cluster", "--own-addresses", "--jvm-option=-Xmx512m")
+    stamp = set_level(started, 1)
+    for node in range(len(started.nodes)):
+        with started.connect(node) as db:
+            assert db.branch("main").transaction("weak", after=stamp).get("gauge")
+    yield started
+    started.down()
+    shutil.rmtree(Path("/dev/shm", (started.folder / "run/memory").read_text()))
+    shutil.rmtree(started.folder)
+
+
+def set_level(cluster: Cluster, level: int) -> Any:
+    text = "MERGE (g {`~id`: 'gauge'}) SET g.level = $level"
+    with cluster.connect(node=1) as db:
+        return eventually(
+            lambda: db.branch("main").query(text, {"level": level}).stamp, Unavailable
+        )
+
+
+def read_weakly(driver: neo4j.Driver) -> tuple[Any, Any]:
+    """The level, and the snapshot's age if it is stale."""
+    query = neo4j.Query(LEVEL, metadata=WEAK)
+    result = driver.execute_query(query, database_="main", routing_="r", bookmark_manager_=None)
+    return result.records[0][0], result.summary.metadata.get("snapshot_age_millis")
+
+
+def await_staleness(cluster: Cluster) -> None:
+    def is_stale() -> None:
+        with cluster.connect(node=0) as db, db.branch("main").transaction("weak") as tx:
+            tx.get("gauge")
+            assert tx.snapshot_age > 10
+
+    eventually(is_stale, AssertionError, Unavailable)
+
+
+def logon(cluster: Cluster) -> bytes:
+    return b"\xb1\x6a\xa1\x8bcredentials" + packed(config(cluster)["token"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it names only its own branch")
+def test_a_bookmark_hands_on_those_of_other_branches(cluster: Cluster, branch: Branch) -> None:
+    other = branch.fork(branch.name + "-other")
+    manager = neo4j.GraphDatabase.bookmark_manager()
+    with connect(cluster) as driver:
+        driver.execute_query("CREATE ()", database_=branch.name, bookmark_manager_=manager)
+        (written,) = manager.get_bookmarks()
+        for _ in range(3):
+            driver.execute_query("CREATE ()", database_=other.name, bookmark_manager_=manager)
+    (last,) = manager.get_bookmarks()
+    assert written in last.split(",")
+    assert len(last.split(",")) == 2
+
+
+@needs_nft
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node settles for its own")
+def test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node(own: Cluster) -> None:
+    with connect(own) as routing, connect(own, scheme="bolt") as direct:
+        assert read_weakly(routing) == (1, None)
+        with cut_off(own, 0):
+            set_level(own, 2)
+            await_staleness(own)
+            with connect(own) as new:
+                assert {read_weakly(each) for each in [routing, new] * 20} == {(2, None)}
+            level, age = read_weakly(direct)
+            assert level == 1
+            assert age > 5000
+
+
+@needs_nft
+@pytest.mark.xfail(strict=True, raises=exceptions.ClientError, reason="it waits out its timeout")
+def test_a_transaction_whose_node_is_cut_off_may_be_repeated(own: Cluster) -> None:
+    with connect(own, scheme="bolt") as driver, driver.session(database="main") as session:
+        tx = session.begin_transaction()
+        assert value(tx, "RETURN 1") == 1
+        with cut_off(own, 0):
+            await_staleness(own)
+            with pytest.raises(exceptions.TransientError):
+                value(tx, "MATCH (r:Reach) RETURN count(r)")
+
+
+@pytest.mark.xfail(strict=True, raises=exceptions.DriverError, reason="ROUTE passes for strong")
+def test_a_routing_driver_reads_weakly_without_a_majority(own: Cluster) -> None:
+    own.signal(signal.SIGKILL, 1, 2)
+    await_staleness(own)
+    with connect(own) as driver:
+        for _ in range(3):
+            level, age = read_weakly(driver)
+            assert level == 1
+            assert age > 5000
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the driver is told no timeout")
+def test_a_driver_gives_up_on_a_frozen_node(own: Cluster) -> None:
+    with connect(own, scheme="bolt") as driver, ThreadPoolExecutor() as pool:
+        session = driver.session(database="main")
+        assert value(session, "RETURN 1") == 1
+        own.signal(signal.SIGSTOP, 0)
+        try:
+            with pytest.raises(exceptions.ServiceUnavailable):
+                pool.submit(value, session, "RETURN 1").result(60)
+        finally:
+            own.signal(signal.SIGCONT, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="it goes on beginning them")
+def test_a_node_that_is_stopping_begins_no_transaction_of_a_routing_driver(own: Cluster) -> None:
+    begin, rollback = b"\xb1\x11\xa0", b"\xb0\x13"
+    routing = Bare(own, hello=b"\xa1\x87routing\xa0")
+    assert routing.ask(logon(own)) == SUCCESS
+
+    def is_sent_away() -> None:
+        began = routing.ask(begin) == SUCCESS
+        routing.ask(rollback)
+        assert not began
+
+    with connect(own, scheme="bolt") as driver, driver.session(database="main") as session:
+        earlier = session.begin_transaction()
+        assert value(earlier, LEVEL) == 1
+        own.signal(signal.SIGTERM, 0)
+        with routing.socket, routing.stream:
+            eventually(is_sent_away, AssertionError)
+        earlier.commit()
+
+
+@pytest.mark.xfail(strict=True, raises=exceptions.Neo4jError, reason="nothing renews the lease")
+def test_long_queries_and_slow_readers_outlast_the_lease(cluster: Cluster, branch: Branch) -> None:
+    seconds, rows = 75, 100_000
+
+    def read_slowly(session: neo4j.Session) -> int:
+        result, end = (
+            session.run(f"UNWIND range(1, {rows}) AS i RETURN i"),
+            time.monotonic() + seconds,
+        )
+        while time.monotonic() < end:
+            result.fetch(1)
+            time.sleep(1)
+        return list(result)[-1][0]
+
+    with connect(cluster) as driver, ThreadPoolExecutor() as pool:
+        slow = pool.submit(read_slowly, driver.session(database=branch.name, fetch_size=1))
+        with pytest.raises(exceptions.ClientError, match="ran out of time"):
+            value(driver.session(database=branch.name), neo4j.Query(ENDLESS, timeout=seconds))
+        assert slow.result() == rows
+
+
+@pytest.mark.xfail(strict=True, raises=exceptions.TransientError, reason="it counts as another's")
+def test_a_batch_is_not_crowded_out_by_its_own_message(own: Cluster) -> None:
+    rows = [
+        {"code": i, "name": f"reach {i}", "x": i / 3, "y": i / 7, "km": 1.5} for i in range(33_000)
+    ]
+    with connect(own, scheme="bolt") as driver, driver.session(database="main") as session:
+        batch = "UNWIND $rows AS row CREATE (r:Reach) SET r = row RETURN count(r)"
+        assert value(session, neo4j.Query(batch, timeout=600), rows=rows) == len(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is read before the LOGON counts")
+def test_a_large_query_may_follow_a_sign_in_without_waiting(cluster: Cluster) -> None:
+    for _ in range(20):
+        bare = Bare(cluster)
+        with bare.socket, bare.stream:
+            bare.send(logon(cluster), run("RETURN size($x)", packed("x" * 30_000)))
+            assert [bare.answer(), bare.answer()] == [SUCCESS, SUCCESS]
+
+
+@pytest.mark.xfail(strict=True, reason="only 256 may be signing in")
+def test_a_whole_pool_may_connect_before_any_signs_in(cluster: Cluster) -> None:
+    with ExitStack() as stack:
+        pool = [Bare(cluster) for _ in range(400)]
+        for bare in pool:
+            stack.enter_context(bare.socket)
+            stack.enter_context(bare.stream)
+        assert {bare.ask(logon(cluster)) for bare in pool} == {SUCCESS}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every removal counts")
+def test_removing_a_prop_counts_only_if_it_was_there(cluster: Cluster, branch: Branch) -> None:
+    with connect(cluster) as driver, driver.session(database=branch.name) as session:
+        for text, count in [("CREATE ({flag: null})", 0), ("MATCH (n) REMOVE n.flow", 1)]:
+            assert session.run(text).consume().counters.properties_set == count
