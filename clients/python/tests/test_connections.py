@@ -12,7 +12,6 @@ from branchgraph import Branch
 from branchgraph._socket import FrameSocket
 
 
-@pytest.mark.xfail(strict=True, reason="any OSError with a number passes for the socket's")
 def test_an_os_error_of_a_signal_handler_reaches_the_program(
     branch: Branch, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -40,7 +39,6 @@ def test_an_os_error_of_a_signal_handler_reaches_the_program(
         signal.signal(signal.SIGUSR1, earlier)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reconnecting ends the pings")
 def test_an_open_transaction_keeps_its_pinger_after_a_failed_call(cluster: Cluster) -> None:
     with cluster.connect(node=0) as db, db.branch("main").transaction("weak") as tx:
         tx.get("root")
@@ -50,7 +48,6 @@ def test_an_open_transaction_keeps_its_pinger_after_a_failed_call(cluster: Clust
         assert not channel._pings.done()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is called down")
 def test_a_node_that_hangs_up_unasked_may_be_of_an_old_release() -> None:
     def hang_up(server: socket.socket) -> None:
         with server.accept()[0] as client:

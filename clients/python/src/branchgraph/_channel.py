@@ -95,6 +95,7 @@ class Channel:
             if self._pings is not None:
                 self._pings.cancel()
             self._channel, self.is_pinging = None, False
+            self.keep_pinging()
 
     def close(self) -> None:
         with self._lock:

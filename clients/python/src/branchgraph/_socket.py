@@ -12,6 +12,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from traceback import walk_tb
 
 _PREFACE = b"BGS1"
 _CONNECT_TIMEOUT = 20.0
@@ -20,26 +21,29 @@ _FRAME_BYTES_MAX = 128 << 20
 _READ_BYTES = 64 << 10
 _LARGE_BYTES = 128 << 10
 _SHORT_TURN = 50e-6
+_OURS = ("branchgraph", "selectors", "socket", "ssl")
 _NOT_NOW = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 _all: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
 
 
 def is_from_socket(failure: BaseException) -> bool:
-    """A signal's handler may raise an OSError too, such as TimeoutError, but gives it no number."""
-    return isinstance(failure, OSError) and failure.errno is not None
+    """A signal's handler may raise any OSError too, but then its frame is in the traceback."""
+    modules = (frame.f_globals.get("__name__", "") for frame, _ in walk_tb(failure.__traceback__))
+    return isinstance(failure, OSError) and all(name.split(".")[0] in _OURS for name in modules)
 
 
 class FrameSocket:
     """Any thread may call it. Reads and writes do not block; the waits hold no lock.
 
-    Every method raises an OSError with a number once the socket is broken or closed.
+    Every method raises an OSError once the socket is broken or closed.
     """
 
     def __init__(self, address: str, ca: str) -> None:
         self._socket = _connect(address, ca)
         self._lock = threading.RLock()
         self._busy = False
+        self._greeted = False
         self._unsent: deque[bytes | memoryview] = deque()
         self._received = bytearray()
         self._readable = selectors.DefaultSelector()
@@ -78,6 +82,7 @@ class FrameSocket:
             while len(received) >= (end := _frame_end(received)):
                 messages.append(bytes(received[4:end]))
                 del received[:end]
+                self._greeted = True
             if end > _FRAME_BYTES_MAX:
                 raise OSError(
                     errno.EPROTO, "it is no Branchgraph node, or `ca` is wrong in the config"
@@ -112,7 +117,8 @@ class FrameSocket:
     def _receive(self) -> None:
         piece = self._socket.recv(_READ_BYTES)
         if not piece:
-            raise OSError(errno.ECONNRESET, "it ended the session")
+            why = "" if self._greeted else " at once, as nodes before release 0.4.0 do"
+            raise OSError(errno.ECONNRESET, f"it ended the session{why}")
         self._received += piece
 
     def _enter(self) -> None:

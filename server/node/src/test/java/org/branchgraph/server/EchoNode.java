@@ -29,6 +29,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.session.Session;
+import org.branchgraph.core.transaction.session.Surroundings;
 
 /**
  * A stand-in for the node behind the front end. It answers a batch's first request, whose timeout
@@ -122,6 +123,11 @@ final class EchoNode {
 
     Echo(Consumer<ReplyBatch> replies) {
       this.replies = replies;
+    }
+
+    @Override
+    public Surroundings surroundings() {
+      throw new UnsupportedOperationException();
     }
 
     @Override

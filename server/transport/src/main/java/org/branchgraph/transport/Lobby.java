@@ -33,18 +33,30 @@ public final class Lobby<C> {
   }
 
   public void enter(C connection) {
-    C oldest;
     synchronized (this) {
       waiting.add(connection);
-      if (waiting.size() <= size) {
-        return;
+    }
+    closeOldestBeyond(size);
+  }
+
+  /** False if none is waiting. */
+  public boolean closeOldest() {
+    return closeOldestBeyond(0);
+  }
+
+  private boolean closeOldestBeyond(int kept) {
+    C oldest;
+    synchronized (this) {
+      if (waiting.size() <= kept) {
+        return false;
       }
       oldest = waiting.removeFirst();
     }
     close.accept(oldest);
     if (warnings.tryAcquire()) {
-      LOG.warn("{} connections for {} have not authenticated; closing the oldest", size, port);
+      LOG.warn("Too many connections for {} have not authenticated; closing the oldest", port);
     }
+    return true;
   }
 
   /** It has proved itself, or has been closed. */

@@ -32,6 +32,7 @@ import org.branchgraph.core.sync.carry.Outside;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.session.Session;
 import org.branchgraph.core.transaction.session.Sessions;
+import org.branchgraph.core.transaction.session.Surroundings;
 
 /** One lane's {@link Frontend}: it lets in callers with a good token, and shows out the revoked. */
 final class Entrance implements Frontend {
@@ -83,6 +84,11 @@ final class Entrance implements Frontend {
     @Override
     public void renew() {
       session.renew();
+    }
+
+    @Override
+    public Surroundings surroundings() {
+      return sessions.surroundings();
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.read.ReplyBatch;
 import org.branchgraph.core.transaction.session.Session;
+import org.branchgraph.core.transaction.session.Surroundings;
 
 /**
  * Where clients enter one lane. The methods that take a token run in a fiber of that lane, and
@@ -48,6 +49,8 @@ public interface Frontend {
 
     /** The client has given another sign of life than a batch. */
     void renew();
+
+    Surroundings surroundings();
 
     void close();
   }

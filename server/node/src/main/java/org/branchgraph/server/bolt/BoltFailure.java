@@ -16,6 +16,10 @@ final class BoltFailure extends RuntimeException {
   static final String TIMED_OUT = "Neo.ClientError.Transaction.TransactionTimedOut";
   static final String CONFLICT = "Neo.TransientError.Transaction.Outdated";
   static final String UNAVAILABLE = "Neo.TransientError.General.DatabaseUnavailable";
+
+  /** Unlike that, it leaves the node in the driver's tables, where it may be the last router. */
+  static final String CUT_OFF = "Neo.TransientError.Network.CommunicationError";
+
   static final String OUTCOME_UNKNOWN = "Neo.DatabaseError.Transaction.TransactionCommitFailed";
 
   final String code;

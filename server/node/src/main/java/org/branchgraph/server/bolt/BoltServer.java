@@ -7,12 +7,15 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.branchgraph.core.node.Frontend;
@@ -29,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class BoltServer {
   private static final Logger LOG = LoggerFactory.getLogger(BoltServer.class);
   private static final int CONNECTIONS_MAX = Math.min(1024, Descriptors.FOR_LOBBY / 2);
+  private static final Duration WAIT_FOR_PLACE = Duration.ofSeconds(1);
   private static final Duration PAUSE_AFTER_ERROR = Duration.ofMillis(100);
 
   /**
@@ -36,8 +40,14 @@ public final class BoltServer {
    *
    * @param agent the server's name and version
    * @param tls null to serve in the clear
+   * @param stranded see {@link Routing}
    */
-  record Setting(Address address, String agent, @Nullable SSLContext tls, HeapBudget heap) {
+  record Setting(
+      Address address,
+      String agent,
+      @Nullable SSLContext tls,
+      HeapBudget heap,
+      Map<InetAddress, Long> stranded) {
     Socket secure(Socket accepted) throws IOException {
       return tls == null
           ? accepted
@@ -49,8 +59,7 @@ public final class BoltServer {
   private final Setting setting;
   private final Iterator<Frontend> frontends;
   private final Semaphore places = new Semaphore(CONNECTIONS_MAX);
-  private final Lobby<Connection> lobby =
-      new Lobby<>("Bolt", CONNECTIONS_MAX / 4, Connection::hangUp);
+  private final Lobby<Connection> lobby = new Lobby<>("Bolt", CONNECTIONS_MAX, Connection::hangUp);
 
   private BoltServer(ServerSocket listener, Setting setting, List<Frontend> frontends) {
     this.listener = listener;
@@ -67,7 +76,12 @@ public final class BoltServer {
       HeapBudget heap)
       throws IOException {
     Setting setting =
-        new Setting(node, "Branchgraph/" + release, identity == null ? null : tls(identity), heap);
+        new Setting(
+            node,
+            "Branchgraph/" + release,
+            identity == null ? null : tls(identity),
+            heap,
+            new ConcurrentHashMap<>());
     InetSocketAddress address = node.boltSocket();
     ServerSocket listener = new ServerSocket();
     try {
@@ -100,7 +114,8 @@ public final class BoltServer {
   }
 
   private void admit(Socket socket) throws IOException {
-    if (!places.tryAcquire()) {
+    boolean mayHaveRoom = places.availablePermits() > 0 || lobby.closeOldest();
+    if (!mayHaveRoom || !Uninterruptibles.tryAcquireUninterruptibly(places, WAIT_FOR_PLACE)) {
       socket.close();
       return;
     }

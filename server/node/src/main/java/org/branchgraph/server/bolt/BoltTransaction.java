@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.branchgraph.api.Begin;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
@@ -14,7 +16,9 @@ import org.branchgraph.api.QueryProblem;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Account;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 
 /** The client's part of one transaction. */
@@ -23,10 +27,12 @@ final class BoltTransaction {
   private static final long REQUEST_MILLIS_MAX = TimeUnit.HOURS.toMillis(24);
   private static final int RESOLVE_MILLIS = 10_000;
   private static final int RESOLVE_TRIES = 3;
+  private static final long FRESH_MILLIS = 5000;
 
   final Terms terms;
 
   private final LaneSession session;
+  private final Routing routing;
 
   /** It holds nothing itself, but has its results count as one piece of work. */
   private final Account memory;
@@ -41,14 +47,16 @@ final class BoltTransaction {
   private String anchor = "";
 
   private long stamp;
+  private long snapshotAgeMillis;
+  
 
-  BoltTransaction(Terms terms, LaneSession session, HeapBudget heap) {
+  BoltTransaction(Terms terms, LaneSession session, Routing routing, HeapBudget heap) {
+    this.routing = routing;
     this.terms = terms;
     this.session = session;
     memory = heap.open();
     begin = terms.begin().toBuilder().setSteady(terms.readOnly());
     number = session.nextTransaction();
-    stamp = begin.getAfter();
   }
 
   Result run(Query.Builder query) throws IOException {
@@ -63,7 +71,8 @@ final class BoltTransaction {
       try {
         return runAndCommit(query);
       } catch (BoltFailure refusal) {
-        if (!refusal.code.equals(BoltFailure.CONFLICT) || millisSpent() > REQUEST_MILLIS_DEFAULT) {
+        boolean givesUp = terms.timeoutMillis().isEmpty() && millisSpent() > REQUEST_MILLIS_DEFAULT;
+        if (!refusal.code.equals(BoltFailure.CONFLICT) || givesUp) {
           throw refusal;
         }
       }
@@ -155,14 +164,46 @@ final class BoltTransaction {
     }
     long sentAt = millisSpent();
     Reply reply =
-        session.ask(request.setTransaction(number).setTimeoutMillis((int) millis).build());
+        session.ask(
+            request.setTransaction(number).setTimeoutMillis((int) millis).build(),
+            request.hasCommit() ? () -> {} : this::endIfCutOff);
     if (reply.hasProblem()) {
       boolean late =
           reply.getProblem().getCode() == ErrorCode.UNAVAILABLE && millisSpent() - sentAt >= millis;
       throw late ? timedOut() : BoltFailure.of(reply.getProblem());
     }
+    if (reply.getSnapshotAgeMillis() > FRESH_MILLIS && snapshotAgeMillis <= FRESH_MILLIS) {
+      routing.requireMayReadStale(session.surroundings());
+    }
+    snapshotAgeMillis = Math.max(snapshotAgeMillis, reply.getSnapshotAgeMillis());
     stamp = Math.max(stamp, reply.getSnapshot());
     return reply;
+  }
+
+  /** A strong transaction ends when the node would no longer begin it. */
+  private void endIfCutOff() {
+    if (begin.getStrong()
+        && begin.getAt() == 0
+        && session.surroundings().cutOff()
+        && !isBranchConfirmed()) {
+      throw new BoltFailure(BoltFailure.UNAVAILABLE, "this node is cut off; use another");
+    }
+  }
+
+  private boolean isBranchConfirmed() {
+    var name = BranchName.newBuilder().setName(terms.branch().getName()).build();
+    try {
+      return !session.call(BranchesGrpc.getGetBranchMethod(), name).getUnconfirmed();
+    } catch (Failure failure) {
+      return false;
+    }
+  }
+
+  /** What a result's summary says of a stale snapshot. */
+  Map<String, Object> staleness() {
+    return snapshotAgeMillis > FRESH_MILLIS
+        ? Map.of("snapshot_age_millis", snapshotAgeMillis)
+        : Map.of();
   }
 
   private static BoltFailure timedOut() {
@@ -189,7 +230,14 @@ final class BoltTransaction {
   /** What a SUCCESS says of its commit, or else of its snapshot. */
   Map<String, Object> bookmark() {
     // A driver replaces its bookmarks with this one, so one of the past would lose its commits.
-    return stamp == 0 || begin.getAt() != 0 ? Map.of() : Map.of("bookmark", terms.bookmark(stamp));
+    if (stamp == 0 || begin.getAt() != 0) {
+      return Map.of();
+    }
+    String branch = terms.branch().getRef();
+    // Earlier nodes cannot read a bookmark that lists several branches.
+    boolean listsAll = session.surroundings().clusterVersion() >= ClusterVersion.SINCE_0_4_1;
+    Bookmarks earlier = listsAll ? terms.bookmarks() : terms.bookmarks().only(branch);
+    return Map.of("bookmark", earlier.textWith(branch, stamp));
   }
 
   /** Any thread may call it, also after the end. */

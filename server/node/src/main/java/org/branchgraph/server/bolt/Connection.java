@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.branchgraph.core.node.Frontend;
@@ -15,25 +17,24 @@ import org.branchgraph.transport.Lobby;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's socket, with a thread that reads its requests and one that answers them. */
+/** One client's socket, with threads that read its requests, answer them, and keep it alive. */
 final class Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int STRANGERS_MESSAGE_BYTES_MAX = 16 << 10;
   private static final int MESSAGE_BYTES_MAX = 64 << 20;
   private static final int READ_AHEAD = 16;
   private static final Duration SIGN_IN_TIME = Duration.ofSeconds(30);
-  private static final Duration RENEWAL = Duration.ofSeconds(10);
-
-  /** Drivers send no sign of life, and an open transaction holds up the collector. */
-  private static final Duration SILENCE_MAX = Duration.ofMinutes(10);
 
   /**
    * @param request throws the {@link BoltFailure} of a message that could not be read
    */
-  private record Arrival(Supplier<BoltRequest> request, Account memory) {}
+  private record Arrival(Supplier<BoltRequest> request, Account memory, CountDownLatch answered) {}
 
   private static final Arrival END =
-      new Arrival(() -> new BoltRequest(BoltRequest.GOODBYE, List.of()), Account.UNMETERED);
+      new Arrival(
+          () -> new BoltRequest(BoltRequest.GOODBYE, List.of()),
+          Account.UNMETERED,
+          new CountDownLatch(1));
 
   private final Socket socket;
   private final BoltServer.Setting setting;
@@ -55,7 +56,13 @@ final class Connection {
       Socket secured = setting.secure(socket);
       Wire wire = new Wire(secured.getInputStream(), secured.getOutputStream());
       try (Dialogue dialogue =
-          new Dialogue(setting, frontend, wire, wire.agreeOnVersion(), this::hangUp)) {
+          new Dialogue(
+              setting,
+              new Routing(setting.address(), socket.getInetAddress(), setting.stranded()),
+              frontend,
+              wire,
+              wire.agreeOnVersion(),
+              this::hangUp)) {
         socket.setSoTimeout(0);
         converse(wire, dialogue);
       }
@@ -70,9 +77,12 @@ final class Connection {
 
   private void converse(Wire wire, Dialogue dialogue) throws IOException, InterruptedException {
     Thread reader = Thread.startVirtualThread(() -> readAll(wire, dialogue));
+    Pulse pulse = new Pulse(wire, dialogue, this::hangUp);
+    Thread beating = Thread.startVirtualThread(pulse::beat);
     try {
-      answerAll(wire, dialogue);
+      answerAll(wire, dialogue, pulse);
     } finally {
+      beating.interrupt();
       hangUp();
       reader.interrupt();
       reader.join();
@@ -80,7 +90,8 @@ final class Connection {
     }
   }
 
-  private void answerAll(Wire wire, Dialogue dialogue) throws IOException, InterruptedException {
+  private void answerAll(Wire wire, Dialogue dialogue, Pulse pulse)
+      throws IOException, InterruptedException {
     while (true) {
       Arrival arrival = next(wire, dialogue);
       try (Account _ = arrival.memory()) {
@@ -88,10 +99,13 @@ final class Connection {
         if (request.tag() == BoltRequest.GOODBYE) {
           return;
         }
-        dialogue.answer(request);
+        pulse.setAnswering(true);
+        dialogue.answer(request, arrival.memory());
       } catch (BoltFailure unreadable) {
         dialogue.refuse(unreadable);
       }
+      pulse.setAnswering(false);
+      arrival.answered().countDown();
       if (dialogue.isSignedIn()) {
         lobby.leave(this);
       }
@@ -102,19 +116,10 @@ final class Connection {
     if (arrivals.isEmpty()) {
       wire.flush();
     }
-    for (Duration silence = RENEWAL; ; silence = silence.plus(RENEWAL)) {
-      Arrival arrival = arrivals.poll(RENEWAL.toMillis(), TimeUnit.MILLISECONDS);
-      if (arrival != null) {
-        return arrival;
-      } else if (!dialogue.isSignedIn() && silence.compareTo(SIGN_IN_TIME) >= 0) {
-        return END;
-      } else if (dialogue.isInTransaction()) {
-        if (silence.compareTo(SILENCE_MAX) >= 0) {
-          return END;
-        }
-        dialogue.renew();
-      }
-    }
+    return dialogue.isSignedIn()
+        ? arrivals.take()
+        : Objects.requireNonNullElse(
+            arrivals.poll(SIGN_IN_TIME.toMillis(), TimeUnit.MILLISECONDS), END);
   }
 
   private void readAll(Wire wire, Dialogue dialogue) {
@@ -137,29 +142,32 @@ final class Connection {
 
   private void readOne(Wire wire, Dialogue dialogue) throws IOException, InterruptedException {
     Account memory = setting.heap().open();
+    CountDownLatch answered = new CountDownLatch(1);
+    boolean maySignIn = false;
+    Supplier<BoltRequest> read;
     try {
-      arrivals.put(new Arrival(read(wire, dialogue, memory), memory));
+      try {
+        int bytesMax = dialogue.isSignedIn() ? MESSAGE_BYTES_MAX : STRANGERS_MESSAGE_BYTES_MAX;
+        BoltRequest request = wire.read(bytesMax, bytes -> pay(memory, bytes));
+        if (request.tag() == BoltRequest.RESET) {
+          dialogue.interrupt();
+        }
+        maySignIn = request.tag() == BoltRequest.HELLO || request.tag() == BoltRequest.LOGON;
+        read = () -> request;
+      } catch (BoltFailure refusal) {
+        read =
+            () -> {
+              throw refusal;
+            };
+      }
+      arrivals.put(new Arrival(read, memory, answered));
     } catch (IOException | InterruptedException | RuntimeException e) {
       memory.close();
       throw e;
     }
-  }
-
-  private Supplier<BoltRequest> read(Wire wire, Dialogue dialogue, Account memory)
-      throws IOException {
-    try {
-      BoltRequest request =
-          wire.read(
-              () -> dialogue.isSignedIn() ? MESSAGE_BYTES_MAX : STRANGERS_MESSAGE_BYTES_MAX,
-              bytes -> pay(memory, bytes));
-      if (request.tag() == BoltRequest.RESET) {
-        dialogue.interrupt();
-      }
-      return () -> request;
-    } catch (BoltFailure refusal) {
-      return () -> {
-        throw refusal;
-      };
+    if (maySignIn) {
+      // The limit on the next message depends on the outcome.
+      answered.await();
     }
   }
 

@@ -3,16 +3,12 @@ package org.branchgraph.server.bolt;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.branchgraph.api.Query;
 import org.branchgraph.core.node.Frontend;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
-import org.branchgraph.server.Address;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's requests, as Bolt's state machine prescribes. */
@@ -21,11 +17,12 @@ final class Dialogue implements AutoCloseable {
   private static final int IGNORED = 0x7e;
   private static final int FAILURE = 0x7f;
   private static final int RESULTS_MAX = 100;
-  private static final int ROUTES_SECONDS = 30;
+
   private static final long ALL = -1;
   private static final long LATEST = -1;
 
   private final BoltServer.Setting setting;
+  private final Routing routing;
   private final Frontend frontend;
   private final Wire wire;
   private final int minorVersion;
@@ -49,8 +46,14 @@ final class Dialogue implements AutoCloseable {
   private boolean failed;
 
   Dialogue(
-      BoltServer.Setting setting, Frontend frontend, Wire wire, int minorVersion, Runnable hangUp) {
+      BoltServer.Setting setting,
+      Routing routing,
+      Frontend frontend,
+      Wire wire,
+      int minorVersion,
+      Runnable hangUp) {
     this.setting = setting;
+    this.routing = routing;
     this.frontend = frontend;
     this.wire = wire;
     this.minorVersion = minorVersion;
@@ -66,7 +69,7 @@ final class Dialogue implements AutoCloseable {
   }
 
   /** Throws if the connection is to end. */
-  void answer(BoltRequest request) throws IOException {
+  void answer(BoltRequest request, Account memory) throws IOException {
     if (request.tag() == BoltRequest.RESET) {
       resets.decrementAndGet();
     } else if (failed || (resets.get() > 0 && isSignedIn())) {
@@ -74,7 +77,7 @@ final class Dialogue implements AutoCloseable {
       return;
     }
     try {
-      send(SUCCESS, serve(request));
+      send(SUCCESS, serve(request, memory));
     } catch (BoltFailure refusal) {
       refuse(refusal);
     } catch (Failure failure) {
@@ -108,14 +111,14 @@ final class Dialogue implements AutoCloseable {
         });
   }
 
-  private Map<String, ?> serve(BoltRequest request) throws IOException {
+  private Map<String, ?> serve(BoltRequest request, Account memory) throws IOException {
     return switch (request.tag()) {
       case BoltRequest.HELLO -> hello(request.map(0));
       case BoltRequest.LOGON -> signIn(request.map(0));
       case BoltRequest.LOGOFF -> signOut();
       case BoltRequest.ROUTE -> routes(request.map(2));
       case BoltRequest.BEGIN -> begin(request.map(0));
-      case BoltRequest.RUN -> run(request);
+      case BoltRequest.RUN -> run(request, memory);
       case BoltRequest.PULL, BoltRequest.DISCARD ->
           pull(request.map(0), request.tag() == BoltRequest.PULL);
       case BoltRequest.COMMIT -> commit();
@@ -130,12 +133,18 @@ final class Dialogue implements AutoCloseable {
   }
 
   private Map<String, ?> hello(Map<?, ?> extra) {
+    routing.noteHello(extra);
     if (minorVersion == 0) {
       // Later versions sign in by a request of its own.
       signIn(extra);
     }
     return Map.of(
-        "server", setting.agent(), "connection_id", "bolt-" + System.identityHashCode(this));
+        "server",
+        setting.agent(),
+        "connection_id",
+        "bolt-" + System.identityHashCode(this),
+        "hints",
+        Map.of("connection.recv_timeout_seconds", Pulse.DRIVERS_PATIENCE.toSeconds()));
   }
 
   private Map<String, ?> signIn(Map<?, ?> auth) {
@@ -170,20 +179,9 @@ final class Dialogue implements AutoCloseable {
     return signedIn;
   }
 
-  /** Any node can read, write and route. */
-  private Map<String, ?> routes(Map<?, ?> extra) throws IOException {
-    String database = Terms.of(extra, session()).database();
-    session().renew();
-    Set<String> nodes = new LinkedHashSet<>(session().nodes());
-    if (nodes.isEmpty() || !session().isDraining()) {
-      nodes.add(setting.address().forClients());
-    }
-    List<String> addresses = nodes.stream().map(node -> Address.parse(node).forBolt()).toList();
-    List<Map<String, Object>> servers =
-        Stream.of("ROUTE", "READ", "WRITE")
-            .map(role -> Map.of("role", role, "addresses", addresses))
-            .toList();
-    return Map.of("rt", Map.of("ttl", ROUTES_SECONDS, "db", database, "servers", servers));
+  private Map<String, ?> routes(Map<?, ?> extra) {
+    return Map.of(
+        "rt", routing.table(Terms.of(extra, session()).database(), session().surroundings()));
   }
 
   private Map<String, ?> begin(Map<?, ?> extra) {
@@ -196,7 +194,14 @@ final class Dialogue implements AutoCloseable {
     if (transaction != null) {
       throw BoltFailure.malformed("the connection has a transaction already");
     }
-    transaction = new BoltTransaction(Terms.of(extra, session()), session(), setting.heap());
+    routing.requireMayBegin(session().surroundings());
+    Terms terms = Terms.of(extra, session());
+    if (terms.branch().getUnconfirmed() && terms.begin().getStrong()) {
+      throw new BoltFailure(
+          BoltFailure.UNAVAILABLE,
+          "this node is cut off, and the name may have passed to another branch");
+    }
+    transaction = new BoltTransaction(terms, session(), routing, setting.heap());
     if (resets.get() > 0) {
       // The RESET came too early to find it.
       rollBack();
@@ -211,7 +216,7 @@ final class Dialogue implements AutoCloseable {
     return open;
   }
 
-  private Map<String, ?> run(BoltRequest request) throws IOException {
+  private Map<String, ?> run(BoltRequest request, Account memory) throws IOException {
     if (results.size() >= RESULTS_MAX) {
       throw BoltFailure.malformed(
           "a transaction may have %s unfinished results".formatted(RESULTS_MAX));
@@ -220,6 +225,9 @@ final class Dialogue implements AutoCloseable {
     }
     Query.Builder query = Query.newBuilder().setText(request.text(0));
     BoltValues.addParameters(request.map(1), query);
+    // The transaction pays for them from here on, and would count the message as a rival.
+    request.map(1).clear();
+    memory.close();
     Stopwatch watch = Stopwatch.createStarted();
     Result result = explicit ? transaction().run(query) : transaction().runAlone(query);
     results.put(++lastQuery, result);
@@ -250,6 +258,7 @@ final class Dialogue implements AutoCloseable {
     Map<String, Object> summary =
         new HashMap<>(
             Map.of("type", type, "stats", result.counts, "db", transaction().terms.database()));
+    summary.putAll(transaction().staleness());
     if (!explicit) {
       summary.putAll(transaction().bookmark());
       endTransaction();
@@ -267,9 +276,11 @@ final class Dialogue implements AutoCloseable {
     return open.bookmark();
   }
 
-  /** Keeps an open transaction from outliving its lease. */
-  void renew() throws IOException {
-    session().renew();
+  /** Keeps an open transaction from outliving its lease. Any thread may call it. */
+  void renew() {
+    if (isInTransaction() && session instanceof LaneSession signedIn) {
+      signedIn.renew();
+    }
   }
 
   /** Tells of a RESET as it arrives, which ends the running query. Any thread may call it. */

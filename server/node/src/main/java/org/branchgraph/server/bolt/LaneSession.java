@@ -1,12 +1,12 @@
 package org.branchgraph.server.bolt;
 
+import com.google.common.collect.Iterables;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.io.EOFException;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -24,16 +24,20 @@ import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.branchgraph.core.transaction.session.Surroundings;
 import org.jspecify.annotations.Nullable;
 
 /** One user's session on a lane, for a thread that waits for each answer. */
 final class LaneSession implements AutoCloseable {
   private static final long CALL_MILLIS = 15_000;
 
+  private static final long CHECK_MILLIS = 2000;
+
   /** A request ends by its own timeout, unless its session has been closed under it. */
   private static final long GRACE_MILLIS = 10_000;
 
-  private record Waiter(boolean needsReply, CompletableFuture<ByteString> batch) {}
+  /** It waits for the reply with this id, or for an empty batch if that is 0. */
+private record Waiter(long request, CompletableFuture<ByteString> batch) {}
 
   private final Frontend frontend;
   private final String token;
@@ -45,10 +49,6 @@ final class LaneSession implements AutoCloseable {
 
   private boolean closed;
 
-  /** What the node last said of the cluster. */
-  private volatile List<String> nodes = List.of();
-
-  private volatile boolean draining;
   private long now;
   private long heardNanos;
   private long sequence;
@@ -68,20 +68,14 @@ final class LaneSession implements AutoCloseable {
   }
 
   private void received(ReplyBatch batch) {
-    boolean hasReply = !batch.replies().isEmpty();
-    if (waiter != null && waiter.needsReply() == hasReply) {
+    if (waiter != null && answers(batch, waiter.request())) {
       waiter.batch().complete(batch.encode());
       waiter = null;
-    } else if (!hasReply) {
-      noteNews(batch.parse());
     }
   }
 
-  private void noteNews(Replies batch) {
-    draining = batch.getDraining();
-    if (batch.getNodesCount() > 0) {
-      nodes = List.copyOf(batch.getNodesList());
-    }
+  private static boolean answers(ReplyBatch batch, long request) {
+    return request == 0 ? batch.replies().isEmpty() : batch.replies().stream().anyMatch(reply -> reply.id() == request);
   }
 
   /** Throws the call's {@link Failure}. */
@@ -91,12 +85,18 @@ final class LaneSession implements AutoCloseable {
 
   /** Throws if the session ends first, so that nobody knows what became of the request. */
   Reply ask(Request request) throws IOException {
-    return exchange(Requests.newBuilder().addRequests(request).build(), request.getTimeoutMillis())
-        .getReplies(0);
+    return ask(request, () -> {});
   }
 
-  private Replies exchange(Requests requests, long millis) throws IOException {
-    Waiter next = new Waiter(requests.getRequestsCount() > 0, new CompletableFuture<>());
+  /** The same, with a task that it runs now and then. If that throws, the reply is dropped. */
+  Reply ask(Request request, Runnable meanwhile) throws IOException {
+    long id = ++sequence;
+    Requests requests = Requests.newBuilder().addRequests(request.toBuilder().setId(id)).build();
+    return Iterables.find(exchange(requests, id, request.getTimeoutMillis(), meanwhile).getRepliesList(), reply -> reply.getId() == id);
+  }
+
+  private Replies exchange(Requests requests, long id, long millis, Runnable meanwhile) throws IOException {
+    Waiter next = new Waiter(id, new CompletableFuture<>());
     frontend
         .lane()
         .execute(
@@ -109,15 +109,27 @@ final class LaneSession implements AutoCloseable {
               }
             });
     try {
-      Replies batch =
-          Replies.parseFrom(next.batch().get(millis + GRACE_MILLIS, TimeUnit.MILLISECONDS));
+      Replies batch = Replies.parseFrom(await(next.batch(), millis + GRACE_MILLIS, meanwhile));
       now = batch.getNow();
       heardNanos = System.nanoTime();
-      noteNews(batch);
+
       return batch;
     } catch (InterruptedException | ExecutionException | TimeoutException e) {
       throw new IOException("the session has ended", e);
     }
+  }
+
+  private static ByteString await(
+      CompletableFuture<ByteString> batch, long millis, Runnable meanwhile)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    for (long waited = 0; waited < millis; waited += CHECK_MILLIS) {
+      try {
+        return batch.get(CHECK_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException notYet) {
+        meanwhile.run();
+      }
+    }
+    throw new TimeoutException();
   }
 
   /** Also ends the transaction's running query. Any thread may call it. */
@@ -128,9 +140,9 @@ final class LaneSession implements AutoCloseable {
     frontend.lane().execute(() -> stream.receive(requests, () -> {}));
   }
 
-  /** Keeps its transactions open, and learns the node's news. */
-  void renew() throws IOException {
-    exchange(Requests.getDefaultInstance(), CALL_MILLIS);
+  /** Keeps its transactions open. Any thread may call it. */
+  void renew() {
+    frontend.lane().execute(stream::renew);
   }
 
   long nextTransaction() {
@@ -139,19 +151,13 @@ final class LaneSession implements AutoCloseable {
 
   CommitId nextCommitId() throws IOException {
     if (System.nanoTime() - heardNanos > TimeUnit.SECONDS.toNanos(1)) {
-      renew();
+      exchange(Requests.getDefaultInstance(), 0, CALL_MILLIS, () -> {});
     }
     return CommitId.newBuilder().setClient(client).setSequence(++sequence).setSent(now).build();
   }
 
-  /** The client addresses of some nodes in service. */
-  List<String> nodes() {
-    return nodes;
-  }
-
-  /** Whether this node is about to stop. */
-  boolean isDraining() {
-    return draining;
+  Surroundings surroundings() {
+    return onLane(_ -> stream.surroundings());
   }
 
   /** Any thread may call it. */

@@ -1,7 +1,6 @@
 package org.branchgraph.server.bolt;
 
 import com.google.common.base.Splitter;
-import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,11 +18,11 @@ import org.branchgraph.core.runtime.Failure;
  */
 record Terms(
     String database,
-    String branchRef,
+    BranchInfo branch,
+    Bookmarks bookmarks,
     Begin begin,
     boolean readOnly,
     Optional<Long> timeoutMillis) {
-  private static final String BOOKMARK = "branchgraph:";
 
   static String database(Map<?, ?> extra) {
     return BoltRequest.option(extra, "db", String.class)
@@ -47,21 +46,19 @@ record Terms(
               .setBranch(branch.getId())
               .setGeneration(branch.getGeneration())
               .setStrong(isStrong(extra));
-      if (branch.getUnconfirmed() && begin.getStrong()) {
-        throw new BoltFailure(
-            BoltFailure.UNAVAILABLE,
-            "this node is cut off, and the name may have passed to another branch");
-      } else if (parts.size() > 1) {
+      Bookmarks bookmarks = Bookmarks.in(extra);
+      if (parts.size() > 1) {
         var when =
             FindStampRequest.newBuilder().setBranch(branch.getRef()).setWhen(parts.getLast());
         begin.setAt(session.call(BranchesGrpc.getFindStampMethod(), when.build()).getStamp());
       } else if (!begin.getStrong()) {
         // A strong transaction sees every acknowledged commit anyway.
-        begin.setAfter(newestBookmark(extra, branch.getRef()));
+        begin.setAfter(bookmarks.of(branch.getRef()));
       }
       return new Terms(
           database,
-          branch.getRef(),
+          branch,
+          bookmarks,
           begin.build(),
           BoltRequest.option(extra, "mode", String.class).orElse("w").equals("r"),
           BoltRequest.option(extra, "tx_timeout", Long.class));
@@ -79,26 +76,5 @@ record Terms(
       case "weak" -> false;
       default -> throw BoltFailure.malformed("'isolation' must be 'strong' or 'weak'");
     };
-  }
-
-  /** Drivers pass on the bookmarks of all databases. */
-  private static long newestBookmark(Map<?, ?> extra, String branchRef) {
-    String prefix = BOOKMARK + branchRef + ":";
-    List<?> bookmarks = BoltRequest.option(extra, "bookmarks", List.class).orElse(List.of());
-    long newest = 0;
-    for (Object bookmark : bookmarks) {
-      if (bookmark instanceof String text && text.startsWith(prefix)) {
-        Long stamp = Longs.tryParse(text.substring(prefix.length()));
-        if (stamp == null) {
-          throw BoltFailure.malformed("a bookmark must end in a stamp");
-        }
-        newest = Math.max(newest, stamp);
-      }
-    }
-    return newest;
-  }
-
-  String bookmark(long stamp) {
-    return BOOKMARK + branchRef + ":" + stamp;
   }
 }

@@ -9,12 +9,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
  * Bolt's handshake and framing. A message is a series of chunks, each after its length, and then an
- * empty one. One thread may read while another writes.
+ * empty one. One thread may read while others write.
  */
 final class Wire {
   private static final int PREAMBLE = 0x6060b017;
@@ -34,6 +33,10 @@ final class Wire {
   private final DataInputStream in;
   private final DataOutputStream out;
   private final Packer packer;
+  private volatile boolean amidMessage;
+  private volatile long lastChunkNanos;
+  private volatile boolean writing;
+  private volatile long writingSinceNanos;
 
   Wire(InputStream from, OutputStream to) {
     in = new DataInputStream(new BufferedInputStream(from));
@@ -66,20 +69,33 @@ final class Wire {
    * Waits for the next message. If it throws a {@link BoltFailure}, the message has been passed
    * over.
    *
-   * @param bytesMax asked as the message arrives, since signing in raises it
    * @param pay throws if there is no room for so many more bytes
    */
-  BoltRequest read(IntSupplier bytesMax, LongConsumer pay) throws IOException {
+  BoltRequest read(int bytesMax, LongConsumer pay) throws IOException {
+    try {
+      return readChunks(bytesMax, pay);
+    } finally {
+      amidMessage = false;
+    }
+  }
+
+  /** For how long the rest of a message has been awaited; 0 between messages. */
+  long nanosInRead() {
+    return amidMessage ? System.nanoTime() - lastChunkNanos : 0;
+  }
+
+  private BoltRequest readChunks(int bytesMax, LongConsumer pay) throws IOException {
     ByteString message = ByteString.EMPTY;
     // An empty chunk between messages only keeps the connection alive.
     for (int size = in.readUnsignedShort();
         size > 0 || message.isEmpty();
         size = in.readUnsignedShort()) {
+      lastChunkNanos = System.nanoTime();
+      amidMessage = size > 0;
       try {
-        if (message.size() + size > bytesMax.getAsInt()) {
+        if (message.size() + size > bytesMax) {
           throw BoltFailure.malformed(
-              "a message may have %s KiB; send less at a time"
-                  .formatted(bytesMax.getAsInt() >> 10));
+              "a message may have %s KiB; send less at a time".formatted(bytesMax >> 10));
         }
         pay.accept((long) COPIES * size);
       } catch (BoltFailure tooLarge) {
@@ -100,13 +116,37 @@ final class Wire {
   }
 
   void write(Content content) throws IOException {
-    content.packInto(packer);
-    packer.out().flush();
-    out.writeShort(0);
+    alone(
+        _ -> {
+          content.packInto(packer);
+          packer.out().flush();
+          out.writeShort(0);
+        });
   }
 
   void flush() throws IOException {
-    out.flush();
+    alone(_ -> out.flush());
+  }
+
+  /** Sends an empty chunk between two messages. */
+  void keepAlive() throws IOException {
+    write(_ -> {});
+    flush();
+  }
+
+  /** For how long a write has been waiting for the client to read; 0 if there is none. */
+  long nanosInWrite() {
+    return writing ? System.nanoTime() - writingSinceNanos : 0;
+  }
+
+  private synchronized void alone(Content output) throws IOException {
+    writingSinceNanos = System.nanoTime();
+    writing = true;
+    try {
+      output.packInto(packer);
+    } finally {
+      writing = false;
+    }
   }
 
   private final class Chunks extends OutputStream {

@@ -3,8 +3,10 @@ package org.branchgraph.core.transaction.session;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.Problem;
@@ -13,6 +15,7 @@ import org.branchgraph.api.Stretch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
@@ -126,19 +129,31 @@ public final class Referrals {
       othersDueNanos = now + PERIOD_NANOS;
       others =
           Replies.newBuilder()
-              .addAllNodes(nodes(map))
+              .addAllNodes(nodes(map, _ -> true))
               .addAllPartners(clientAddresses(map, partners(map)))
               .build();
     }
     batch.mergeFrom(others);
   }
 
+  Surroundings surroundings() {
+    CatalogView map = catalog.view();
+    return new Surroundings(
+        draining,
+        isCutOff(),
+        nodes(map, node -> !node.equals(rpc.self()) && rpc.reaches(node) && !router.isSilent(node)),
+        nodes(map, node -> !rpc.reaches(node)),
+        ClusterVersion.of(map));
+  }
+
   /** Those that follow this node by address, so that the clients of a large cluster spread out. */
-  private List<String> nodes(CatalogView map) {
+  private List<String> nodes(CatalogView map, Predicate<String> wanted) {
     SortedMap<String, NodeRow> nodes = map.rows(CatalogTable.NODES, "");
     return Stream.concat(
-            nodes.tailMap(rpc.self()).values().stream(),
-            nodes.headMap(rpc.self()).values().stream())
+            nodes.tailMap(rpc.self()).entrySet().stream(),
+            nodes.headMap(rpc.self()).entrySet().stream())
+        .filter(node -> wanted.test(node.getKey()))
+        .map(Map.Entry::getValue)
         .filter(node -> !node.getRetiring() && !node.getAbsent())
         .map(NodeRow::getClientAddress)
         .limit(NODES_NAMED)

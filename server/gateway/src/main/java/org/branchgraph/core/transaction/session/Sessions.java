@@ -115,6 +115,10 @@ public final class Sessions {
     return session;
   }
 
+  public Surroundings surroundings() {
+    return referrals.surroundings();
+  }
+
   /** Tells clients to begin their next transactions elsewhere. */
   public void drain() {
     referrals.drain();

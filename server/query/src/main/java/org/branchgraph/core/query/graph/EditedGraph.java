@@ -434,7 +434,28 @@ public final class EditedGraph implements Graph, Elements {
 
   /** That effect in figures. */
   public Map<String, Long> counts() {
-    return NetCounts.of(nodes.values(), links.values());
+    return NetCounts.of(nodes.values(), links.values(), storedPropsRemoved());
+  }
+
+  private long storedPropsRemoved() {
+    List<NodeValue> stripped =
+        List.copyOf(
+            Maps.filterValues(nodes, change -> !change.created && change.props.containsValue(NULL))
+                .keySet());
+    long count = 0;
+    for (Iterator<NodeValue> each = stored.existing(stripped); each.hasNext(); ) {
+      NodeValue node = each.next();
+      long mark = meter.scratch().bytes();
+      if (stored.body(node) instanceof NodeBody before) {
+        count +=
+            Maps.filterValues(change(node).props, NULL::equals).keySet().stream()
+                .filter(name -> before.prop(name) != NULL)
+                .count();
+      }
+      meter.scratch().shrinkTo(mark);
+      meter.tick(1);
+    }
+    return count;
   }
 
   private void requireNoDanglingLinks() {

@@ -1,5 +1,7 @@
 package org.branchgraph.core.query.graph;
 
+import static org.branchgraph.core.query.value.Null.NULL;
+
 import com.google.common.base.Strings;
 import java.util.Collection;
 import java.util.Map;
@@ -11,8 +13,10 @@ final class NetCounts {
 
   private NetCounts() {}
 
-  static Map<String, Long> of(Collection<NodeChange> nodes, Collection<LinkChange> links) {
+  static Map<String, Long> of(
+      Collection<NodeChange> nodes, Collection<LinkChange> links, long propsRemoved) {
     NetCounts all = new NetCounts();
+    all.add("properties-set", propsRemoved);
     nodes.forEach(all::add);
     links.forEach(all::add);
     return all.counts;
@@ -24,7 +28,7 @@ final class NetCounts {
       add("nodes-created", node.created ? 1 : 0);
       add("labels-added", Strings.isNullOrEmpty(node.type) ? 0 : 1);
       add("labels-removed", !node.created && "".equals(node.type) ? 1 : 0);
-      add("properties-set", node.props.size());
+      add("properties-set", node.props.values().stream().filter(value -> value != NULL).count());
     }
   }
 

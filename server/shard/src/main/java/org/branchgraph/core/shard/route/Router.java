@@ -98,6 +98,10 @@ public final class Router {
     return rpc.self();
   }
 
+  /** Whether it has left the last calls unanswered, as a frozen node does. */
+  public boolean isSilent(String node) {
+ return peers.peer(node).isSilent();}
+
   public Lane lane() {
     return lane;
   }
