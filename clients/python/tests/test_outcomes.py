@@ -1,6 +1,7 @@
 """What the client does when answers are lost or late, as seen by stub nodes."""
 
 import json
+import pickle
 import socket
 import threading
 import time
@@ -227,6 +228,14 @@ def test_a_commit_is_resolved_after_its_database_was_closed(nodes: list[Scripted
     main._nodes.close()
     nodes[0].script = lambda request: committed(5)
     assert unknown.value.resolve() == 5
+
+
+def test_an_unknown_outcome_can_be_resolved_in_another_process(nodes: list[Scripted]) -> None:
+    nodes[0].script = loses_commits
+    with pytest.raises(OutcomeUnknown) as unknown:
+        main_of(nodes[0]).run(add)
+    nodes[0].script = lambda request: committed(5)
+    assert pickle.loads(pickle.dumps(unknown.value)).resolve() == 5
 
 
 def test_run_repeats_a_transaction_that_a_sweep_has_outrun(nodes: list[Scripted]) -> None:

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
@@ -21,6 +23,7 @@ import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.GraphPath;
 import org.branchgraph.client.InvalidArgumentException;
+import org.branchgraph.client.Isolation;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.client.Query;
 import org.branchgraph.client.QueryResult;
@@ -142,6 +145,24 @@ class QueriesTest {
         .isInstanceOf(InvalidArgumentException.class);
     assertThatThrownBy(() -> db.query(List.of("none-*"), COUNT))
         .isInstanceOf(NotFoundException.class);
+  }
+
+  @Test
+  void aFunctionThatRunAsyncRepeatsMayStillQuery() {
+    String raise = "MATCH (r:Reach) SET r.raised = coalesce(r.raised, 0) + 1";
+    AtomicInteger runs = new AtomicInteger();
+    branch
+        .runAsync(
+            Isolation.STRONG,
+            tx -> {
+              tx.query(Query.of(raise)).close();
+              if (runs.incrementAndGet() == 1) {
+                branch.query(Query.of(raise)).close();
+              }
+              return CompletableFuture.completedFuture(0);
+            })
+        .join();
+    assertThat(runs).hasValueGreaterThan(1);
   }
 
   private Cli cli(Object... arguments) {

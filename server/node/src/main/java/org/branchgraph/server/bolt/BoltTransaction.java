@@ -48,7 +48,6 @@ final class BoltTransaction {
 
   private long stamp;
   private long snapshotAgeMillis;
-  
 
   BoltTransaction(Terms terms, LaneSession session, Routing routing, HeapBudget heap) {
     this.routing = routing;

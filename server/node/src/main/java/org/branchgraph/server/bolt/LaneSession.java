@@ -1,7 +1,7 @@
 package org.branchgraph.server.bolt;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import java.io.EOFException;
@@ -37,7 +37,7 @@ final class LaneSession implements AutoCloseable {
   private static final long GRACE_MILLIS = 10_000;
 
   /** It waits for the reply with this id, or for an empty batch if that is 0. */
-private record Waiter(long request, CompletableFuture<ByteString> batch) {}
+  private record Waiter(long request, CompletableFuture<ByteString> batch) {}
 
   private final Frontend frontend;
   private final String token;
@@ -75,7 +75,9 @@ private record Waiter(long request, CompletableFuture<ByteString> batch) {}
   }
 
   private static boolean answers(ReplyBatch batch, long request) {
-    return request == 0 ? batch.replies().isEmpty() : batch.replies().stream().anyMatch(reply -> reply.id() == request);
+    return request == 0
+        ? batch.replies().isEmpty()
+        : batch.replies().stream().anyMatch(reply -> reply.id() == request);
   }
 
   /** Throws the call's {@link Failure}. */
@@ -92,10 +94,13 @@ private record Waiter(long request, CompletableFuture<ByteString> batch) {}
   Reply ask(Request request, Runnable meanwhile) throws IOException {
     long id = ++sequence;
     Requests requests = Requests.newBuilder().addRequests(request.toBuilder().setId(id)).build();
-    return Iterables.find(exchange(requests, id, request.getTimeoutMillis(), meanwhile).getRepliesList(), reply -> reply.getId() == id);
+    return Iterables.find(
+        exchange(requests, id, request.getTimeoutMillis(), meanwhile).getRepliesList(),
+        reply -> reply.getId() == id);
   }
 
-  private Replies exchange(Requests requests, long id, long millis, Runnable meanwhile) throws IOException {
+  private Replies exchange(Requests requests, long id, long millis, Runnable meanwhile)
+      throws IOException {
     Waiter next = new Waiter(id, new CompletableFuture<>());
     frontend
         .lane()

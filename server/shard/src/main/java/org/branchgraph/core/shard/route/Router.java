@@ -100,7 +100,8 @@ public final class Router {
 
   /** Whether it has left the last calls unanswered, as a frozen node does. */
   public boolean isSilent(String node) {
- return peers.peer(node).isSilent();}
+    return peers.peer(node).isSilent();
+  }
 
   public Lane lane() {
     return lane;
