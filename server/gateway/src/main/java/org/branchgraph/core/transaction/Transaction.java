@@ -3,9 +3,12 @@ package org.branchgraph.core.transaction;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.CommitId;
@@ -32,6 +35,7 @@ import org.branchgraph.core.transaction.plan.Weights;
 import org.branchgraph.core.transaction.plan.Work;
 import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.plan.WriteSet;
+import org.branchgraph.core.transaction.read.BatchReader;
 import org.branchgraph.core.transaction.snapshot.FixedSnapshot;
 import org.branchgraph.core.transaction.snapshot.Snapshot;
 import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
@@ -386,8 +390,21 @@ public final class Transaction extends Bag.Member {
                 step instanceof WritePlan.UserEdit(Edit edit) && (edit.hasSet() || edit.hasAdd()));
   }
 
-  /** The live records of the edits that its reads see. */
-  public Page ownRecords() {
+  /**
+   * The live records of the edits that its reads see, for a search by this prop. A search may pass
+   * over a sum without reading its entity, so what was added to counts as read here.
+   */
+  public Page ownRecords(String prop) {
+    Set<Span> operands = new LinkedHashSet<>();
+    for (WritePlan.Step step : steps) {
+      if (isStrong()
+          && step instanceof WritePlan.UserEdit(Edit edit)
+          && edit.hasAdd()
+          && edit.getAdd().getPropsList().stream().anyMatch(each -> each.getName().equals(prop))) {
+        operands.add(Spans.of(Keys.prop(edit.getAdd().getId(), prop)));
+      }
+    }
+    Iterables.partition(operands, BatchReader.SPANS_MAX).forEach(some -> read(some, 0, false));
     return steps.isEmpty()
         ? Pages.EMPTY
         : preview().writesOf(steps).over(Spans.all(), Pages.EMPTY, stepsSeen);

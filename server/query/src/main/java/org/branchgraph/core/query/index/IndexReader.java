@@ -90,7 +90,7 @@ public final class IndexReader {
     Entries entries = edited.get(prop);
     if (entries == null) {
       entries = new Entries();
-      for (PageCursor own = PageCursor.of(transaction.ownRecords()); own.valid(); own.next()) {
+      for (PageCursor own = PageCursor.of(transaction.ownRecords(prop)); own.valid(); own.next()) {
         meter.tick(Candidates.TICKS_PER_ENTRY);
         entries.addRecord(prop, own.key(), own.value());
       }

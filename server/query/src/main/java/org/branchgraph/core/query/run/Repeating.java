@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.run;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.AbstractList;
@@ -24,6 +23,7 @@ import org.branchgraph.core.query.value.LinkList;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.QueryMemory;
+import org.branchgraph.core.runtime.Lazy;
 import org.jspecify.annotations.Nullable;
 
 /** The operator for a repetition, such as {@code -[:flows_to*]->}. */
@@ -100,7 +100,7 @@ final class Repeating {
     if (route != null && context.graph().isUnchanged()) {
       Set<NodeValue> ends = end == null ? Set.of() : Set.of(end);
       Supplier<Set<NodeValue>> targets =
-          Suppliers.memoize(() -> shared == null ? ends : shared.targetsWith(row));
+          new Lazy<>(() -> shared == null ? ends : shared.targetsWith(row));
       var walk = new Remote.Walk(start, targets, route, fragment, context.parameters());
       Remote.Race race = context.remote().race(walk, memory);
       stepper.race = race;
@@ -171,7 +171,7 @@ final class Repeating {
     // Its nodes and links are shared with other trails.
     batch.add((long) Long.BYTES * trail.length * (1 + repeat.lists().size()));
     // A later filter drops most trails, before anything has looked at their steps.
-    Supplier<PartialPath[]> steps = Suppliers.memoize(() -> stepsOf(trail));
+    Supplier<PartialPath[]> steps = new Lazy<>(() -> stepsOf(trail));
     for (String variable : repeat.lists()) {
       int node = repeat.segment().nodes().indexOf(variable);
       int link = Lists.transform(repeat.segment().hops(), Step.Hop::link).indexOf(variable);
