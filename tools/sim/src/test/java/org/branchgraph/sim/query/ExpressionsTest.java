@@ -5,10 +5,22 @@ import static org.branchgraph.sim.query.SmallRiver.expect;
 import static org.branchgraph.sim.query.SmallRiver.expectRefusal;
 
 import java.util.List;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Functions and subqueries at their edges. */
 class ExpressionsTest {
+  @Test
+  @KnownIssue(cause = "it is compared afterwards", failsWith = "shortestPath")
+  void aShortestPathKeepsToAListThatIsBound() {
+    ask(
+        tx ->
+            expect(
+                tx,
+                "MATCH (a)-[rs:flows*2]->(c) MATCH p = shortestPath((a)-[rs*]->(c)) RETURN length(p)",
+                "[[2]]"));
+  }
+
   @Test
   void coalesceStopsAtItsFirstValue() {
     ask(
