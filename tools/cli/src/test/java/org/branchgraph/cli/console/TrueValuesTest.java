@@ -13,7 +13,6 @@ import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Poll;
 import org.branchgraph.local.Ports;
 import org.branchgraph.server.Address;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -63,7 +62,6 @@ class TrueValuesTest {
   }
 
   @Test
-  @KnownIssue(cause = "it subtracts doubles", failsWith = "NaN NaN")
   void numbersSortExactlyWithNanAboveThem() {
     ask(
         "UNWIND [3.0, 0.0/0, 9007199254740992, 9007199254740993, 0.0/0, 2, null, 5.0] AS x RETURN x");
@@ -72,7 +70,6 @@ class TrueValuesTest {
   }
 
   @Test
-  @KnownIssue(cause = "it searches the keys for sorting", failsWith = "9007199254740993")
   void theFilterSearchesWhatIsShown() {
     for (String wanted : List.of("9007199254740993", "null", "2.0")) {
       ask(
@@ -85,7 +82,6 @@ class TrueValuesTest {
   }
 
   @Test
-  @KnownIssue(cause = "parts are left out", failsWith = "km: 2")
   void valuesThatDifferLookDifferent() {
     ask("MATCH p = (a)-[l]->() UNWIND [l, p, a.raw] AS x RETURN x");
     String link = "(a)-[:to {km: 2}]->(b)";
@@ -93,7 +89,6 @@ class TrueValuesTest {
   }
 
   @Test
-  @KnownIssue(cause = "values share one direction", failsWith = "true")
   void textsFromRightToLeftKeepTheirPlacesInAList() {
     ask("RETURN ['نيل', 'دجلة']");
     String leftOf =
@@ -110,7 +105,6 @@ class TrueValuesTest {
   }
 
   @Test
-  @KnownIssue(cause = "it offers what is refused", failsWith = "now, or")
   void theHintForATimeOffersOnlyWhatWorks() {
     ask("RETURN 1");
     assertThat(browser.evaluate("document.querySelector('[name=at]').placeholder"))

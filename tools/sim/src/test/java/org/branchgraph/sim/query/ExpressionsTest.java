@@ -5,13 +5,11 @@ import static org.branchgraph.sim.query.SmallRiver.expect;
 import static org.branchgraph.sim.query.SmallRiver.expectRefusal;
 
 import java.util.List;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Functions and subqueries at their edges. */
 class ExpressionsTest {
   @Test
-  @KnownIssue(cause = "it is compared afterwards", failsWith = "shortestPath")
   void aShortestPathKeepsToAListThatIsBound() {
     ask(
         tx ->

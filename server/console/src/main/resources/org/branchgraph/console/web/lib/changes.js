@@ -20,13 +20,16 @@ export const kindBadge = (change) => badge(kindOf(change), TONES[kindOf(change)]
 /** JSON alone would write -0 as 0. */
 const identity = (prop) => JSON.stringify(prop, (key, part) => (Object.is(part, -0) ? '-0' : part));
 
-/** Each field as [what identifies its value, how it reads]. Bytes of one length read the same. */
+/** Each field as [what identifies its value, how it reads].  */
 function fields(state) {
   const all = new Map(
     state?.props.map((prop) => [prop.name, [identity(prop.value), value(prop.value)]]),
   );
   if (state && !('source' in state)) all.set(TYPE, [state.type, state.type]);
-  if (state?.contentSize) all.set(CONTENT, [state.contentHash, counted(state.contentSize, 'byte')]);
+  if (state?.contentSize) {
+    const { contentHash: hash, contentSize: size } = state;
+    all.set(CONTENT, [hash, `${counted(size, 'byte')}, hash ${hash.slice(0, 8)}`]);
+  }
   if (state?.kept) all.set(KEPT, [true, 'yes']);
   return all;
 }

@@ -43,10 +43,28 @@ export const isoTime = (text) =>
 export const stampTime = (stamp) =>
   stamp === '0' ? NONE : time(Number((BigInt(stamp) >> 14n) / 250n) + STAMP_EPOCH_MILLIS);
 
+/** Letters that are written from right to left, and the marks that change direction. */
+const TURNING = /[\u0590-\u08ff\u200f\u202a-\u202e\u2066-\u2068\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
+
+/** Keeps a text's direction from reordering its neighbours. */
+export const isolated = (text) => (TURNING.test(text) ? `\u2068${text}\u2069` : text);
+
+const BYTES_SHOWN = 16;
+
+/** The first bytes in hex, and a checksum if there are more. */
+function binary(raw) {
+  const hex = (number, digits) => number.toString(16).padStart(digits, '0');
+  const first = Array.from(raw.slice(0, BYTES_SHOWN), (byte) => hex(byte.charCodeAt(0), 2)).join('');
+  let sum = 0x811c9dc5; // FNV-1a
+  for (let i = 0; i < raw.length; i++) sum = Math.imul(sum ^ raw.charCodeAt(i), 0x01000193);
+  const rest = raw.length > BYTES_SHOWN ? `…, checksum ${hex(sum >>> 0, 8)}` : '';
+  return `${counted(raw.length, 'byte')} ${first}${rest}`.trim();
+}
+
 export function value({ flag, integer, real, text, data, list }) {
   if (list) return `[${list.values.map(value).join(', ')}]`;
-  if (text !== undefined) return JSON.stringify(text);
-  if (data !== undefined) return counted(atob(data).length, 'byte');
+  if (text !== undefined) return isolated(JSON.stringify(text));
+  if (data !== undefined) return binary(atob(data));
   if (Object.is(real, -0)) return '-0.0';
   if (Number.isInteger(real) && Math.abs(real) < 1e21) return real.toFixed(1);
   return String(flag ?? integer ?? real);

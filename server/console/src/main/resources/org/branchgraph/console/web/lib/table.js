@@ -14,6 +14,14 @@ export const numberColumn = (title, key, format = count) => ({
   numeric: true,
 });
 
+/** Keys may be numbers, BigInts or their texts. Null is the least, and NaN the greatest. */
+function compareNumbers(...keys) {
+  const [a, b] = keys.map((key) => (typeof key === 'string' ? Number(key) : key));
+  const rank = (key) => (key == null ? -1 : Number(Number.isNaN(key)));
+  return rank(a) - rank(b) || (a > b) - (a < b);
+}
+
+/** A column sorts by its `key`. The filter searches its `text` if it has that, and else its key. */
 export class Table {
   #columns;
   #none;
@@ -72,11 +80,12 @@ export class Table {
   #selected() {
     const matches = matcher(this.#search.value);
     const hasTexts = this.#columns.some((column) => !column.numeric);
-    const texts = this.#columns.filter((column) => !column.numeric || !hasTexts);
-    const rows = this.#rows.filter((row) => texts.some(({ key }) => matches(key(row))));
+    const texts = this.#columns.filter((column) => column.text || !column.numeric || !hasTexts);
+    const rows = this.#rows.filter((row) => texts.some(({ key, text = key }) => matches(text(row))));
     if (!this.#order) return rows;
     const { column: { key, numeric }, sign } = this.#order;
-    return rows.sort((a, b) => sign * (numeric ? key(a) - key(b) : COLLATOR.compare(key(a), key(b))));
+    const compare = numeric ? compareNumbers : COLLATOR.compare;
+    return rows.sort((a, b) => sign * compare(key(a), key(b)));
   }
 
   #table(rows) {

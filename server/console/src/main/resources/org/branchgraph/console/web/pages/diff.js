@@ -7,7 +7,7 @@ import { Table, textColumn } from '../lib/table.js';
 import { card, empty, failure, later, paramsForm } from '../lib/widgets.js';
 
 const CHANGES_AT_ONCE = 1000;
-const WHEN = 'now, or a stamp, tag or time';
+const WHEN = 'a stamp, tag or time; empty for now';
 
 export function diff(params, signal) {
   const form = paramsForm('diff', params, 'Compare', [

@@ -2,7 +2,7 @@
 import { call, read, readableAt } from '../lib/api.js';
 import { changedFields, kindBadge, kindOf } from '../lib/changes.js';
 import { h, href, link } from '../lib/dom.js';
-import { count, orNone, stampTime, time, value } from '../lib/format.js';
+import { count, isolated, orNone, stampTime, time, value } from '../lib/format.js';
 import { drawNeighbourhood } from '../lib/neighbourhood.js';
 import { Table, textColumn } from '../lib/table.js';
 import { badge, card, empty, facts, later, paramsForm } from '../lib/widgets.js';
@@ -14,7 +14,7 @@ export function entity({ branch = 'main', id, at }) {
   const form = paramsForm('entity', { branch, id, at }, 'Show', [
     ['branch', 'Branch'],
     ['id', 'Entity id', 'empty for a sample'],
-    ['at', 'At', 'now, or a stamp, tag or time'],
+    ['at', 'At', 'a stamp, tag or time; empty for now'],
   ]);
   const content = later(async () => {
     const { name, snapshot } = await readableAt(branch, at);
@@ -30,7 +30,7 @@ const idColumn = (title, key, { hrefOf }) =>
 
 const propsColumn = textColumn(
   'Props',
-  (row) => row.props.map((prop) => `${prop.name} ${value(prop.value)}`).join(', '),
+  (row) => row.props.map((prop) => `${isolated(prop.name)} ${value(prop.value)}`).join(', '),
   (row) => h('div.excerpt.muted', propsColumn.key(row)),
 );
 

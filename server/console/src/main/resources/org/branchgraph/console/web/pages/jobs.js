@@ -91,7 +91,7 @@ function sending(signal) {
 function sent(agoMillis) {
   if (agoMillis === undefined) return 'No node has sent a chunk since it started.';
   const last = `The last chunk was sent ${duration(agoMillis)} ago.`;
-  return agoMillis > STALLED_MILLIS ? last : [badge('sending', 'busy'), ` A sync or export is under way. ${last}`];
+  return agoMillis > STALLED_MILLIS ? last : [badge('sending', 'busy'), ` A sync or export is under way, or has just ended. ${last}`];
 }
 
 function receiving(signal) {

@@ -1,7 +1,7 @@
 // A query that only reads, with its rows as a table and its entities and links as a drawing.
 import { call, read, readableAt } from '../lib/api.js';
 import { h, href } from '../lib/dom.js';
-import { count, counted, stampTime, value } from '../lib/format.js';
+import { count, counted, isolated, stampTime, value } from '../lib/format.js';
 import { drawNetwork } from '../lib/network.js';
 import { Table, textColumn } from '../lib/table.js';
 import { card, empty, later, paramsForm } from '../lib/widgets.js';
@@ -12,7 +12,7 @@ const TIMEOUT_MILLIS = 14_000;
 export function query({ branch = 'main', at, text }) {
   const form = paramsForm('query', { branch, at }, 'Run', [
     ['branch', 'Branch'],
-    ['at', 'At', 'now, or a stamp, tag or time'],
+    ['at', 'At', 'a stamp, tag or time; empty for now'],
   ]);
   function onkeydown({ key, ctrlKey, metaKey }) {
     if (key === 'Enter' && (ctrlKey || metaKey)) form.requestSubmit();
@@ -51,33 +51,38 @@ function takeValue(rest) {
   const datum = rest.pop();
   const { list, map, entity, link, path } = datum;
   if (list !== undefined) return `[${Array.from({ length: list }, () => takeValue(rest)).join(', ')}]`;
-  if (map) return `{${map.keys.map((key) => `${key}: ${takeValue(rest)}`).join(', ')}}`;
-  if (entity) return `(${entity.id}${entity.type && `:${entity.type}`}${propsOf(entity)})`;
-  if (link) return `[:${link.type}${propsOf(link)}]`;
+  if (map) return `{${map.keys.map((key) => `${isolated(key)}: ${takeValue(rest)}`).join(', ')}}`;
+  if (entity) return `(${isolated(entity.id)}${entity.type && `:${isolated(entity.type)}`}${propsOf(entity)})`;
+  if (link) return `${end(link.source)}-${between(link)}->${end(link.target)} key ${value({ text: link.key })}`;
   if (path !== undefined) return takePath(path, rest);
   return Object.keys(datum).length ? value(datum) : 'null';
 }
 
 function takePath(length, rest) {
   let { id } = rest.pop().entity;
-  let text = `(${id})`;
+  let text = end(id);
   for (let i = 0; i < length; i++) {
-    const { source, type } = rest.pop().link;
-    text += source === id ? `-[:${type}]->` : `<-[:${type}]-`;
+    const { link } = rest.pop();
+    text += link.source === id ? `-${between(link)}->` : `<-${between(link)}-`;
     ({ id } = rest.pop().entity);
-    text += `(${id})`;
+    text += end(id);
   }
   return text;
 }
 
+const end = (id) => `(${isolated(id)})`;
+
+const between = (link) => `[:${isolated(link.type)}${propsOf(link)}]`;
+
 const propsOf = ({ props }) =>
-  props.length ? ` {${props.map((prop) => `${prop.name}: ${value(prop.value)}`).join(', ')}}` : '';
+  props.length ? ` {${props.map((prop) => `${isolated(prop.name)}: ${value(prop.value)}`).join(', ')}}` : '';
 
 function column(title, i, rows, hrefOf) {
-  const number = ({ [i]: { datum } }) => datum.integer ?? datum.real;
+  const number = ({ [i]: { datum } }) =>
+    datum.integer !== undefined ? BigInt(datum.integer) : datum.real !== undefined ? Number(datum.real) : undefined;
   const text = (row) => row[i].text;
   if (rows.every((row) => number(row) !== undefined || text(row) === 'null')) {
-    return { title, key: (row) => Number(number(row) ?? -Number.MAX_VALUE), show: text, numeric: true };
+    return { title, key: number, text, show: text, numeric: true };
   }
   return textColumn(title, text, ({ [i]: { datum, text: shown } }) =>
     datum.entity ? h('a', { href: hrefOf(datum.entity.id) }, shown) : h('code', shown));

@@ -71,7 +71,9 @@ final class MatchPlanner {
     for (PathPattern path : patterns) {
       List<Stretch> stretches = stretchesOf(path);
       ShortestPaths search =
-          path.selector() == null ? null : new ShortestPaths(path, stretches, all);
+          path.selector() == null
+              ? null
+              : new ShortestPaths(path, stretches, all, pipeline.bound());
       if (search != null && !search.isWalk()) {
         searches.add(search);
         search.ends().forEach(this::add);

@@ -31,7 +31,7 @@ final class ShortestPaths {
   private final boolean walk;
 
   /** It takes from the clause's conditions those that it will test itself. */
-  ShortestPaths(PathPattern path, List<Stretch> stretches, List<Expr> where) {
+  ShortestPaths(PathPattern path, List<Stretch> stretches, List<Expr> where, Set<String> bound) {
     this.path = path;
     this.stretches = stretches;
     selector = Invariants.present(path.selector(), "a selector");
@@ -44,6 +44,7 @@ final class ShortestPaths {
         selector.count() == 1
             && stretches.size() == 1
             && stretches.getFirst().isWalkable()
+            && Collections.disjoint(stretches.getFirst().inner(), bound)
             && onPath.stream().allMatch(this::testOnEachStep);
     if (!walk) {
       where.removeAll(onPath);
