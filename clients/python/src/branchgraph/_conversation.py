@@ -61,6 +61,9 @@ class Route:
         self._lane = 0
         self._lock = threading.Lock()
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return Route, (self.nodes, self.branch, self.generation)
+
     def committed(self, stamp: int) -> None:
         with self._lock:
             if stamp > self.own_last:

@@ -71,9 +71,8 @@ class OutcomeUnknown(Error):
             raise self
         return self._ask()
 
-    def __reduce__(self) -> tuple[type["OutcomeUnknown"], tuple[str]]:
-        # The connection cannot follow the error into another process.
-        return OutcomeUnknown, (str(self),)
+    def __reduce__(self) -> tuple[type["OutcomeUnknown"], tuple[str, object]]:
+        return OutcomeUnknown, (str(self), self._ask)
 
 
 class Unimplemented(Error):

@@ -158,6 +158,10 @@ class Nodes:
     def __len__(self) -> int:
         return len(self._by_address)
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A closed copy, with which an OutcomeUnknown can be resolved in another process."""
+        return Nodes, (replace(self.config, nodes=tuple(self._by_address)),), {"closed": True}
+
     def require_own_process(self) -> None:
         if self._process != os.getpid():  # Its commits' ids would also be the parent's.
             raise InvalidArgument(

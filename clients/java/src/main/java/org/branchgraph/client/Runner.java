@@ -72,7 +72,8 @@ final class Runner {
                   .thenAccept(
                       again -> {
                         if (again) {
-                          pause().thenRun(() -> runAsync(work, result));
+                          // Off the I/O thread, since the function could block the first time too.
+                          pause().thenRunAsync(() -> runAsync(work, result), Futures.RETRIES);
                         } else {
                           result.completeExceptionally(Futures.unwrap(error));
                         }

@@ -28,16 +28,17 @@ import org.slf4j.LoggerFactory;
 /** Raises the {@link ClusterVersion}: first in the catalog, and then in every shard's log. */
 public record Upgrades(Catalog catalog, Router router) {
   private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
-  private static final long RETRY_MILLIS = 30_000;
+  private static final long CHECK_MILLIS = 2000;
+  private static final long TRY_MILLIS = 30_000;
   private static final int SHARDS_AT_ONCE = 128;
 
   public void register(Api api) {
     api.serve(SettingsGrpc.getFinishUpgradeMethod(), Caller.Role.ADMIN, this::finish);
   }
 
-  /** For shards that the call could not reach. */
+  /** For a new cluster, and for shards that the call could not reach. */
   public void register(Duties duties) {
-    duties.every(RETRY_MILLIS, () -> tellShards(router.lane().deadline(RETRY_MILLIS)));
+    duties.every(CHECK_MILLIS, () -> tellShards(router.lane().deadline(TRY_MILLIS)));
   }
 
   static int spokenByAll(List<NodeRow> nodes) {
