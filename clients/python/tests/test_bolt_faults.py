@@ -145,7 +145,7 @@ def test_a_node_that_is_stopping_begins_no_transaction_of_a_routing_driver(own: 
 def test_long_queries_and_slow_readers_outlast_the_lease(cluster: Cluster, branch: Branch) -> None:
     seconds, rows = 75, 100_000
 
-    def read_slowly(session: neo4j.Session) -> int:
+    def read_slowly(session: neo4j.Session) -> Any:
         result, end = (
             session.run(f"UNWIND range(1, {rows}) AS i RETURN i"),
             time.monotonic() + seconds,

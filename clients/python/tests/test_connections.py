@@ -42,7 +42,9 @@ def test_an_os_error_of_a_signal_handler_reaches_the_program(
 def test_an_open_transaction_keeps_its_pinger_after_a_failed_call(cluster: Cluster) -> None:
     with cluster.connect(node=0) as db, db.branch("main").transaction("weak") as tx:
         tx.get("root")
-        channel = tx._conversation._session._channel
+        session = tx._conversation._session
+        assert session is not None
+        channel = session._channel
         channel.reconnect()
         assert channel.is_pinging
         assert not channel._pings.done()

@@ -8,7 +8,7 @@
 
 **Fix.** `Routing` steers it. A cut-off node refuses a routing driver a stale snapshot with a transient error, and gives it a table of only the nodes that it cannot reach. If the driver asks again before that table expires, it has reached none, and its machine may read here for a while. Nodes leave out of their tables those that they cannot reach. A stale result has its age in the summary.
 
-**What did not work.** `DatabaseUnavailable` would take the node out of the tables at once. By the Python driver's source it takes it out as a router too, so a driver whose first address is dead would never return.
+**What did not work.** `DatabaseUnavailable` would take the node out of the tables at once. By the Python driver's source it takes it out as a router too, so a driver whose first address is dead would never return. The first version refused only once the node knew that it was cut off, and its test then met a snapshot of unknown age in the first seconds. So a connection's first 10 s of staleness are refused too.
 
 **Cost.** Tables last 5 s in place of 30. A driver on the minority's side must try the others first, and again now and then: a second if they are dead, but its connection timeout for each if packets are dropped. A node that hears the catalog and only lacks a shard still serves the old snapshot, with its age.
 

@@ -120,7 +120,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1", "2", "3", "4-early", "4"})
+  @ValueSource(strings = {"1", "2", "3", "4-early", "4", "5"})
   void anOlderBackupRestoresWhole(String format) throws IOException {
     unpack(format);
     Path fresh = dir.resolve("fresh");
@@ -133,7 +133,7 @@ class DataFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1-early", "1", "2", "3", "4-early", "4"})
+  @ValueSource(strings = {"1-early", "1", "2", "3", "4-early", "4", "5"})
   void anOlderFolderOpensWithAllItsDataAndTakesWrites(String format) throws IOException {
     unpack(format);
     cluster.up();

@@ -173,6 +173,8 @@ final class BoltTransaction {
     }
     if (reply.getSnapshotAgeMillis() > FRESH_MILLIS && snapshotAgeMillis <= FRESH_MILLIS) {
       routing.requireMayReadStale(session.surroundings());
+    } else if (!begin.getStrong() && request.hasBegin()) {
+      routing.noteFreshRead();
     }
     snapshotAgeMillis = Math.max(snapshotAgeMillis, reply.getSnapshotAgeMillis());
     stamp = Math.max(stamp, reply.getSnapshot());

@@ -28,6 +28,9 @@ final class Routing {
   /** A driver spends at most one part in so many of its time on trying the others. */
   private static final int STRANDED_PER_SEARCH = 10;
 
+  /** A snapshot can be stale for so long before the node knows why. */
+  private static final Duration CUT_NOTICED = Duration.ofSeconds(10);
+
   private final String self;
   private final InetAddress machine;
 
@@ -36,6 +39,9 @@ final class Routing {
 
   /** The databases for which the driver was last sent to the others. */
   private final Map<String, Stopwatch> searches = new HashMap<>();
+
+  /** Runs while the weak snapshots of this connection are stale. */
+  private final Stopwatch stale = Stopwatch.createUnstarted();
 
   private boolean driverRoutes;
 
@@ -99,8 +105,16 @@ final class Routing {
     }
   }
 
+  void noteFreshRead() {
+    stale.reset();
+  }
+
   void requireMayReadStale(Surroundings around) {
-    if (driverRoutes && isParted(around) && !isStranded()) {
+    if (!stale.isRunning()) {
+      stale.start();
+    }
+    boolean mayBeParted = isParted(around) || stale.elapsed().compareTo(CUT_NOTICED) < 0;
+    if (driverRoutes && mayBeParted && !isStranded()) {
       throw new BoltFailure(
           BoltFailure.CUT_OFF, "this node is cut off, and others may have a fresher snapshot");
     }

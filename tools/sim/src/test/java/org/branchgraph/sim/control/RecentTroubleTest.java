@@ -3,6 +3,7 @@ package org.branchgraph.sim.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.List;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.branchgraph.api.ShardStatus;
 import org.branchgraph.core.runtime.Lane;
@@ -10,6 +11,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -39,6 +41,24 @@ class RecentTroubleTest {
                   "A background job keeps failing: RecentTroubleTest (for 1 min: no luck) on n1.");
           world.sleep(35_000);
           assertThat(cluster.status().getProblemsList()).isEmpty();
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "only the catalog's leader takes attendance", failsWith = "Stopped answering")
+  void namesNodesWhoseLossLeftNoMajority() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(1, 1));
+          List<SimNode> lost = cluster.nodes().subList(1, 3);
+          lost.forEach(SimNode::crash);
+          world.sleep(30_000);
+          lost.forEach(SimNode::start);
+          cluster.awaitHealthy();
+          world.sleep(5000);
+          assertThat(String.join("\n", cluster.status().getRecentList()))
+              .contains("Stopped answering");
         });
   }
 

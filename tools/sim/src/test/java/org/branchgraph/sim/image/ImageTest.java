@@ -222,14 +222,24 @@ class ImageTest {
 
   @Test
   void anImageIsBuiltAgainAfterItsNodesRestart() {
+    restartAllNodesOfAnImage(2);
+  }
+
+  @Test
+  void soItIsOnAClusterWithoutRoomForAllImages() {
+    restartAllNodesOfAnImage(0);
+  }
+
+  private static void restartAllNodesOfAnImage(int moreNodes) {
     Seeds.run(
         2,
         world -> {
           River river = new River(world, HOUR);
           // The listings earn an image of entities too. The three need seven nodes that lead no
           // fork.
-          river.cluster.addNode();
-          river.cluster.addNode();
+          for (int i = 0; i < moreNodes; i++) {
+            river.cluster.addNode();
+          }
           river.cluster.awaitHealthy();
           SimBranch fork = imagedFork(river);
           for (SimNode node : river.cluster.nodes()) {
