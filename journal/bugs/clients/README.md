@@ -3,8 +3,22 @@
 | Entry | Bug |
 | --- | --- |
 | [backlog-outlives-its-deadline](backlog-outlives-its-deadline.md) | Calls that waited in the Java client outlived their timeout |
+| [bolt-batch-crowds-itself-out](bolt-batch-crowds-itself-out.md) | An idle node refused a Bolt batch of 2 MB |
+| [bolt-bookmark-falls](bolt-bookmark-falls.md) | A strong Bolt read handed on an older bookmark |
+| [bolt-bookmarks-of-two-branches](bolt-bookmarks-of-two-branches.md) | A Bolt query on one branch erased another's bookmark |
+| [bolt-counts-absent-props](bolt-counts-absent-props.md) | Bolt's counters counted props that never existed |
+| [bolt-cut-in-a-transaction](bolt-cut-in-a-transaction.md) | A Bolt transaction whose node was cut off was not repeated |
+| [bolt-frozen-node](bolt-frozen-node.md) | A driver waited for ever at a frozen node |
+| [bolt-large-query-after-sign-in](bolt-large-query-after-sign-in.md) | Bolt refused a query over 16 KiB after a change of user |
+| [bolt-long-query](bolt-long-query.md) | Over Bolt a query was stopped after a minute |
+| [bolt-orderly-stop](bolt-orderly-stop.md) | An orderly stop broke Bolt transactions off |
+| [bolt-pool-at-once](bolt-pool-at-once.md) | A node dropped all but 256 connections that opened at once |
+| [bolt-routes-without-a-majority](bolt-routes-without-a-majority.md) | Without a majority, weak reads by neo4j:// stopped |
+| [bolt-stale-though-fresh-nodes-answer](bolt-stale-though-fresh-nodes-answer.md) | Weak reads over Bolt gave a cut-off node's old snapshot |
+| [bolt-steady-reader](bolt-steady-reader.md) | Bolt ended a steady reader after a minute |
 | [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](busy-interpreter.md) | A transaction expired while Python ran compiled code |
+| [call-meets-a-redial](call-meets-a-redial.md) | A call that met another thread's redial threw a foreign exception |
 | [call-sticks-to-frozen-node](call-sticks-to-frozen-node.md) | A call stayed at a frozen node for its whole timeout |
 | [client-spends-the-callers-id](client-spends-the-callers-id.md) | A client made the caller's own request id useless |
 | [commit-after-slow-reply](commit-after-slow-reply.md) | A commit after a slow reply was refused, and a late one outlasted its timeout |
@@ -12,20 +26,31 @@
 | [ctrl-c-hangs-exit](ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [dead-node-hides-refusal](dead-node-hides-refusal.md) | A dead node's "connection refused" hid a live node's reason |
 | [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
+| [frame-after-a-join](frame-after-a-join.md) | Open: a joined frame turns integers among doubles into doubles |
 | [frame-judges-props-by-another-snapshot](frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |
 | [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
 | [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
 | [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
+| [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
 | [iterators-lose-their-database](iterators-lose-their-database.md) | `history` and `diff` lost their database |
 | [java-listing-misses-edits-after-frame](java-listing-misses-edits-after-frame.md) | Java's lazy listings missed the transaction's own edits after a frame |
 | [java-run-misses-wrapped-conflict](java-run-misses-wrapped-conflict.md) | Java's `run` did not retry a conflict that `join()` had wrapped |
 | [java-unchecked-exceptions](java-unchecked-exceptions.md) | An unchecked exception in the Java client dropped edits, or hung a call |
 | [joining-threads-hangs](joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
 | [kept-reads-outlive-revival](kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
+| [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS took seconds beside a thread that computes |
+| [many-branches-read-in-a-callback](many-branches-read-in-a-callback.md) | Reading a query of many branches in a callback hung the Java client |
 | [naive-pandas-timestamp](naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
 | [new-client-waits-for-frozen-node](new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
+| [outcome-from-a-worker](outcome-from-a-worker.md) | A worker's OutcomeUnknown could never be resolved |
 | [pickled-branch-grows](pickled-branch-grows.md) | Handing N scenarios to workers cost N squared |
+| [pipelined-commits-refused-early](pipelined-commits-refused-early.md) | Pipelined commits were refused with most of their time left |
+| [python-and-old-nodes](python-and-old-nodes.md) | Python reported a healthy cluster of 0.3.2 as down |
+| [python-stops-renewing](python-stops-renewing.md) | Python stopped renewing after one failed call |
+| [python-swallows-a-handlers-error](python-swallows-a-handlers-error.md) | Python swallowed a signal handler's OSError |
+| [query-frame-written-back](query-frame-written-back.md) | A query's frame lost NaNs and integers when written back |
 | [resolve-after-close](resolve-after-close.md) | `resolve()` could not answer once the database was closed |
+| [run-async-repeats-on-the-io-thread](run-async-repeats-on-the-io-thread.md) | In runAsync, a query threw once the function was repeated |
 | [run-counts-computing-as-waiting](run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
 | [run-does-not-repeat-outrun-read](run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
 | [run-repeats-after-its-commit](run-repeats-after-its-commit.md) | `run` repeated a function that had committed |
@@ -36,8 +61,3 @@
 | [worker-loses-commits-after-thread](worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
 | [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
 | [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |
-| [pipelined-commits-refused-early](pipelined-commits-refused-early.md) | Pipelined commits were refused with most of their time left |
-| [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS took seconds beside a thread that computes |
-| [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
-| [call-meets-a-redial](call-meets-a-redial.md) | A call that met another thread's redial threw a foreign exception |
-| [many-branches-read-in-a-callback](many-branches-read-in-a-callback.md) | Reading a query of many branches in a callback hung the Java client |

@@ -4,15 +4,18 @@
 | --- | --- |
 | [aligned-name-fills-next-column](aligned-name-fills-next-column.md) | An aligned name with a space filled the next column |
 | [binary-file-gets-encoding-advice](binary-file-gets-encoding-advice.md) | A GeoPackage was refused as text in the wrong encoding |
+| [blind-writes](blind-writes.md) | An import overwrote what others committed while it ran |
 | [carriage-return-swallows-row](carriage-return-swallows-row.md) | A carriage return in a quoted last cell swallowed the next row |
 | [code-spelled-with-exponent](code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
 | [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
+| [correction-under-a-first-name](correction-under-a-first-name.md) | A correction under a table's first name forked the river |
 | [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name kept the old link beside the new one |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [edited-link-with-a-hashed-key](edited-link-with-a-hashed-key.md) | An old import's link outlived its row once a program had changed its props |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
+| [file-rewritten-with-its-time](file-rewritten-with-its-time.md) | A part missed a change that left the size and time of its file |
 | [first-row-misjudged](first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [folder-parts-skipped](folder-parts-skipped.md) | Parts of a folder were skipped silently |
 | [gap-in-a-csv-list](gap-in-a-csv-list.md) | A gap in a list of numbers shifted the series |
@@ -31,8 +34,10 @@
 | [key-respelled](key-respelled.md) | A correction of the link with the key `1.0` added one with the key `1` |
 | [keyed-river-link-of-unlisted-type](keyed-river-link-of-unlisted-type.md) | A keyed river row left its old link if no row had that type any more |
 | [keys-and-empty-parts-widen-replace](keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
+| [last-link-of-a-type](last-link-of-a-type.md) | `--replace-all` kept the last link of a type |
 | [links-saved-by-columns](links-saved-by-columns.md) | Links that were saved by columns joined every source to every target |
 | [missing-key-merges-links](missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
+| [moved-key-among-many](moved-key-among-many.md) | A key with a new target passed among 10,000 links |
 | [na-as-type-and-end](na-as-type-and-end.md) | R's `NA` became a type and an entity |
 | [null-removes-dotted-props](null-removes-dotted-props.md) | A null made `--replace` remove props with dotted names |
 | [number-column-leaves-json-text](number-column-leaves-json-text.md) | `--number-column` left text in JSON as it was |
@@ -42,17 +47,28 @@
 | [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
+| [parts-mix-two-exports](parts-mix-two-exports.md) | The parts of an import loaded half each of two exports |
 | [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
+| [parts-pass-an-unknown-outlet](parts-pass-an-unknown-outlet.md) | An import in parts passed over an outlet that is no entity |
+| [parts-skip-a-cell-with-two-ends](parts-skip-a-cell-with-two-ends.md) | An import in parts cut a river at a cell with two ends |
 | [parts-vouch-for-missing-rows](parts-vouch-for-missing-rows.md) | Imports in parts reported success with rows missing |
 | [pipes-overwrite-junctions](pipes-overwrite-junctions.md) | Pipes overwrote the junctions that had their numbers |
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
 | [rename-hits-renamed-column](rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
+| [resumed-import-changes-types](resumed-import-changes-types.md) | A resumed import stored doubles where one run stores integers |
+| [retyped-root](retyped-root.md) | An export with a retyped root was refused, while parts retyped it unasked |
 | [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
 | [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row |
+| [second-header-with-other-ids](second-header-with-other-ids.md) | A second header with another title for its ids loaded as a row |
 | [several-ends-in-one-cell](several-ends-in-one-cell.md) | A cell with several ends was one id, and the advice gave a wrong river |
 | [sparse-json-field-in-another-case](sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
 | [stale-files-in-a-folder](stale-files-in-a-folder.md) | A folder gave rows from backups and from files that Delta Lake had removed |
+| [two-ends-among-many-missing](two-ends-among-many-missing.md) | A cell with two ends passed after 100,000 missing ends |
 | [two-rivers-share-a-link](two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named |
+| [typed-default-name](typed-default-name.md) | `--table links` removed the links of other tables |
+| [types-from-a-sample](types-from-a-sample.md) | The type of a rare prop is missed (open) |
+| [undo-leaves-the-first-run](undo-leaves-the-first-run.md) | Undoing a resumed import left what its first run wrote |
+| [undo-takes-other-commits](undo-takes-other-commits.md) | Undoing an import undid other users' commits |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |

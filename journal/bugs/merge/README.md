@@ -2,14 +2,18 @@
 
 | Entry | Bug |
 | --- | --- |
+| [additions-that-share-a-key](additions-that-share-a-key.md) | A preference dropped an addition that only shared a key |
 | [adopted-link-resists-removal](adopted-link-resists-removal.md) | A link that an import had only adopted was in conflict with its removal |
 | [base-of-a-third-branch-is-not-synced](base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [busy-record-stops-merge-and-check](busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |
 | [copy-hides-markers-in-its-parent](copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
+| [deleted-or-collected](deleted-or-collected.md) | A merge cannot always tell an old deletion from a collection |
+| [draft-of-a-protected-branch](draft-of-a-protected-branch.md) | The draft of a protected branch had no protection |
 | [dry-run-beside-a-drain](dry-run-beside-a-drain.md) | A dry run listed live entities just after a large merge |
 | [dry-run-lists-what-is-gone](dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
 | [from-fork-point-drops-change](from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
+| [hub-keeps-both-routes](hub-keeps-both-routes.md) | A merge kept both routes of an entity with 1,000 links |
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
 | [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
@@ -21,9 +25,14 @@
 | [merge-starves-on-busy-target](merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
 | [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
+| [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |
+| [props-contradict-the-route](props-contradict-the-route.md) | A settled route left props that contradicted its link |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
 | [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |
+| [rebase-merges-twice](rebase-merges-twice.md) | A value that was changed and changed back during a rebase overrode the parent |
 | [rebase-missing-from-the-log](rebase-missing-from-the-log.md) | A rebase with nothing to merge was missing from the log |
+| [rebase-waits-for-itself](rebase-waits-for-itself.md) | One commit during a rebase froze its branch for two minutes |
+| [remains-pass-for-live-records](remains-pass-for-live-records.md) | Rebases, picks and reverts took remains for live records |
 | [removed-link-that-was-not-there](removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
 | [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |

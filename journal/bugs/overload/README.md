@@ -31,11 +31,11 @@
 | [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
 | [merge-into-large-entities-exhausts-heap](merge-into-large-entities-exhausts-heap.md) | Merges into entities that were large only in the target ended a node |
 | [one-user-keeps-others-out](one-user-keeps-others-out.md) | One reader could keep every other user out of a lane |
+| [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
 | [path-holds-a-page-for-each-step](path-holds-a-page-for-each-step.md) | A long path over parallel links ended a majority |
 | [paused-client-keeps-memory](paused-client-keeps-memory.md) | A client that was paused in mid-upload kept its memory for good |
 | [puts-starve](puts-starve.md) | Many puts never committed beside one writer |
 | [query-crowds-itself-out](query-crowds-itself-out.md) | A query's large write was told to try later on an idle node |
-| [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
 | [refusals-after-a-kill](refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
 | [request-crowds-itself-out](request-crowds-itself-out.md) | A large request was told to try later on an idle node |
 | [reset-exhausts-heap](reset-exhausts-heap.md) | A reset of many links ended a majority |

@@ -4,7 +4,34 @@
 | --- | --- |
 | [a-deleted-neighbour](a-deleted-neighbour.md) | A walk still saw the links of an entity that its transaction had deleted |
 | [a-duration-joined-to-a-text](a-duration-joined-to-a-text.md) | A stored date plus a duration gave two joined texts, and a leap day moved to the 28th |
+| [call-sees-what-it-did-not-import](call-sees-what-it-did-not-import.md) | A subquery inside CALL saw variables that were not imported |
+| [calls-of-rand-share-a-value](calls-of-rand-share-a-value.md) | Two calls of rand() gave one number |
 | [case-of-a-long-string](case-of-a-long-string.md) | Changing the case of a long string held a lane |
+| [coalesce-computes-all](coalesce-computes-all.md) | coalesce failed on an argument that it did not need |
 | [conflict-after-first-rows](conflict-after-first-rows.md) | A query that only read met a conflict after its first rows |
+| [count-of-a-union](count-of-a-union.md) | COUNT of a union without RETURN was at most 1 |
+| [delete-takes-the-successor](delete-takes-the-successor.md) | A deleted node's variable acted on its successor |
 | [empty-batch](empty-batch.md) | A large value cut a query's answer short |
+| [exists-of-a-condition](exists-of-a-condition.md) | exists() of a condition was always true |
+| [foreach-by-clause](foreach-by-clause.md) | FOREACH ran each clause for all items before the next |
+| [giving-way-in-a-monitor](giving-way-in-a-monitor.md) | A query could give way while it held a monitor |
+| [index-command-acts-twice](index-command-acts-twice.md) | An index command whose reply was lost reported an error |
+| [index-command-in-the-past](index-command-in-the-past.md) | Index commands acted in a read of the past |
+| [index-without-an-owner](index-without-an-owner.md) | Any writer could drop an admin's index |
+| [lenient-conversion-raises](lenient-conversion-raises.md) | toIntegerOrNull failed on a large number |
+| [long-numeral-is-null](long-numeral-is-null.md) | toFloat of a long numeral was null |
 | [percentile-of-a-flood-wave](percentile-of-a-flood-wave.md) | A percentile of values that rise and then fall took quadratic time |
+| [rand-in-a-subquery](rand-in-a-subquery.md) | rand() in a subquery was drawn once for all rows |
+| [regex-alternatives](regex-alternatives.md) | Alternatives that differ in case matched the wrong rows |
+| [regex-for-a-uuid](regex-for-a-uuid.md) | The usual expression for a UUID was refused |
+| [regex-hyphen](regex-hyphen.md) | With (?i), a hyphen before a Chinese letter was refused |
+| [revoked-token-drops-an-index](revoked-token-drops-an-index.md) | A revoked token dropped an index |
+| [search-after-an-own-add](search-after-an-own-add.md) | With an index, two transactions that add and then search both committed |
+| [shortest-path-beside-another](shortest-path-beside-another.md) | A shortest path could not be compared with another path |
+| [shortest-path-over-a-bound-list](shortest-path-over-a-bound-list.md) | shortestPath over a bound list gave no row |
+| [sigma-between-pieces](sigma-between-pieces.md) | toLower gave a sigma the wrong form in long text |
+| [star-at-the-end-of-a-call](star-at-the-end-of-a-call.md) | RETURN * was refused in a CALL with imports |
+| [subquery-beside-an-aggregate](subquery-beside-an-aggregate.md) | A subquery beside an aggregate forgot its node |
+| [table-waits-in-a-partition](table-waits-in-a-partition.md) | A weak query that scans hung on a node that was cut off |
+| [variable-read-as-a-keyword](variable-read-as-a-keyword.md) | A variable named inf or all was read as a keyword |
+| [walk-with-a-later-namesake](walk-with-a-later-namesake.md) | A later star or namesake made a walk list all paths |

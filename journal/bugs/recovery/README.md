@@ -2,19 +2,31 @@
 
 | Entry | Bug |
 | --- | --- |
+| [accepted-fork-of-a-deleted-branch](accepted-fork-of-a-deleted-branch.md) | An accepted fork of a deleted branch could not be backed up |
+| [catalog-needs-every-shard](catalog-needs-every-shard.md) | The catalog cannot be revived if a shard has no replica left |
+| [dropped-entry-returns](dropped-entry-returns.md) | A revival brings back an entry that never committed |
 | [fork-gets-a-lost-id](fork-gets-a-lost-id.md) | After `revive`, a new fork showed the records of a lost one |
 | [half-a-commit](half-a-commit.md) | `revive` left half a commit, and readers saw it |
 | [id-of-a-lost-fork](id-of-a-lost-fork.md) | A new fork passed for the lost one whose id it had |
+| [late-acceptance](late-acceptance.md) | A late `--accept-branch` ended a later quarantine |
+| [late-revival-names-an-expired-stamp](late-revival-names-an-expired-stamp.md) | A late revival named a kept stamp that could not be read |
 | [late-revival](late-revival.md) | A node that had stopped in the middle of `revive` returned, and undid what the cluster had done since |
 | [lost-majority-returns](lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
+| [lost-nodes-run-on](lost-nodes-run-on.md) | Lost nodes that run on acknowledge commits that are set aside |
 | [merge-across-a-revival](merge-across-a-revival.md) | A large merge whose spool had lost records in a revival reported success, and wrote only the rest |
+| [revival-after-a-rebase](revival-after-a-rebase.md) | A revival whose survivor had missed a rebase lost all of the branch's commits |
 | [revival-brings-back-pruned](revival-brings-back-pruned.md) | After `revive`, a deleted tag or branch comes back and is read wrongly |
+| [revival-on-stopped-nodes](revival-on-stopped-nodes.md) | A revival that only stopped nodes know of takes effect late |
 | [revive-orphans-a-child](revive-orphans-a-child.md) | After `revive`, the child of a split that the catalog missed cannot be reached |
 | [revive-refuses-a-dropped-childs-parent](revive-refuses-a-dropped-childs-parent.md) | `revive` refuses a shard whose child came and went unknown to the catalog |
 | [revive-reports-its-plan](revive-reports-its-plan.md) | `revive` said that a shard could not be revived, and revived it |
 | [revived-catalog-forgets-a-run](revived-catalog-forgets-a-run.md) | A partner's revived catalog forgot a run, whose records then showed in the mirror |
 | [revived-only-copy](revived-only-copy.md) | A revived shard passed for one with all its replicas |
+| [revived-shard-misses-the-version](revived-shard-misses-the-version.md) | A revived shard kept the cluster's former version for good |
+| [revoked-admin-revives](revoked-admin-revives.md) | A revoked admin could still revive shards and accept branches |
 | [rival-revivals](rival-revivals.md) | A second revival that missed the first mixes two histories |
 | [split-at-an-unlisted-child](split-at-an-unlisted-child.md) | After `revive`, a split at the start of an unlisted child makes a shard without data |
 | [split-missed-by-revival](split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
 | [stray-hold](stray-hold.md) | After `revive`, a branch stayed held for a large merge that had ended, or deleted after its undeletion |
+| [undeleted-branch-loses-its-kept-stamp](undeleted-branch-loses-its-kept-stamp.md) | A branch that was undeleted after a revival lost its kept stamp |
+| [up-fails-in-quarantine](up-fails-in-quarantine.md) | `up` failed while `main` was quarantined |

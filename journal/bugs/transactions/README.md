@@ -7,6 +7,7 @@
 | [age-before-large-merge](age-before-large-merge.md) | A read from before a large merge claimed to be the present |
 | [deposed-leader-refuses](deposed-leader-refuses.md) | A deposed leader refused commits from its old state |
 | [edit-beside-a-drain-is-dropped](edit-beside-a-drain-is-dropped.md) | An edit that undid part of a large merge was dropped by the next merge |
+| [gateway-and-shard-lost](gateway-and-shard-lost.md) | A commit that loses its gateway and a shard keeps its locks |
 | [history-beside-a-drain](history-beside-a-drain.md) | `history` skipped commits just after a large merge |
 | [late-commit](late-commit.md) | A commit that had lain in a frozen node was begun afresh |
 | [later-write-loses](later-write-loses.md) | A write lost to one that was acknowledged before it began |
@@ -23,5 +24,6 @@
 | [stamp-of-an-earlier-era](stamp-of-an-earlier-era.md) | After a restart on slow clocks, a weak snapshot's stamp lacked old commits and passed for fresh |
 | [stamps-ahead-of-the-clock](stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
 | [suspended-node](suspended-node.md) | A suspended node served old snapshots as fresh |
+| [suspended-together](suspended-together.md) | A client that was suspended with its node is told too low an age |
 | [weak-reads-in-a-partition](weak-reads-in-a-partition.md) | Weak reads were refused in some partitions |
 | [weak-snapshot-moves-back](weak-snapshot-moves-back.md) | A weak snapshot moved back after the client had been told it |

@@ -1,0 +1,10 @@
+# Bugs: console
+
+| Entry | Bug |
+| --- | --- |
+| [filter-searches-other-values](filter-searches-other-values.md) | The console's filter searched other values than it showed |
+| [hint-offers-now](hint-offers-now.md) | The hint for a time offered "now", which was refused |
+| [outage-without-a-majority](outage-without-a-majority.md) | Open: status omits an outage that left no majority |
+| [right-to-left-values](right-to-left-values.md) | Arabic values changed places in the console |
+| [sorting-with-nan](sorting-with-nan.md) | The console sorted a column with NaN wrongly |
+| [values-look-alike](values-look-alike.md) | Different values looked alike in the console |
