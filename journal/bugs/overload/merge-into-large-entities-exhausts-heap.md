@@ -10,6 +10,6 @@
 
 **Not chosen.** With a second account for the target, a merge could wait in line behind its own first. One account for the whole merge would stay first in line for minutes.
 
-**Cost and limits.** Such merges now wait for each other, or are refused. A merge's later steps, such as the search for what it cuts off, still read on no account, one entity at a time on each lane.
+**Cost and limits.** Such merges now wait for each other, or are refused. On four busy cores the 128 take about two minutes, where the old code finished 90 of them in one. With the JVM told of 12 cores, the old code died before any had ended, and the new one had finished 76 after 100 s. A merge's later steps, such as the search for what it cuts off, still read on no account, one entity at a time on each lane.
 
 **Test.** `LargeEntityMemoryTest.aMergeWaitsForMemoryForAnEntityThatIsLargeOnlyInItsTarget`.
