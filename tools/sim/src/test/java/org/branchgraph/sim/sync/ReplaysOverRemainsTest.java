@@ -12,6 +12,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What a user has committed counts as a change, whatever remains lie under it. */
@@ -118,6 +119,32 @@ class ReplaysOverRemainsTest {
           assertThat(merges.merge("wet", "keeper").getConflictsList()).isEmpty();
           assertThat(site.graph("keeper")).isEqualTo(before);
         });
+  }
+
+  @Test
+  @KnownIssue(cause = "a deletion leaves the remains of incoming links", failsWith = "expected: ")
+  void revivedLinkDoesNotSilentlyLeadToANewEntity() {
+    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET));
+  }
+
+  @Test
+  @KnownIssue(cause = "a deletion leaves the remains of incoming links", failsWith = "expected: ")
+  void norDoesOneThatTheTargetStillHas() {
+    play(site -> assertLinkToANewRiverIsAConflict(site, "main", "keeper", Side.SOURCE));
+  }
+
+  private static void assertLinkToANewRiverIsAConflict(
+      Site site, String source, String target, Side main) {
+    Merges merges = new Merges(site);
+    merges.cut("main", "root", "river");
+    site.branch("main").write(tx -> tx.delete("river"));
+    merges.draw("main", "root>river");
+    assertThat(merges.merge(source, target).getConflictsList())
+        .extracting(MergeConflict::getKind)
+        .isEqualTo(List.of("link"));
+    merges.merge(source, target, main);
+    assertThat(site.graph(target).live()).contains("gauge", "river");
+    assertThat(site.graph(target).arcsAt("gauge", false, "to")).isEmpty();
   }
 
   private static void assertRebaseChangesNothing(Site site) {

@@ -1,0 +1,159 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Link;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.control.Admin;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A revival has left a commit on {@code main} in part, and an admin has accepted the branch. */
+class MergeAfterRevivalTest {
+  private static final int REACHES = 30;
+
+  @Test
+  @KnownIssue(
+      cause = "a commit that a revival left in part passes for whole",
+      failsWith = "expected: ")
+  void mergingAgainBringsWhatWasLost() {
+    play(
+        site -> {
+          mergeInPart(site);
+          assertThat(new Merges(site).merge("study", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main")).isEqualTo(site.graph("study"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a commit that a revival left in part passes for whole",
+      failsWith = "expected: ")
+  void studyKeepsItsWorkThroughAMergeOfMainAndARebase() {
+    play(
+        site -> {
+          Graph work = mergeInPart(site);
+          new Merges(site).merge("main", "study");
+          assertThat(site.graph("study")).isEqualTo(work);
+          new Commits(site).rebase("study", Side.NEITHER);
+          assertThat(site.graph("study")).isEqualTo(work);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a commit that a revival left in part passes for whole",
+      failsWith = "expected: ")
+  void pastRetentionTheMergeNeedsTheForkPoint() {
+    play(
+        site -> {
+          Graph work = mergeInPart(site);
+          site.age();
+          Merges merges = new Merges(site);
+          assertThat(ClientError.codeOf(() -> merges.merge("main", "study")))
+              .isEqualTo(ErrorCode.EXPIRED);
+          merges.run(merges.request("study", "main").setFromForkPoint(true).setPrefer(Side.SOURCE));
+          merges.merge("main", "study");
+          assertThat(site.graph("main")).isEqualTo(work).isEqualTo(site.graph("study"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a commit that a revival left in part passes for whole",
+      failsWith = "expected: ")
+  void studyKeepsItsWorkInARestoredCluster() {
+    play(
+        site -> {
+          Graph work = mergeInPart(site);
+          Site heir = site.restoredAs("heir");
+          ClientError.codeOf(() -> new Merges(heir).merge("main", "study"));
+          assertThat(heir.graph("study")).isEqualTo(work);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a commit that a revival left in part passes for whole",
+      failsWith = "expected: ")
+  void resetMendsTheIncomingLinks() {
+    play(
+        site -> {
+          site.populate("main", "r", REACHES);
+          long before = site.branch("main").latestStamp();
+          loseAPartOf(
+              site,
+              () ->
+                  site.branch("main")
+                      .write(
+                          tx -> {
+                            for (int i = 0; i < REACHES; i++) {
+                              tx.link("r" + i, "to", "root");
+                            }
+                          }));
+          new Commits(site).reset("main", before);
+          List<Link> incoming = site.branch("main").read(tx -> tx.linksTo("root"));
+          assertThat(incoming).isEqualTo(List.of());
+        });
+  }
+
+  /** Returns the study's graph. */
+  private static Graph mergeInPart(Site site) {
+    site.branch("main")
+        .fork("study")
+        .write(
+            tx -> {
+              for (int i = 0; i < REACHES; i++) {
+                tx.create("r" + i, "Reach", Map.of());
+                tx.keep("r" + i);
+              }
+            });
+    Graph work = site.graph("study");
+    loseAPartOf(site, () -> new Merges(site).merge("study", "main"));
+    assertThat(site.graph("main").entities().size()).isBetween(2, REACHES);
+    return work;
+  }
+
+  /** A shard of {@code main} misses the commit, and the root's, which has the markers, does not. */
+  private static void loseAPartOf(Site site, Runnable commit) {
+    SimCluster cluster = site.cluster;
+    SimBranch main = site.branch("main");
+    int shard =
+        IntStream.range(0, REACHES)
+            .map(i -> cluster.shardOf(main, "r" + i).getId())
+            .filter(id -> id != cluster.shardOf(main, "root").getId())
+            .findFirst()
+            .orElseThrow();
+    site.world.sleep(3000);
+    List<SimNode> lost = new ArrayList<>(cluster.nodes());
+    SimNode survivor = lost.remove(cluster.leaderOf(shard) == cluster.node(0) ? 1 : 0);
+    cluster.replication().hold(shard, survivor.address());
+    commit.run();
+    site.world.sleep(3000);
+    lost.forEach(SimNode::crash);
+    cluster.replication().releaseAll();
+    site.world.sleep(10_000);
+    Admin.at(cluster, survivor).reviveAndAccept(lost);
+    site.world.sleep(15_000);
+  }
+
+  private static void play(Consumer<Site> script) {
+    Seeds.run(
+        2,
+        world ->
+            script.accept(new Site(world, SimSpec.of(3).withShards(4, 1).withRetention(90_000))));
+  }
+}
