@@ -94,7 +94,14 @@ class CutRequest(_message.Message):
     def __init__(self, pieces: _Optional[_Iterable[_Union[CutRequest.Piece, _Mapping]]] = ..., chunk_size: _Optional[int] = ...) -> None: ...
 
 class Descent(_message.Message):
-    __slots__ = ["ancestors", "forgotten_until", "merges_unknown_until", "own", "planned_at", "remains_kept_after", "remains_since", "timeline_of"]
+    __slots__ = ["ancestors", "damaged", "forgotten_until", "merges_unknown_until", "own", "planned_at", "remains_kept_after", "remains_since", "timeline_of"]
+    class DamagedEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class PlannedAtEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -121,6 +128,7 @@ class Descent(_message.Message):
         value: int
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     ANCESTORS_FIELD_NUMBER: _ClassVar[int]
+    DAMAGED_FIELD_NUMBER: _ClassVar[int]
     FORGOTTEN_UNTIL_FIELD_NUMBER: _ClassVar[int]
     MERGES_UNKNOWN_UNTIL_FIELD_NUMBER: _ClassVar[int]
     OWN_FIELD_NUMBER: _ClassVar[int]
@@ -129,6 +137,7 @@ class Descent(_message.Message):
     REMAINS_SINCE_FIELD_NUMBER: _ClassVar[int]
     TIMELINE_OF_FIELD_NUMBER: _ClassVar[int]
     ancestors: _containers.RepeatedCompositeFieldContainer[GlobalSnapshot]
+    damaged: _containers.ScalarMap[int, int]
     forgotten_until: int
     merges_unknown_until: int
     own: _containers.RepeatedCompositeFieldContainer[Descent.Segment]
@@ -136,7 +145,7 @@ class Descent(_message.Message):
     remains_kept_after: int
     remains_since: int
     timeline_of: _containers.ScalarMap[int, int]
-    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ..., remains_since: _Optional[int] = ..., remains_kept_after: _Optional[int] = ..., forgotten_until: _Optional[int] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ..., remains_since: _Optional[int] = ..., remains_kept_after: _Optional[int] = ..., forgotten_until: _Optional[int] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., damaged: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class ForgetPartnerRequest(_message.Message):
     __slots__ = ["id", "request_id", "ticket"]

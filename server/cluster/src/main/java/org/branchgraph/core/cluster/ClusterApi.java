@@ -126,7 +126,7 @@ public final class ClusterApi {
           branches.stream()
               .filter(Quarantine::covers)
               .forEach(each -> change.requireUnchanged(update, each));
-          Quarantine.accept(update, branches);
+          Quarantine.accept(update, branches, clock.now());
           return Receipt.newBuilder();
         });
     LOG.warn("User '{}' accepts what is left of {}", caller.user(), request.getBranchesList());

@@ -51,7 +51,8 @@ record Ancestry(
     Views views,
     ViewReader reader,
     Supplier<Deadline> deadline,
-    Supplier<Set<GlobalSnapshot>> lost) {
+    Supplier<Set<GlobalSnapshot>> lost,
+    DamagedMarkers damaged) {
   Ancestry(
       Catalog catalog, Router router, Views views, ViewReader reader, Supplier<Deadline> deadline) {
     this(
@@ -60,7 +61,8 @@ record Ancestry(
         views,
         reader,
         deadline,
-        Suppliers.memoize(() -> LostCopies.all(catalog.view())));
+        Suppliers.memoize(() -> LostCopies.all(catalog.view())),
+        new DamagedMarkers(catalog, view -> MergeSide.of(reader, view, deadline)));
   }
 
   /** What a layer has above a stamp. */
@@ -93,7 +95,7 @@ record Ancestry(
   Map<GlobalBranch, Long> held(View view, MergeSide side, Collection<GlobalBranch> branches) {
     Descents descents = descents();
     Map<GlobalBranch, Long> held = descent(view);
-    for (Version marker : markers(side, branches)) {
+    for (Version marker : damaged.trusted(view, markers(side, branches))) {
       GlobalSnapshot merged = Markers.read(marker, descents);
       if (!isOfEarlierBranch(merged)) {
         held.merge(GlobalBranch.of(merged), merged.getStamp(), Math::max);

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -86,6 +87,20 @@ record BranchReset(
     Set<String> collected = Set.copyOf(source.missing(links.stream().map(Keys::entity).toList()));
     links.removeIf(link -> collected.contains(Keys.entity(link)));
     return links;
+  }
+
+  /**
+   * Takes the pages of the difference in incoming links. A revival may have left one of those
+   * changed without its outgoing record.
+   */
+  void mendIncoming(Iterator<ChangePage> pages, MergeSide written) {
+    while (pages.hasNext()) {
+      List<RecordChange> changes = pages.next().list();
+      Set<ByteString> done = written.newest(Lists.transform(changes, RecordChange::key)).keySet();
+      changes.stream()
+          .filter(each -> !done.contains(each.key()))
+          .forEach(each -> edits.write(Records.detached(inSource(each))));
+    }
   }
 
   /** Without the mark, a merge would take it for a new entity under a collected id. */

@@ -21,9 +21,9 @@ import java.util.stream.Stream;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
-import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Selector;
@@ -192,7 +192,7 @@ final class Merge {
     }
     if (writes()) {
       receipts
-          .issue(request.getRequestId(), result.build(), Ages.now(catalog, clock))
+          .issue(request.getRequestId(), result.build(), catalog, clock)
           .forEach(outcome::write);
     }
     return result.build();
@@ -247,14 +247,17 @@ final class Merge {
 
   private Edits reset(View source, Outcome outcome) {
     Edits edits = new Edits(outcome);
-    ViewDiff back =
-        new ViewDiff(router, reader, targetRead.get(), source, Part::isOwned).withRemains();
-    new BranchReset(
+    BranchReset reset =
+        new BranchReset(
             MergeSide.of(reader, source, deadline),
             remains -> uncollected.withContent(source, remains, deadline.get()),
             undoneDeletions(),
-            edits)
-        .write(pages(back, deadline).iterator());
+            edits);
+    reset.write(reads.changes(targetRead.get(), source, Part::isOwned));
+    if (Figure.REVIVALS.in(catalog.view()) > 0) {
+      reset.mendIncoming(
+          reads.changes(targetRead.get(), source, Part.IN::equals), outcome.written());
+    }
     return edits;
   }
 
@@ -403,9 +406,9 @@ final class Merge {
         if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
           visibility.expectArrivals(picks);
         }
-        revival.settle(outcome);
+        visibility.revive(new Severances(sides, stored, conflicts, edits), !isPartial());
         revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
-        if (kind() != MergeKind.MERGE && !isLimited()) {
+        if (kind() != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);
         }
       }

@@ -84,6 +84,7 @@ final class MergeBase {
               + " merges them from an empty base, which sees nothing that either has removed");
     } else if (!request.getFromForkPoint()) {
       requireKnownMerges();
+      requireWholeMerges();
       damaged.requireTraceable(WAY_OUT);
     }
     Map<GlobalSnapshot, Map<GlobalBranch, Long>> best = dropHeld();
@@ -142,6 +143,20 @@ final class MergeBase {
           "the base of this merge is not known: a side comes from a backup or sync by an earlier"
               + " release, which left out its merges"
               + WAY_OUT);
+    }
+  }
+
+  /** Refuses if the last merge between the sides may be partial, and the one before is unknown. */
+  private void requireWholeMerges() {
+    for (GlobalSnapshot merged : ancestry.damaged().withoutEarlier()) {
+      GlobalBranch branch = GlobalBranch.of(merged);
+      if (merged.getStamp()
+              > Math.min(offered.getOrDefault(branch, 0L), held.getOrDefault(branch, 0L))
+          && Stream.of(source, target).anyMatch(side -> descents.held(side).containsKey(branch))) {
+        throw EXPIRED.because(
+            "the base of this merge is not known: a revival may have lost part of the merge of %s%s"
+                .formatted(stored.describe(merged), WAY_OUT));
+      }
     }
   }
 

@@ -5,27 +5,36 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.catalog.Ages;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
+import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The results of one source's recent merges, kept in the target by the merges' own commits. A
  * request that is sent again finds nothing left to merge, and must not say that it changed nothing.
+ *
+ * <p>A request has no date, and the network may deliver a copy at any time. So its id stays for
+ * good, after its result has gone.
  */
 final class MergeReceipts {
   /** Far longer than any client goes on trying. */
   static final long LIFETIME = 600 * Stamps.SECOND;
 
+  private final MergeSide target;
   private final int source;
   private final List<Version> stored;
 
   MergeReceipts(MergeSide target, int source) {
+    this.target = target;
     this.source = source;
     stored =
         target.read(List.of(Spans.of(Keys.of(Keys.ROOT, Part.MERGED, nameFor(source))))).getFirst();
@@ -47,13 +56,27 @@ final class MergeReceipts {
         return result.toBuilder().setStamp(receipt.getStamp()).build();
       }
     }
+    if (!target.newest(List.of(spent(requestId).getKey())).isEmpty()) {
+      throw Failure.Kind.INVALID_ARGUMENT.because(
+          "the request with this id was carried out long ago; give a new request a new id");
+    }
     return null;
   }
 
+  private static Version spent(long requestId) {
+    return Records.of(
+        Keys.of(Keys.ROOT, Part.MERGED, "spent requests", Long.toHexString(requestId)),
+        ByteString.EMPTY);
+  }
+
   /** The records that add one receipt and remove those that nobody will ask for. */
-  List<Version> issue(long requestId, MergeResult result, Ages ages) {
+  List<Version> issue(long requestId, MergeResult result, Catalog catalog, Clock clock) {
+    Ages ages = Ages.now(catalog, clock);
+    Version receipt = of(source, requestId, result);
     return Stream.concat(
-            Stream.of(of(source, requestId, result)),
+            ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())
+                ? Stream.of(receipt, spent(requestId))
+                : Stream.of(receipt),
             stored.stream()
                 .filter(old -> old.getStamp() < ages.ago(LIFETIME))
                 .map(old -> Records.tombstone(old.getKey())))

@@ -76,7 +76,7 @@ final class Resurrection {
     return revived;
   }
 
-  void settle(Outcome outcome) {
+  void settle(Outcome outcome, Severances severances) {
     MergeSide decided = outcome.written();
     decided.forEach(List.of(Spans.all()), false, records -> sort(decided, records));
     MergeSide merged = sides.target().under(outcome.written());
@@ -90,7 +90,7 @@ final class Resurrection {
       merged.forEach(
           Lists.transform(ids, id -> Spans.links(id, false, null)),
           false,
-          links -> relink(merged, withoutFormer(links)));
+          links -> relink(merged, withoutFormer(links), severances));
     }
   }
 
@@ -185,13 +185,14 @@ final class Resurrection {
     naming.apply(remains).forEach(edits::writeAtBothEnds);
   }
 
-  private void relink(MergeSide merged, List<Version> links) {
+  private void relink(MergeSide merged, List<Version> links, Severances severances) {
+    Set<ByteString> severed = severances.inTarget(Lists.transform(links, Version::getKey));
     List<String> targets = links.stream().map(link -> ends(link).getLast()).distinct().toList();
     Map<String, Standing> standings = standings(targets);
     Set<String> gone = new HashSet<>(merged.missing(targets));
     for (Version link : links) {
       String target = ends(link).getLast();
-      if (gone.contains(target)) {
+      if (gone.contains(target) || severed.contains(link.getKey())) {
         edits.writeAtBothEnds(Records.tombstone(link.getKey()));
         continue;
       }

@@ -1,7 +1,7 @@
 package org.branchgraph.core.merge;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,7 @@ record SeveredLinks(MergeSide stored) {
     collected.values().removeIf(link -> !Remains.areIn(link));
     Map<ByteString, Version> headers =
         stored.newest(collected.keySet().stream().map(key -> Keys.header(farEnd(key))).toList());
-    Set<ByteString> severed = new HashSet<>();
+    Set<ByteString> severed = new LinkedHashSet<>();
     collected.forEach(
         (key, link) -> {
           String id = farEnd(key);

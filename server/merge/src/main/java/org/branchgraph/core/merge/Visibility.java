@@ -29,6 +29,14 @@ record Visibility(
     }
   }
 
+  void revive(Severances severances, boolean takesAll) {
+    if (takesAll) {
+      MergeSide written = outcome.written();
+      changes.forEach(page -> severances.inSource(page, written));
+    }
+    revival.settle(outcome, severances);
+  }
+
   void rebury(StoredReader reads, View source, Edits edits, WalkMemory memory) {
     Uncollected whole = new Uncollected(reads.reader());
     Supplier<Deadline> deadline = reads.deadline();

@@ -1,5 +1,7 @@
 package org.branchgraph.core.catalog;
 
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.Shard;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.collect.ListMultimap;
@@ -42,12 +44,13 @@ public final class Quarantine {
   }
 
   /** Frees the branches, with their past from before their rebases. */
-  public static void accept(Catalog.Update update, List<Branch> branches) {
+  public static void accept(Catalog.Update update, List<Branch> branches, long now) {
     for (Branch seen : Rebases.lines(update.unguarded(), branches)) {
       if (update.get(CatalogTable.PINS, seen.getId() + Pins.REVIVAL) != null) {
         update.remove(CatalogTable.PINS, seen.getId() + Pins.REVIVAL);
       }
       if (covers(seen) && update.branch(seen.getId()) instanceof Branch branch) {
+        DamagedStretches.note(update, branch, now);
         List<Integer> tagged =
             branch.getTagHoldersList().stream()
                 .filter(id -> !Pins.tags(update, id).isEmpty())

@@ -18,7 +18,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A revival has left a commit on {@code main} in part, and an admin has accepted the branch. */
@@ -26,9 +25,6 @@ class MergeAfterRevivalTest {
   private static final int REACHES = 30;
 
   @Test
-  @KnownIssue(
-      cause = "a commit that a revival left in part passes for whole",
-      failsWith = "expected: ")
   void mergingAgainBringsWhatWasLost() {
     play(
         site -> {
@@ -39,9 +35,6 @@ class MergeAfterRevivalTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a commit that a revival left in part passes for whole",
-      failsWith = "expected: ")
   void studyKeepsItsWorkThroughAMergeOfMainAndARebase() {
     play(
         site -> {
@@ -54,41 +47,21 @@ class MergeAfterRevivalTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a commit that a revival left in part passes for whole",
-      failsWith = "expected: ")
-  void pastRetentionTheMergeNeedsTheForkPoint() {
-    play(
-        site -> {
-          Graph work = mergeInPart(site);
-          site.age();
-          Merges merges = new Merges(site);
-          assertThat(ClientError.codeOf(() -> merges.merge("main", "study")))
-              .isEqualTo(ErrorCode.EXPIRED);
-          merges.run(merges.request("study", "main").setFromForkPoint(true).setPrefer(Side.SOURCE));
-          merges.merge("main", "study");
-          assertThat(site.graph("main")).isEqualTo(work).isEqualTo(site.graph("study"));
-        });
-  }
-
-  @Test
-  @KnownIssue(
-      cause = "a commit that a revival left in part passes for whole",
-      failsWith = "expected: ")
-  void studyKeepsItsWorkInARestoredCluster() {
+  void clusterWithoutTheKeptStampNeedsTheForkPoint() {
     play(
         site -> {
           Graph work = mergeInPart(site);
           Site heir = site.restoredAs("heir");
-          ClientError.codeOf(() -> new Merges(heir).merge("main", "study"));
-          assertThat(heir.graph("study")).isEqualTo(work);
+          Merges merges = new Merges(heir);
+          assertThat(ClientError.codeOf(() -> merges.merge("main", "study")))
+              .isEqualTo(ErrorCode.EXPIRED);
+          merges.run(merges.request("study", "main").setFromForkPoint(true).setPrefer(Side.SOURCE));
+          merges.merge("main", "study");
+          assertThat(heir.graph("main")).isEqualTo(work).isEqualTo(heir.graph("study"));
         });
   }
 
   @Test
-  @KnownIssue(
-      cause = "a commit that a revival left in part passes for whole",
-      failsWith = "expected: ")
   void resetMendsTheIncomingLinks() {
     play(
         site -> {

@@ -12,6 +12,7 @@ import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Graph.Arc;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A route in dispute is settled whole, however many links lie around it, and nothing else is. */
@@ -84,6 +85,30 @@ class MergeRouteDisputesTest {
           layPipe(site, "study", "c", "b");
           layPipe(site, "main", "a", "d");
           assertPreferredSideWins(site);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "nothing stored ties such a link to its reach",
+      failsWith = "Expected size: 1 but was: 2")
+  void reachWithoutATableKeepsOneLinkThoughItsPropsNameOtherEnds() {
+    play(
+        site -> {
+          site.branch("main").write(tx -> tx.link("a", "flows", "b", "pipe", Map.of()));
+          site.branch("main").fork("study");
+          for (String side : List.of("study", "main")) {
+            String from = side.equals("main") ? "c" : "d";
+            site.branch(side)
+                .write(
+                    tx -> {
+                      tx.unlink("a", "flows", "b", "pipe");
+                      tx.link(from, "flows", "b", "pipe", Map.of());
+                      tx.set("pipe", Map.of("from", "junction " + from, "to", "junction b"));
+                    });
+          }
+          new Merges(site).merge("study", "main", preferred(site));
+          assertThat(site.graph("main").arcsAt("b", true, "flows")).hasSize(1);
         });
   }
 

@@ -12,7 +12,6 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What a user has committed counts as a change, whatever remains lie under it. */
@@ -110,9 +109,7 @@ class ReplaysOverRemainsTest {
     play(
         site -> {
           Merges merges = new Merges(site);
-          site.branch("keeper").fork("wet");
-          merges.cut("wet", "root", "gauge");
-          site.age();
+          site.branch("main").fork("wet");
           merges.draw("wet", "root>gauge");
           new Commits(site).rebase("wet", Side.NEITHER);
           Graph before = site.graph("keeper");
@@ -122,13 +119,11 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(cause = "a deletion leaves the remains of incoming links", failsWith = "expected: ")
   void revivedLinkDoesNotSilentlyLeadToANewEntity() {
     play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET));
   }
 
   @Test
-  @KnownIssue(cause = "a deletion leaves the remains of incoming links", failsWith = "expected: ")
   void norDoesOneThatTheTargetStillHas() {
     play(site -> assertLinkToANewRiverIsAConflict(site, "main", "keeper", Side.SOURCE));
   }

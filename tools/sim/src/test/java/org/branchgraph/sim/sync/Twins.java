@@ -310,8 +310,11 @@ final class Twins {
         if (varied && isGarbage && extra.getBase().equals("(bases differ)")) {
           continue;
         }
-        // As after a pick that made the id again, or a reset to before it was made.
+        // The twin's bases differ in garbage that was pruned, as after a pick that made it again.
         if (replayed
+            && extra.getBase().equals("(bases differ)")
+            && Stream.of(source, target)
+                .anyMatch(side -> !place.site.graph(side).entities().containsKey(extra.getId()))
             && collected.contains(extra.getId())
             && Stream.of(twinSource, target)
                 .noneMatch(side -> plain.graph(side).live().contains(extra.getId()))) {

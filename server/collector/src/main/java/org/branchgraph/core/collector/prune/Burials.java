@@ -13,6 +13,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.DamagedStretches;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Retention;
@@ -71,6 +72,7 @@ public final class Burials {
           for (int layer : layers) {
             update.put(ERASED, key(layer), erased);
             Retention.forget(update, layer);
+            DamagedStretches.forget(update, layer);
             if (Pins.forgottenUntil(update, layer) != 0) {
               update.remove(Pins.FORGOTTEN, Integer.toString(layer));
             }

@@ -9,6 +9,7 @@ import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.DamagedStretches;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Snapshots;
@@ -64,6 +65,7 @@ public final class Descents {
           .setAfter(source.getForkedAt());
     }
     return descent
+        .putAllDamaged(DamagedStretches.of(catalog, branch.getId()))
         .setRemainsSince(remainsSince(branch))
         .setForgottenUntil(
             Math.max(descent.getForgottenUntil(), Pins.forgottenUntil(catalog, branch.getId())))

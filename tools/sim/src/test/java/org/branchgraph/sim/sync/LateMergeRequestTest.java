@@ -1,0 +1,37 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.model.Graph;
+import org.junit.jupiter.api.Test;
+
+/** A copy of a request arrives long after the request itself was answered. */
+class LateMergeRequestTest {
+  @Test
+  void resetDoesNotRunAgain() {
+    Seeds.run(
+        1,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1));
+          Merges merges = new Merges(site);
+          long before = site.populate("main", "r", 1);
+          site.populate("main", "slip", 1);
+          var reset = merges.request("main", "main").setResetTo(before);
+          merges.run(reset);
+          site.populate("main", "later", 1);
+          world.sleep(700_000);
+          new Commits(site).revert("main", site.populate("main", "slip", 1), Side.NEITHER);
+          Graph wanted = site.graph("main");
+
+          ErrorCode refusal = ClientError.codeOf(() -> merges.run(reset));
+
+          assertThat(site.graph("main")).isEqualTo(wanted);
+          assertThat(refusal).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        });
+  }
+}
