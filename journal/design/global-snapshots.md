@@ -62,4 +62,4 @@ The first key for that record was a prefix of the markers' keys, and merges in p
 ## What is left
 
 A copy has one stamp for all changes between two stops. A link that a user removed from an entity that was collected in the same
-stretch therefore counts as collected, and a merge leaves it in the target.
+stretch therefore counts as collected, and a merge leaves it in the target. [Remains](remains.md) have since ended that, as `CollectedLinksTest` shows.

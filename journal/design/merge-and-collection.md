@@ -56,4 +56,4 @@ but `root` no longer led to its mouth. Paths from `root` are now judged first, a
 
 No index says how far an entity is from `root`, so real cuts on both sides of a deep graph cost a read for each level. A link that was added and collected
 between two merges leaves no trace in a target that has its source; the sweep's record cannot be copied there, since on a live entity it would
-hide that entity from a transaction.
+hide that entity from a transaction. [Remains](remains.md) have since ended that: `CollectedLinksTest` shows such a link merging, also through a third branch.

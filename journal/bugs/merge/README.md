@@ -17,6 +17,7 @@
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
 | [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
+| [late-copy-of-a-reset](late-copy-of-a-reset.md) | A late copy of a reset ran again |
 | [limited-merge-forks-the-river](limited-merge-forks-the-river.md) | A limited merge took half of a reroute |
 | [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
 | [merge-keeps-a-link-too-many](merge-keeps-a-link-too-many.md) | Merges kept a link too many where tables share links, or a reach lies between junctions |
@@ -25,8 +26,10 @@
 | [merge-starves-on-busy-target](merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
 | [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
+| [partial-merge-passes-for-deletion](partial-merge-passes-for-deletion.md) | What a revival lost of a merge passed for deleted |
 | [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |
 | [props-contradict-the-route](props-contradict-the-route.md) | A settled route left props that contradicted its link |
+| [reach-without-table-or-props](reach-without-table-or-props.md) | An old reach keeps both links if its props name neither |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
 | [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |
 | [rebase-merges-twice](rebase-merges-twice.md) | A value that was changed and changed back during a rebase overrode the parent |
@@ -37,6 +40,7 @@
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
 | [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |
 | [reset-ignores-remains](reset-ignores-remains.md) | A merge kept what a reset had undone, if it had been collected in between |
+| [reset-leaves-incoming-links](reset-leaves-incoming-links.md) | A reset after a revival left wrong incoming links |
 | [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](restored-merges-differ.md) | Two kinds of merge differ after a restore |
 | [restored-partner-doubts-a-deletion](restored-partner-doubts-a-deletion.md) | A restored partner doubted a deletion that passed through a study |
@@ -44,11 +48,13 @@
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
+| [severed-link-comes-back](severed-link-comes-back.md) | A collected link came back, and led to a new entity |
 | [snapshot-during-handover](snapshot-during-handover.md) | A snapshot from the last moment of a rebase showed the wrong branch |
 | [stamp-before-rebase-reads-the-parent](stamp-before-rebase-reads-the-parent.md) | A reset to a stamp from before a rebase dropped the branch's changes |
 | [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
 | [studies-after-restore](studies-after-restore.md) | Partners' studies no longer merged home after a restore |
 | [study-meets-pruned-remains](study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
 | [twins-differ-across-copies](twins-differ-across-copies.md) | More ways in which a history differed from its twin |
+| [twins-excuse-too-much](twins-excuse-too-much.md) | The twin histories excused too many missing conflicts |
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
 | [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |

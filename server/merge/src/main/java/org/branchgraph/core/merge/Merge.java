@@ -177,8 +177,8 @@ final class Merge {
    */
   MergeResult decide(Supplier<View> targetView, int fibers, Outcome outcome) {
     View source = Snapshots.view(catalog.view(), from);
-    MergeReceipts receipts = new MergeReceipts(target, from.getBranch());
-    earlier = receipts.find(request.getRequestId());
+    MergeReceipts receipts = new MergeReceipts(target, from.getBranch(), request.getRequestId());
+    earlier = receipts.find();
     if (earlier != null) {
       return earlier;
     }
@@ -191,9 +191,7 @@ final class Merge {
       result.setEntities(edits.entities()).setLinks(edits.links());
     }
     if (writes()) {
-      receipts
-          .issue(request.getRequestId(), result.build(), catalog, clock)
-          .forEach(outcome::write);
+      receipts.issue(result.build(), catalog, clock).forEach(outcome::write);
     }
     return result.build();
   }

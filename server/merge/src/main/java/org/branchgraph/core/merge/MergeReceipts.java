@@ -1,8 +1,9 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.stream.Stream;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
@@ -29,15 +30,21 @@ final class MergeReceipts {
   /** Far longer than any client goes on trying. */
   static final long LIFETIME = 600 * Stamps.SECOND;
 
-  private final MergeSide target;
+  private final long requestId;
+  private final boolean isSpent;
   private final int source;
   private final List<Version> stored;
 
-  MergeReceipts(MergeSide target, int source) {
-    this.target = target;
+  MergeReceipts(MergeSide target, int source, long requestId) {
     this.source = source;
-    stored =
-        target.read(List.of(Spans.of(Keys.of(Keys.ROOT, Part.MERGED, nameFor(source))))).getFirst();
+    this.requestId = requestId;
+    List<List<Version>> read =
+        target.read(
+            List.of(
+                Spans.of(Keys.of(Keys.ROOT, Part.MERGED, nameFor(source))),
+                Spans.of(spent(key(source, requestId)))));
+    stored = read.getFirst();
+    isSpent = !read.getLast().isEmpty();
   }
 
   private static String nameFor(int source) {
@@ -49,38 +56,35 @@ final class MergeReceipts {
     return Records.tombstone(Keys.of(Keys.ROOT, Part.MERGED, nameFor(source), "fence"));
   }
 
-  @Nullable MergeResult find(long requestId) {
+  @Nullable MergeResult find() {
     for (Version receipt : stored) {
       if (receipt.getKey().equals(key(source, requestId))) {
         MergeResult result = Protos.parse(MergeResult.parser(), receipt.getValue());
         return result.toBuilder().setStamp(receipt.getStamp()).build();
       }
     }
-    if (!target.newest(List.of(spent(requestId).getKey())).isEmpty()) {
+    if (isSpent) {
       throw Failure.Kind.INVALID_ARGUMENT.because(
           "the request with this id was carried out long ago; give a new request a new id");
     }
     return null;
   }
 
-  private static Version spent(long requestId) {
-    return Records.of(
-        Keys.of(Keys.ROOT, Part.MERGED, "spent requests", Long.toHexString(requestId)),
-        ByteString.EMPTY);
+  private static ByteString spent(ByteString receipt) {
+    return Keys.of(Keys.ROOT, Part.MERGED, "spent requests", Keys.rest(receipt).getLast());
   }
 
-  /** The records that add one receipt and remove those that nobody will ask for. */
-  List<Version> issue(long requestId, MergeResult result, Catalog catalog, Clock clock) {
-    Ages ages = Ages.now(catalog, clock);
-    Version receipt = of(source, requestId, result);
-    return Stream.concat(
-            ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())
-                ? Stream.of(receipt, spent(requestId))
-                : Stream.of(receipt),
-            stored.stream()
-                .filter(old -> old.getStamp() < ages.ago(LIFETIME))
-                .map(old -> Records.tombstone(old.getKey())))
-        .toList();
+  /** The records that add one receipt, and leave only the ids of those that nobody will ask for. */
+  List<Version> issue(MergeResult result, Catalog catalog, Clock clock) {
+    long oldest = Ages.now(catalog, clock).ago(LIFETIME);
+    List<Version> records = Lists.newArrayList(of(source, requestId, result));
+    for (Version old : Iterables.filter(stored, each -> each.getStamp() < oldest)) {
+      records.add(Records.tombstone(old.getKey()));
+      if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
+        records.add(Records.of(spent(old.getKey()), ByteString.EMPTY));
+      }
+    }
+    return records;
   }
 
   static Version of(int source, long requestId, MergeResult result) {

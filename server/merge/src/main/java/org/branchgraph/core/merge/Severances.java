@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +66,19 @@ record Severances(Sides sides, StoredSides stored, Conflicts conflicts, Edits ed
     for (MergeSide base : stored.bases()) {
       severed.keySet().retainAll(base.shown().newest(List.copyOf(severed.keySet())).keySet());
     }
+    severed.keySet().removeAll(toRetyped(side, List.copyOf(severed.keySet())));
     return severed;
+  }
+
+  /** Another type explains the far end's new header without any deletion. */
+  private Set<ByteString> toRetyped(MergeSide side, List<ByteString> links) {
+    Function<ByteString, ByteString> farEnd = link -> Keys.header(Keys.link(link).getTarget());
+    List<ByteString> headers = links.stream().map(farEnd).toList();
+    Function<Version, String> type = header -> Records.type(header.getValue());
+    var was = farEnd.andThen(StoredSides.lookUp(stored.bases().getFirst(), headers)).andThen(type);
+    var is = farEnd.andThen(StoredSides.lookUp(side, headers)).andThen(type);
+    return links.stream()
+        .filter(link -> !was.apply(link).equals(is.apply(link)))
+        .collect(Collectors.toSet());
   }
 }

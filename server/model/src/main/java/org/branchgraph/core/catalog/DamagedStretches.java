@@ -1,6 +1,5 @@
 package org.branchgraph.core.catalog;
 
-import org.branchgraph.core.catalog.Branch;
 import com.google.protobuf.Int64Value;
 import java.util.Map;
 import java.util.TreeMap;

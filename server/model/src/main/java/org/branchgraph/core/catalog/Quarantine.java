@@ -1,7 +1,5 @@
 package org.branchgraph.core.catalog;
 
-import org.branchgraph.core.catalog.Branch;
-import org.branchgraph.core.catalog.Shard;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import com.google.common.collect.ListMultimap;

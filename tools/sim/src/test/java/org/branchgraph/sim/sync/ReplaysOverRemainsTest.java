@@ -12,6 +12,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What a user has committed counts as a change, whatever remains lie under it. */
@@ -120,19 +121,28 @@ class ReplaysOverRemainsTest {
 
   @Test
   void revivedLinkDoesNotSilentlyLeadToANewEntity() {
-    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET));
+    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, ""));
   }
 
   @Test
   void norDoesOneThatTheTargetStillHas() {
-    play(site -> assertLinkToANewRiverIsAConflict(site, "main", "keeper", Side.SOURCE));
+    play(site -> assertLinkToANewRiverIsAConflict(site, "main", "keeper", Side.SOURCE, ""));
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "an entity that is made anew with another type looks retyped",
+      failsWith = "expected: ..link")
+  void norDoesOneWhoseNewFarEndHasAnotherType() {
+    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, "Canal"));
   }
 
   private static void assertLinkToANewRiverIsAConflict(
-      Site site, String source, String target, Side main) {
+      Site site, String source, String target, Side main, String type) {
     Merges merges = new Merges(site);
     merges.cut("main", "root", "river");
     site.branch("main").write(tx -> tx.delete("river"));
+    site.branch("main").write(tx -> tx.create("river", type, Map.of()));
     merges.draw("main", "root>river");
     assertThat(merges.merge(source, target).getConflictsList())
         .extracting(MergeConflict::getKind)
