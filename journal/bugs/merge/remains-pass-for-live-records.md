@@ -25,6 +25,8 @@ That suits a merge, which keeps its source. A rebase deletes its source, and a r
 **Ways not taken.** Leaving the revert's tombstone on the entity is shorter, but it travels as a deletion to a branch that has adopted the old entity. Likewise a rebase that merely dropped the old props from a `put` would remove them from that branch in the next merge, so it copies the put's mark too.
 Ignoring all remains in a replay would stop a revert from bringing back what was collected because of the commit.
 
+My first version took the parent's own sweep for a change, so a fork's `put` got the old type if both had collected the entity. A seeded history showed it.
+
 **Cost.** A merge that meets remains reads the source's changes once more, and a rebase, pick or revert four more times. A rebase now writes the remains of what the fork had collected, where that garbage used to return.
 It holds the ids of those that stay in memory. No format changed.
 

@@ -2,7 +2,6 @@ package org.branchgraph.core.merge;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
@@ -138,12 +137,12 @@ final class Reburial {
     result.shown().missing(puts).forEach(wanted::remove);
     List<String> ids = puts.stream().filter(wanted::contains).toList();
     Bases bases = new Bases(Lists.transform(stored.bases(), MergeSide::shown), false);
-    copyBodies(
-        List.copyOf(
-            Sets.intersection(
-                Sides.alike(ids, bases.states(ids), stored.target().shown().states(ids)),
-                Sides.alike(
-                    ids, sides.target().under(written).states(ids), sides.source().states(ids)))));
+    Set<String> leftAlone =
+        Sides.alike(ids, bases.states(ids), stored.target().shown().states(ids));
+    leftAlone.addAll(stored.target().shown().missing(ids));
+    leftAlone.retainAll(
+        Sides.alike(ids, sides.target().under(written).states(ids), sides.source().states(ids)));
+    copyBodies(List.copyOf(leftAlone));
   }
 
   private static Set<String> puts(MergeSide stored, List<String> ids) {
