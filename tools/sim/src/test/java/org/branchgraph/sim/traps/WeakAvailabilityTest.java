@@ -1,0 +1,118 @@
+package org.branchgraph.sim.traps;
+
+import org.branchgraph.testing.KnownIssue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.branchgraph.api.Begin;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.World;
+import org.junit.jupiter.api.Test;
+
+/** Weak work goes on where strong work has to wait. */
+class WeakAvailabilityTest {
+  private static final String GAUGE = "gauge";
+
+  @Test
+  @KnownIssue(cause = "only 32 shards are asked for their stamps", failsWith = "no majority of shard")
+  void aCutOffNodeScansAWideBranchWhoseLastShardIsFurthestBehind() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withShards(40, 1));
+          SimBranch main = cluster.client().branch("main");
+          List<String> ids = IntStream.range(0, 400).mapToObj(i -> "gauge/" + i).toList();
+          main.write(tx -> ids.forEach(id -> tx.create(id, "Gauge", Map.of())));
+          world.sleep(5000);
+          int last = cluster.shardAt(Keys.firstPosition(main.id() + 1) - 1).getId();
+          SimNode node = cluster.node(cluster.leaderOf(last) == cluster.node(0) ? 1 : 0);
+          SimBranch reader = cluster.client(node).branch(main);
+          cluster.replication().hold(last, node.address());
+          world.sleep(100);
+          main.write(tx -> ids.forEach(id -> tx.set(id, Map.of("level", 1))));
+          world.sleep(2000);
+          cluster.isolate(List.of(node));
+          world.sleep(10_000);
+
+          assertThat(reader.weak().scan().size()).isEqualTo(ids.size() + 1);
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "a catalog that waits does not count as cut off", failsWith = "waiting for the catalog")
+  void aBranchIsOpenedByNameWhileReplicasWaitAfterABoot() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+          cluster.client().branch("main").write(tx -> tx.create(GAUGE, "Gauge", Map.of()));
+          world.sleep(3000);
+          cluster.node(1).crash();
+          cluster.node(2).cutPower();
+          cluster.node(2).start();
+          world.sleep(20_000);
+          assertThat(cluster.waitsFor(cluster.node(1))).isTrue();
+
+          SimBranch main = cluster.client(cluster.node(0)).branch("main");
+          SimTransaction read = main.weak();
+          assertThat(read.get(GAUGE)).isNotNull();
+          assertThat(read.snapshotAgeMillis()).isGreaterThan(5000);
+          assertThat(main.info().getUnconfirmed()).isTrue();
+
+          cluster.node(1).start();
+          cluster.awaitHealthy();
+          assertThat(cluster.client(cluster.node(0)).branch("main").info().getUnconfirmed())
+              .isFalse();
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "its read queues as a strong one does", failsWith = "are queuing")
+  void aWeakPutCommitsWhileStrongTransactionsQueueForItsEntity() {
+    Seeds.run(
+        2,
+        world ->
+            commitBesideACrowd(
+                world, tx -> tx.put(GAUGE, "Gauge", Map.of("name", "weir"), ByteString.EMPTY)));
+  }
+
+  @Test
+  @KnownIssue(cause = "it depends on every prop, so it must queue as a strong reader does", failsWith = "are queuing")
+  void aWeakDeleteCommitsWhileStrongTransactionsQueueForItsEntity() {
+    Seeds.run(1, world -> commitBesideACrowd(world, tx -> tx.delete(GAUGE)));
+  }
+
+  private static void commitBesideACrowd(World world, Consumer<SimTransaction> edit) {
+    SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
+    SimBranch main = cluster.client().withTimeout(20_000).branch("main");
+    main.write(tx -> tx.create(GAUGE, "Gauge", Map.of("level", 0)));
+    for (int i = 0; i < 60; i++) {
+      world.start(() -> ClientError.codeOf(() -> raiseSlowly(world, main)));
+    }
+    world.sleep(300);
+    SimTransaction weak = cluster.client().withTimeout(2000).branch(main).weak();
+    edit.accept(weak);
+
+    assertThat(weak.commit()).isPositive();
+  }
+
+  /** As a retry, which has the entity to itself. */
+  private static void raiseSlowly(World world, SimBranch main) {
+    SimTransaction tx = main.begin(Begin.newBuilder().setStrong(true).setRetries(1));
+    tx.get(GAUGE);
+    world.sleep(80);
+    tx.set(GAUGE, Map.of("level", world.millis()));
+    tx.commit();
+  }
+}
