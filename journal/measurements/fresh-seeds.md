@@ -107,3 +107,22 @@ With `Studies` back and that case gone, those three seeds pass, and none of thes
 and 100 each of `RoundTripTest` from 6420000, `ReusedIdsModelTest` from 6430000 and `variedOnOneCluster` from 6440000.
 
 Once `main` kept [all that its mirror keeps](../bugs/merge/scenario-seems-to-delete-a-reused-id.md), 7310011 and 7310033 still passed. None of these failed: 80 seeds of each twin test with a partner from 8100000, and 80 of each on one cluster from 8200000.
+
+## Three of 10,000 on 2c0f12d4
+
+A model replayed each on that commit, with log lines added.
+
+| Seed | Symptom | Cause |
+| --- | --- | --- |
+| 7102727 | A strong snapshot lies below a commit from 53 ms before | [A bug](../bugs/transactions/strong-snapshot-trails-a-commit.md), partly fixed. The campaign takes the stamp from ordinary replies, which is the part that is still open |
+| 7104869 | No token works 150 s after the last fault | The simulated operator missed a step |
+| 7108322 | A commit that links garbage which it has read gets `Expired` | The checker looked at the wrong entity |
+
+**7104869.** A node's disk was copied while the node was retired and empty. The node came back into service, and got replicas of the catalog and two shards. Then the power was cut everywhere, and its disk went back to the copy.
+After a boot the other replicas wait for all their peers, and three of those no longer existed. The manual's answer is `retire --lost`, but the simulated operator ran that only for a wiped disk.
+It now also does so for a restored disk, once the faults are over and if `status` asks for it. The node answers by then, so the command is refused unless it really lacks the replicas.
+With that change on the old commit, `status` named the node, the command released six replicas, and the seed passed. The first guess was a deadlock, in which a node that takes itself for retired keeps its replicas closed. The trace showed that it had none.
+
+**7108322.** A sweep took a cycle of two entities at 9.587 s. A weak transaction began 13 ms later, at a snapshot from before the sweep, and read one of them. `Expired` is the documented end of that.
+The checker allows it if the stores show the sweep at the time of the read. But it looked only at the entity that was named, whose shard had not applied the decision yet. It now looks at the whole cycle, which one commit takes. With that change the seed passes on the old commit.
+The first guess was a pardon that full disks had refused; that fault was in force, and no pardon of this cycle failed.

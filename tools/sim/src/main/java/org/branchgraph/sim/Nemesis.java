@@ -73,6 +73,7 @@ public final class Nemesis {
   private final List<Promise<Done>> underWay = new ArrayList<>();
   private final Set<SimNode> occupied = new HashSet<>();
   private @Nullable SimNode unrepaired;
+  private @Nullable SimNode restored;
   private boolean wiping;
   private boolean clockIsWild;
   private boolean stopped;
@@ -191,6 +192,7 @@ public final class Nemesis {
     wiping = true;
     if (cluster.problems().isEmpty()) {
       unrepaired = node;
+      restored = null;
       int disks = node.host().disksLost();
       world.start(() -> declareLostWhenAsked(node, disks));
       loss.run();
@@ -205,11 +207,15 @@ public final class Nemesis {
     wiping = false;
   }
 
-  /** The operator's part: replicas that have booted wait for those of a disk that is gone. */
+  /**
+   * The operator's part: replicas that have booted wait for those of a disk that is gone, and for
+   * those that a restored disk is too old to have. Once the faults are over a restored node
+   * answers, so the command is refused unless it does lack them.
+   */
   private void declareLostWhenAsked(SimNode node, int disksLostBefore) {
     while (unrepaired == node) {
       long asked = world.millis();
-      if (node.host().disksLost() > disksLostBefore
+      if ((node.host().disksLost() > disksLostBefore || (stopped && restored == node))
           && cluster.waitsFor(node)
           && unrepaired == node) {
         ClientError.codeOf(() -> cluster.declareLost(node));
@@ -242,6 +248,7 @@ public final class Nemesis {
     Runnable restore = node.host().backUp();
     forAWhile(() -> {}, () -> {});
     forAWhile(restore, node::start);
+    restored = node;
   }
 
   private void startWithoutDisk(SimNode node) {

@@ -183,7 +183,11 @@ final class Garbage implements Workload {
       return;
     }
     // A weak snapshot may show what a sweep had taken before the read.
-    boolean wasGone = !strong && mayGo(user, cycle) && isSwept(user.branch().id(), read);
+    // One commit takes the cycle, but its shards apply that at different times.
+    boolean wasGone =
+        !strong
+            && mayGo(user, cycle)
+            && cycle.ids().stream().anyMatch(id -> isSwept(user.branch().id(), id));
     world.sleep(world.random().nextLong(2 * user.retentionMillis()));
     if (world.chance(0.5)) {
       assertThat(tx.traverse(read)).as("the rest of a held cycle").hasSize(cycle.size() - 1);
