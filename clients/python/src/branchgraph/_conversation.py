@@ -195,6 +195,7 @@ class Conversation:
         self._id = 0
         self._anchor: str | None = None
         self._observed = False
+        self._snapshot_may_trail = False
         self._sent: Request | None = None
         self._begun: _Attempt | None = None
         self._in_call = False
@@ -203,6 +204,10 @@ class Conversation:
     def read(self, operation: Request, timeout: float | None = None) -> Reply:
         """Sends the unsent edits and then an operation. After an error, the transaction is over."""
         return self._whole(partial(self._exchange, operation, Attempts(self._route.nodes, timeout)))
+
+    def can_advance_snapshot(self) -> bool:
+        """Whether the node would move the snapshot past earlier commits, if asked for it."""
+        return self._snapshot_may_trail and self._session is not None
 
     def start_commit(self, edit_bytes: int) -> None:
         """Sends the commit now, if that takes no waiting. All else is left to `commit`."""
@@ -262,6 +267,7 @@ class Conversation:
     def _observe(self, reply: Reply) -> None:
         self._observed = True
         self.snapshot = reply.snapshot or self.snapshot
+        self._snapshot_may_trail = reply.snapshot_may_trail
         if age := reply.snapshot_age_millis:
             self.snapshot_age = max(self.snapshot_age, age / 1000)
 

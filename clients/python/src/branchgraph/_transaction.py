@@ -85,7 +85,13 @@ class Transaction:
 
     @property
     def snapshot(self) -> int:
-        """The stamp that the transaction reads at. Asking before the first read fixes it."""
+        """The stamp that the transaction reads at. Asking before the first read fixes it.
+
+        While a strong transaction is open, asking moves it past all commits that were acknowledged
+        before it began, and can raise as a read does.
+        """
+        if self._state == "open" and self._conversation.can_advance_snapshot():
+            self._ask(Request(get=Get()))
         return self._with_snapshot().snapshot
 
     @property

@@ -217,7 +217,7 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "snapshot", "snapshot_age_millis", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "snapshot", "snapshot_age_millis", "snapshot_may_trail", "stretches"]
     BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
@@ -231,6 +231,7 @@ class Reply(_message.Message):
     QUERY_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_AGE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_MAY_TRAIL_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
     better_lane: int
     better_node: str
@@ -245,8 +246,9 @@ class Reply(_message.Message):
     query: _query_pb2.QueryPage
     snapshot: int
     snapshot_age_millis: int
+    snapshot_may_trail: bool
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.QueryPage, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., snapshot_may_trail: bool = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.QueryPage, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ["begin", "commit", "edits", "edits_seen", "frame", "get", "id", "last", "links", "query", "resolve", "rollback", "scan", "snapshot_unseen", "timeout_millis", "transaction", "traverse"]

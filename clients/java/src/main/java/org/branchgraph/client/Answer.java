@@ -26,6 +26,7 @@ final class Answer {
   long id;
   long snapshot;
   int snapshotAgeMillis;
+  boolean snapshotMayTrail;
   String betterNode = "";
   int betterLane;
   List<Stretch> stretches = List.of();

@@ -99,6 +99,7 @@ final class AnswerDecoder {
         case 12 << 3 | NUMBER -> answer.snapshotAgeMillis = in.readUInt32();
         case 11 << 3 | SIZED -> answer.linksVersion = generated(LinksVersion.parser());
         case 15 << 3 | SIZED -> answer.query = generated(QueryPage.parser());
+        case 16 << 3 | NUMBER -> answer.snapshotMayTrail = in.readBool();
         default -> in.skipField(tag);
       }
     }

@@ -49,6 +49,7 @@ final class Conversation {
   private volatile long snapshot;
   private volatile long snapshotAgeMillis;
   private volatile boolean snapshotSeen;
+  private volatile boolean snapshotMayTrail;
 
   Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
     this.database = database;
@@ -67,6 +68,11 @@ final class Conversation {
   long pinSnapshot() {
     snapshotSeen = true;
     return snapshot;
+  }
+
+  /** Whether the node would move the snapshot past earlier commits, if it were asked for it. */
+  boolean snapshotMayTrail() {
+    return snapshotMayTrail && failure == null;
   }
 
   long snapshotAgeMillis() {
@@ -458,6 +464,7 @@ final class Conversation {
         if (last) {
           snapshot = answer.snapshot != 0 ? answer.snapshot : snapshot;
           snapshotAgeMillis = Math.max(snapshotAgeMillis, answer.snapshotAgeMillis);
+          snapshotMayTrail = answer.snapshotMayTrail;
           succeed(answer);
         } else {
           proceed();

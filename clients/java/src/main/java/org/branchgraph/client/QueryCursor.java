@@ -38,7 +38,7 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
       throw new InvalidArgumentException(
           "a query in a transaction has that one's isolation and snapshot; give neither");
     }
-    return new QueryCursor(transaction, query, false).result(transaction.snapshot());
+    return new QueryCursor(transaction, query, false).result(transaction.snapshotSoFar());
   }
 
   /** Runs the query as all of the transaction. One that writes has committed on return. */
@@ -46,7 +46,7 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     try {
       var rows = new QueryCursor(transaction, query, true);
       if (rows.first.getEdits() == 0) {
-        return rows.result(transaction.snapshot());
+        return rows.result(transaction.snapshotSoFar());
       }
       while (rows.cursor != 0) {
         rows.fetch(rows.rest());

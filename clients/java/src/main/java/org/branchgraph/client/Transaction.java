@@ -268,8 +268,23 @@ public final class Transaction implements AutoCloseable {
     edits.add(edit);
   }
 
-  /** The stamp that the transaction reads at. Asking before the first read fixes it. */
+  /**
+   * The stamp that the transaction reads at. Asking before the first read fixes it. While a strong
+   * transaction is open, asking moves it past all commits that were acknowledged before it began,
+   * and can throw as a read does. A callback cannot wait, and gets the stamp as it is.
+   */
   public long snapshot() {
+    if (isOpen() && conversation.snapshotMayTrail() && !Futures.isInCallback()) {
+      getMany(List.of(), false);
+    }
+    return snapshotSoFar();
+  }
+
+  private synchronized boolean isOpen() {
+    return open;
+  }
+
+  long snapshotSoFar() {
     if (conversation.snapshot() == 0) {
       getMany(List.of(), false);
     }
@@ -282,7 +297,7 @@ public final class Transaction implements AutoCloseable {
    * first read fixes the snapshot.
    */
   public Duration snapshotAge() {
-    snapshot();
+    snapshotSoFar();
     return Duration.ofMillis(conversation.snapshotAgeMillis());
   }
 

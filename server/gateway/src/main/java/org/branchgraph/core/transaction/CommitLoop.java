@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class CommitLoop implements AutoCloseable {
   private static final int LARGE_DELETES_MAX = 3;
 
+  /**
+   * Edits do not queue behind the readers of a busy entity until so many tries have failed. The
+   * second try of a put depends on no prop, and so needs no turn.
+   */
+  private static final int TRIES_WITHOUT_QUEUING = 2;
+
   private final Transactions transactions;
   private final SnapshotFactory snapshots;
   private final BranchReader layers;
@@ -137,7 +143,11 @@ final class CommitLoop implements AutoCloseable {
         work,
         () -> {
           Claim queued = shell.getClaim().toBuilder().setRetries(retries).build();
-          return snapshots.forEdits(layers, queued, shell.getAfter());
+          // A try that fails would cost strong reads their leases.
+          boolean hasStrongReads = snapshot instanceof StrongSnapshot && snapshot.stamp() != 0;
+          return snapshots
+              .forEdits(layers, queued, shell.getAfter())
+              .queuing(hasStrongReads || retries >= TRIES_WITHOUT_QUEUING);
         });
   }
 

@@ -428,6 +428,19 @@ public final class Transaction extends Bag.Member {
     return snapshot.stamp();
   }
 
+  /** See {@link StrongSnapshot#mayTrail}. */
+  public boolean snapshotMayTrail() {
+    return snapshot instanceof StrongSnapshot strong && strong.mayTrail();
+  }
+
+  /** For a client that asks for the stamp itself, and may read or fork at it. */
+  public void fixSnapshotForAllShards() {
+    fixSnapshot();
+    if (snapshot instanceof StrongSnapshot strong) {
+      strong.catchUp(deadline());
+    }
+  }
+
   public Deadline deadline() {
     return work.deadline();
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A deletion, or a new use of the name, is acknowledged only when each replica of the branch has
  * applied the deletion or has fallen {@link #LEASE} behind it. So a replica that is fresher than
  * that is as good a witness as the catalog. Without a witness, only a node that the network cuts
- * off may go by its copy.
+ * off may go by its copy. A catalog that waits for a silent voter counts as such a cut.
  */
 public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader) {
   /**
@@ -115,6 +115,7 @@ public record Liveness(Rpc rpc, Catalog catalog, Clock clock, ViewReader reader)
   private boolean isCutOff() {
     Shard group = catalog.view().get(CatalogTable.CATALOG_GROUP, "0");
     return group == null
+        || catalog.awaitsVoter()
         || 2 * group.getMembersList().stream().filter(each -> rpc.reaches(each.getNode())).count()
             <= group.getMembersCount();
   }

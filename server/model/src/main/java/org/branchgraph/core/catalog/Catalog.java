@@ -15,6 +15,9 @@ public interface Catalog {
   /** Whether this node has heard from the catalog within the last few seconds. Never waits. */
   boolean isInReach();
 
+  /** Whether it has no leader while a member waits for a silent one, after a boot. Never waits. */
+  boolean awaitsVoter();
+
   /** The most by which this node's copy may lag, which is always over 5 s. Never waits. */
   long ageMillis();
 

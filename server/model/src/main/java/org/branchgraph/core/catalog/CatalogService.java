@@ -83,6 +83,10 @@ public final class CatalogService {
     return feed.isFresh(nanos);
   }
 
+  boolean awaitsVoter(long nanos) {
+    return !isFed(nanos) && leaders.isElectionHeldUp(nanos);
+  }
+
   long ageMillis(long nanos) {
     return feed.ageMillis(nanos);
   }
@@ -177,6 +181,7 @@ public final class CatalogService {
     return CatalogLeader.newBuilder()
         .setNode(leader == null ? "" : leader)
         .setTerm(member == null ? 0 : member.term())
+        .setAwaitsVoter(member != null && member.log().awaitsVoter())
         .build();
   }
 

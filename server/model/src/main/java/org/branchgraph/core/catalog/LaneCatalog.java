@@ -21,6 +21,11 @@ record LaneCatalog(Lane lane, Lane control, CatalogService service) implements C
   }
 
   @Override
+  public boolean awaitsVoter() {
+    return service.awaitsVoter(lane.nanos());
+  }
+
+  @Override
   public long ageMillis() {
     return service.ageMillis(lane.nanos());
   }

@@ -30,6 +30,7 @@ final class LeaderFinder {
       new Method<>("catalog.leader", Empty.parser(), CatalogLeader.parser());
 
   private static final long TRUST_NANOS = 1_000_000_000;
+  private static final long HELD_UP_NANOS = 2_000_000_000;
   private static final long PROBE_MILLIS = 2000;
   private static final long LONGEST_PAUSE_MILLIS = 250;
 
@@ -42,6 +43,9 @@ final class LeaderFinder {
   private @Nullable String leader;
   private @Nullable String hearsay;
   private long heardNanos;
+
+  /** When a member that knew no leader last said that it awaits a voter. */
+  private volatile @Nullable Long heldUpNanos;
 
   LeaderFinder(Rpc rpc, StoredCatalog copy, List<String> seeds) {
     this.rpc = rpc;
@@ -62,6 +66,11 @@ final class LeaderFinder {
     return leader;
   }
 
+  /** Whether a member has just said so, and no leader was heard since. Any thread may ask. */
+  boolean isElectionHeldUp(long nanos) {
+    return heldUpNanos instanceof Long said && nanos - said < HELD_UP_NANOS;
+  }
+
   @Nullable String hearsay() {
     return hearsay;
   }
@@ -76,6 +85,7 @@ final class LeaderFinder {
       leader = node;
       hearsay = node;
       heardNanos = lane.nanos();
+      heldUpNanos = null;
       found.complete(DONE);
     } else if (node.equals(leader)) {
       leader = null;
@@ -113,6 +123,8 @@ final class LeaderFinder {
         if (!found.isDone() && searchIsLong) {
           rpc.relays().consider(said.getNode(), node);
         }
+      } else if (said.getAwaitsVoter()) {
+        heldUpNanos = lane.nanos();
       }
     }
   }

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.image;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 /** The order of a walk depends on the graph alone, and not on where its pages end. */
 class WalkOrderTest {
   @Test
-  @KnownIssue(cause = "the rest of a page is put off until the level's end", failsWith = "to contain exactly")
   void aLimitedWalkOverParallelLinksIsTheSameWithAndWithoutAnImage() {
     Seeds.run(
         1,

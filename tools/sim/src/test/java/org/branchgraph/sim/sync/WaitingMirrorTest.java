@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.branchgraph.sim.SimCluster;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 
 class WaitingMirrorTest {
   @Test
-  @KnownIssue(cause = "a catalog that waits does not count as cut off", failsWith = "waiting for the catalog")
   void aMirrorIsReadWeaklyWhileReplicasWaitAfterABoot() {
     Pair.play(
         3,

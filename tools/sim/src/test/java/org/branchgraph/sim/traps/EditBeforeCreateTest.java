@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 /** Such a transaction always fails. What is stored decides which of its edits is to blame. */
 class EditBeforeCreateTest {
   @Test
-  @KnownIssue(cause = "the create is judged by what the earlier edit assumed", failsWith = "but was: ALREADY_EXISTS")
   void anEntityThatNeverExistedIsNotFound() {
     Stage.playOnce(stage -> assertRefused(stage, "new", ErrorCode.NOT_FOUND));
   }

@@ -1,18 +1,17 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.branchgraph.api.Get;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Users read and fork at a strong snapshot's stamp, so it must hold what they did not read too. */
 class StrongStampTest {
   @Test
-  @KnownIssue(cause = "the stamp comes only from the shards that were read", failsWith = "the snapshot")
   void aSnapshotThatIsAskedForHoldsAnEarlierCommitOfAShardThatIsAhead() {
     Stage.play(
         stage -> {

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,7 +24,6 @@ class WeakAvailabilityTest {
   private static final String GAUGE = "gauge";
 
   @Test
-  @KnownIssue(cause = "only 32 shards are asked for their stamps", failsWith = "no majority of shard")
   void aCutOffNodeScansAWideBranchWhoseLastShardIsFurthestBehind() {
     Seeds.run(
         2,
@@ -50,7 +48,6 @@ class WeakAvailabilityTest {
   }
 
   @Test
-  @KnownIssue(cause = "a catalog that waits does not count as cut off", failsWith = "waiting for the catalog")
   void aBranchIsOpenedByNameWhileReplicasWaitAfterABoot() {
     Seeds.run(
         3,
@@ -78,7 +75,6 @@ class WeakAvailabilityTest {
   }
 
   @Test
-  @KnownIssue(cause = "its read queues as a strong one does", failsWith = "are queuing")
   void aWeakPutCommitsWhileStrongTransactionsQueueForItsEntity() {
     Seeds.run(
         2,
@@ -88,9 +84,8 @@ class WeakAvailabilityTest {
   }
 
   @Test
-  @KnownIssue(cause = "it depends on every prop, so it must queue as a strong reader does", failsWith = "are queuing")
   void aWeakDeleteCommitsWhileStrongTransactionsQueueForItsEntity() {
-    Seeds.run(1, world -> commitBesideACrowd(world, tx -> tx.delete(GAUGE)));
+    Seeds.run(2, world -> commitBesideACrowd(world, tx -> tx.delete(GAUGE)));
   }
 
   private static void commitBesideACrowd(World world, Consumer<SimTransaction> edit) {

@@ -27,6 +27,12 @@ final class NamedEntities {
     return byId.computeIfAbsent(id, Subject::new);
   }
 
+  /** Whether earlier edits have taken it to exist, and left that for the leader to check. */
+  boolean isAssumedToExist(String id) {
+    Subject subject = of(id);
+    return Boolean.TRUE.equals(subject.expected) && Boolean.TRUE.equals(subject.exists);
+  }
+
   /** A read has shown whether it exists. */
   void see(String id, boolean exists) {
     if (binding) {

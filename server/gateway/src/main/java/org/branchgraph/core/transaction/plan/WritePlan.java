@@ -311,7 +311,11 @@ public final class WritePlan {
 
   private void apply(Edit edit, List<Step> ahead) {
     switch (edit.getKindCase()) {
-      case CREATE, SET_CONTENT, LINK, UNLINK, KEEP, RELEASE -> blind.apply(edit);
+      case CREATE -> {
+        verifyIfAssumed(edit.getCreate().getId());
+        blind.apply(edit);
+      }
+      case SET_CONTENT, LINK, UNLINK, KEEP, RELEASE -> blind.apply(edit);
       case SET -> {
         if (!BlindEdits.isBlind(edit)) {
           touch(edit.getSet().getId(), ahead);
@@ -327,6 +331,13 @@ public final class WritePlan {
         }
       }
       case SET_FRAME, KIND_NOT_SET -> throw new IllegalArgumentException("not a single edit");
+    }
+  }
+
+  /** A plan that fails is never checked by a leader, so it must not fail over an assumption. */
+  private void verifyIfAssumed(String id) {
+    if (binding && subjects.isAssumedToExist(id)) {
+      subjects.see(id, Messages.exists(read(Spans.of(Keys.header(id)))));
     }
   }
 

@@ -63,6 +63,8 @@ public final class GraphReader {
   public Answer get(Get get) {
     if (!get.getPropsCursor().isEmpty()) {
       return moreProps(get);
+    } else if (get.getIdsCount() == 0) {
+      transaction.fixSnapshotForAllShards();
     }
     HeldLinks held = HeldLinks.namedIn(get, transaction);
     BitSet changed = new BitSet(0);

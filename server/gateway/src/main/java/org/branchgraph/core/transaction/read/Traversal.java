@@ -21,6 +21,7 @@ import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.plan.RecordSource;
+import org.jspecify.annotations.Nullable;
 
 /** A breadth-first walk along links, which reads many entities of a level at once. */
 final class Traversal implements LinkSource.Progress {
@@ -31,6 +32,21 @@ final class Traversal implements LinkSource.Progress {
 
   private static final int SPARE_SPANS = 32;
   private static final int UNCHECKED_BYTES_MAX = 128 << 10;
+
+  /** With so much waiting for its turn, only the first entity's links are read on. */
+  private static final int HELD_BYTES_MAX = 1 << 20;
+
+  /** What is left of one entity's links, and their next page if that has been read. */
+  private static final class Listing {
+    final Span span;
+    @Nullable Page page;
+    boolean isFirstPage;
+    boolean isHeld;
+
+    Listing(Span span) {
+      this.span = span;
+    }
+  }
 
   private final GraphReader reader;
   private final Transaction transaction;
@@ -44,8 +60,13 @@ final class Traversal implements LinkSource.Progress {
   private Deque<String> level = new ArrayDeque<>();
   private Deque<String> nextLevel = new ArrayDeque<>();
 
-  /** What pages have left of the links of this level's entities. */
-  private final Deque<Span> unfinished = new ArrayDeque<>();
+  /**
+   * The entities of the last read whose links are yet to be followed. Each waits for all links of
+   * those before it, so that the order does not depend on where a source ends its pages.
+   */
+  private final Deque<Listing> unfinished = new ArrayDeque<>();
+
+  private long heldBytes;
 
   /** It doubles with each read, since any number of links may lead to nothing new. */
   private int leastWanted = 1;
@@ -150,28 +171,69 @@ final class Traversal implements LinkSource.Progress {
     // At first, no more is read than could still be needed.
     int wanted = Math.clamp(idsLeft(), leastWanted, GraphReader.PAGE_RECORDS);
     leastWanted = Math.min(2 * leastWanted, GraphReader.PAGE_RECORDS);
-    boolean continues = level.isEmpty();
-    List<String> ids = take(level, Math.min(wanted, entitiesNeeded()));
-    List<Span> spans =
-        continues ? take(unfinished, wanted) : ids.stream().map(this::spanOf).toList();
-    List<Page> pages = links.read(ids, spans, wanted);
-    entitiesRead += ids.size();
-    for (int i = 0; i < spans.size() && reached() < limit; i++) {
-      Page page = pages.get(i);
-      Page followed = Pages.retain(page, record -> record.part() == direction);
-      follow(followed, found);
-      boolean unflagged =
-          !continues && readsFlags() && page.isLast() && followed.getCount() == page.getCount();
-      if (!unflagged && followed.getCount() > 0 && transaction.holdsWhatItReads()) {
-        unchecked.add(Pages.detached(followed));
-        uncheckedBytes += followed.bytes();
-      }
-      if (Spans.after(spans.get(i), page) instanceof Span rest) {
-        unfinished.add(rest);
-      }
+    if (unfinished.isEmpty()) {
+      List<String> ids = take(level, Math.min(wanted, entitiesNeeded()));
+      ids.forEach(id -> unfinished.add(new Listing(spanOf(id))));
+      read(ids, List.copyOf(unfinished), wanted);
+      entitiesRead += ids.size();
+    } else {
+      int most = heldBytes < HELD_BYTES_MAX ? wanted : 1;
+      read(
+          List.of(),
+          unfinished.stream().filter(each -> each.page == null).limit(most).toList(),
+          wanted);
     }
+    while (reached() < limit
+        && !unfinished.isEmpty()
+        && unfinished.element().page instanceof Page page) {
+      followFirst(page, found);
+    }
+    holdWaitingPages();
     if (unchecked.size() >= RecordSource.SPANS_PER_READ || uncheckedBytes >= UNCHECKED_BYTES_MAX) {
       rescueSources();
+    }
+  }
+
+  private void read(List<String> ids, List<Listing> listings, int wanted) {
+    List<Page> pages = links.read(ids, listings.stream().map(each -> each.span).toList(), wanted);
+    for (int i = 0; i < listings.size(); i++) {
+      Listing listing = listings.get(i);
+      listing.page = pages.get(i).isUnread(listing.span) ? null : pages.get(i);
+      listing.isFirstPage = !ids.isEmpty();
+    }
+  }
+
+  private void followFirst(Page page, IdPage.Builder found) {
+    Listing first = unfinished.remove();
+    Page followed = Pages.retain(page, record -> record.part() == direction);
+    follow(followed, found);
+    boolean unflagged =
+        first.isFirstPage
+            && readsFlags()
+            && page.isLast()
+            && followed.getCount() == page.getCount();
+    if (!unflagged && followed.getCount() > 0 && transaction.holdsWhatItReads()) {
+      unchecked.add(Pages.detached(followed));
+      uncheckedBytes += followed.bytes();
+    }
+    if (first.isHeld) {
+      heldBytes -= page.bytes();
+      memory.giveBack(page.bytes());
+    }
+    if (Spans.after(first.span, page) instanceof Span rest) {
+      unfinished.addFirst(new Listing(rest));
+    }
+  }
+
+  /** They may outlast the request that paid for their reply. */
+  private void holdWaitingPages() {
+    for (Listing listing : unfinished) {
+      if (!listing.isHeld && listing.page instanceof Page page && !isDone()) {
+        memory.keep(page.bytes());
+        heldBytes += page.bytes();
+        listing.page = Pages.detached(page);
+        listing.isHeld = true;
+      }
     }
   }
 

@@ -216,6 +216,9 @@ final class ClientTransaction implements Task {
       }
       long ageMillis = ageUnknown ? Long.MAX_VALUE : open.snapshotAgeMillis();
       reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
+      if (!over && open.snapshotMayTrail()) {
+        reply.more().setSnapshotMayTrail(true);
+      }
     } catch (RuntimeException failure) {
       over = true;
       throw cancelled == null || !(failure instanceof Failure) ? failure : cancelled;

@@ -1,6 +1,7 @@
 package org.branchgraph.core.transaction.snapshot;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.branchgraph.core.shard.route.Router;
 
 /** Finds the newest stamp at which this side of a partition can serve a branch. */
 public final class Fallbacks {
-  /** Asking all shards of a huge branch would make one failure cost nodes squared. */
+  /** Asking all shards of a huge branch each time would make one failure cost nodes squared. */
   private static final int SHARDS_SAMPLED = 32;
 
   private static final int NAMED_MAX = 16;
@@ -46,6 +47,7 @@ public final class Fallbacks {
   private final Router router;
   private final Catalog catalog;
   private final Map<Integer, Promise<Poll>> recentPolls = new LinkedHashMap<>();
+  private final Map<Integer, Promise<Integer>> laggards = new LinkedHashMap<>();
 
   public Fallbacks(Rpc rpc, Router router, Catalog catalog) {
     this.rpc = rpc;
@@ -54,7 +56,8 @@ public final class Fallbacks {
   }
 
   /**
-   * Its stamp serves the spans, and probably the rest of the layer.
+   * Its stamp serves the spans, and probably the rest of the layer. If they are cut off, it serves
+   * all of the layer that is within reach, since a snapshot cannot drop below what it has shown.
    *
    * @param recent if the spans' own shards are below this stamp, a cut elsewhere in the layer may
    *     be what holds them back, through a prepare that cannot be decided
@@ -64,16 +67,16 @@ public final class Fallbacks {
     spans.forEach(span -> needed.add(router.shardToRead(catalog.view(), span.position(layer))));
     List<Promise<Poll>> required = needed.stream().map(this::poll).toList();
     List<Promise<Poll>> sampled =
-        catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
-            .map(Shard::getId)
-            .map(this::poll)
-            .toList();
+        new ArrayList<>(pollAll(catalog.view().firstShardsOf(layer, SHARDS_SAMPLED)));
     long stamp = Long.MAX_VALUE;
     boolean cutOff = false;
     for (Promise<Poll> poll : required) {
       Poll offer = poll.await(deadline, "a replica");
       cutOff |= offer.cutOff();
       stamp = Math.min(stamp, offer.stamp());
+    }
+    if (cutOff && sampled.size() == SHARDS_SAMPLED) {
+      sampled.add(poll(laggardOf(layer).await(deadline, "a replica")));
     }
     boolean heldBack = stamp < recent;
     for (Promise<Poll> poll : sampled) {
@@ -82,6 +85,34 @@ public final class Fallbacks {
       stamp = offer.stamp() == 0 ? stamp : Math.min(stamp, offer.stamp());
     }
     return new Offer(stamp, cutOff);
+  }
+
+  /**
+   * The shard within reach that is furthest behind. Shards that are cut off stand still, so the
+   * answer is kept for as long as samples would take to ask as many.
+   */
+  private Promise<Integer> laggardOf(int layer) {
+    Promise<Integer> laggard = laggards.get(layer);
+    if (laggard == null) {
+      List<Shard> shards = catalog.view().shardsOf(layer);
+      laggard = rpc.lane().spawn(() -> furthestBehind(shards));
+      laggards.put(layer, laggard);
+      rpc.lane()
+          .schedule(KEPT_MILLIS * shards.size() / SHARDS_SAMPLED, () -> laggards.remove(layer));
+    }
+    return laggard;
+  }
+
+  private int furthestBehind(List<Shard> shards) {
+    List<Long> stamps =
+        Promise.awaitAll(pollAll(shards)).stream()
+            .map(poll -> poll.stamp() == 0 ? Long.MAX_VALUE : poll.stamp())
+            .toList();
+    return shards.get(stamps.indexOf(Collections.min(stamps))).getId();
+  }
+
+  private List<Promise<Poll>> pollAll(List<Shard> shards) {
+    return shards.stream().map(shard -> poll(shard.getId())).toList();
   }
 
   /** The client addresses of some replicas that were just wanted, and are out of reach. */

@@ -73,6 +73,7 @@ public final class StrongSnapshot implements Snapshot {
 
   private boolean steady;
   private boolean frozen;
+  private boolean queues = true;
 
   StrongSnapshot(
       BranchReader layers,
@@ -98,6 +99,12 @@ public final class StrongSnapshot implements Snapshot {
   /** Has the first read fix the stamp, if asked to and if the branch lies on few enough shards. */
   public StrongSnapshot steady(boolean wanted) {
     steady = wanted && layers.hasShardsAtMost(STEADY_SHARDS_MAX);
+    return this;
+  }
+
+  /** If not, a read that finds an entity leased goes ahead without a lease. */
+  public StrongSnapshot queuing(boolean wanted) {
+    queues = wanted;
     return this;
   }
 
@@ -132,11 +139,21 @@ public final class StrongSnapshot implements Snapshot {
 
   /** Stops the stamp where it holds for all shards. */
   public void freeze(Deadline deadline) {
+    catchUp(deadline);
+    frozen = true;
+  }
+
+  /** Whether a shard that it has not read may have acknowledged a commit above the stamp. */
+  public boolean mayTrail() {
+    return stamp != 0 && !fresh;
+  }
+
+  /** Moves the stamp past what any shard had acknowledged when the transaction began. */
+  public void catchUp(Deadline deadline) {
     if (!fresh) {
       moveTo(views.latest(layers.branch(), deadline).stamp(), deadline);
       fresh = true;
     }
-    frozen = true;
   }
 
   public void noteAllRead() {
@@ -187,7 +204,7 @@ public final class StrongSnapshot implements Snapshot {
     request.setFreshness(Freshness.LATEST);
     long least = lowest;
     for (int queueings = 0; ; queueings++) {
-      if (queueings < QUEUEINGS_MAX) {
+      if (queueings < (queues ? QUEUEINGS_MAX : 1)) {
         leases.claimFor(strong, spans);
       } else {
         strong.clearClaim();
@@ -203,8 +220,10 @@ public final class StrongSnapshot implements Snapshot {
         leases.noteRead(spans, reply);
         return reply;
       }
-      strong.setTurnedBack(contention);
-      least = Math.max(least, leases.queue(contention, spans, deadline));
+      if (queues) {
+        strong.setTurnedBack(contention);
+        least = Math.max(least, leases.queue(contention, spans, deadline));
+      }
     }
   }
 

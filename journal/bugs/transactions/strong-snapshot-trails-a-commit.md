@@ -1,0 +1,21 @@
+# A strong snapshot's stamp lay below an acknowledged commit
+
+**Partly fixed. Found by** the campaign (seed 7102727 on 2c0f12d4, with a gap of 53 ms), and on real processes by a model, testing independently.
+
+**How it showed.** After one node's clocks jumped ahead by 0.5 s, `tx.snapshot` inside `run` lay up to 498 ms below a commit that had been acknowledged before. All reads were right, but a fork at that stamp lacked the commit.
+
+**Cause.** In `run`, and on more than 16 shards, a strong snapshot takes its stamp from the gateway's clock and the shards that it reads. A shard that it does not read may be ahead of those. The seed has this shape: a snapshot that is not steady, under skewed clocks, and a complaint about the stamp alone.
+
+**Fix.** The node stores whether all shards have vouched for the stamp, and says `snapshot_may_trail` in its reply if not. A client whose program then asks for `snapshot` sends a `Get` without ids. The node passes a barrier on all shards, checks that the reads so far still hold, and moves the stamp there.
+
+**Cost.** A new field in `Reply`; a client sends no extra request to a node that lacks it. Asking costs two rounds to every shard of the branch, fails if one has no majority, and can end in `Conflict`. A transaction that does not ask pays nothing.
+
+**Still open.** A stamp that is learned without such a request can trail as before: a reader's commit stamp, the stamp of a Java query's result, and `snapshot` after the end or in a Java callback, which cannot wait. The campaign reads the stamp from ordinary replies, and its allowance of 50 ms is unchanged, so a rare seed can still fail.
+
+| Considered for the rest, and not built | Why |
+| --- | --- |
+| A barrier in every strong transaction, or in every reader's commit | Each would need a majority on every shard of the branch, and log an entry on each. On 600 shards, 5,000 transactions a second cannot pay that, and one lost shard would stop them all |
+| Delay each acknowledgement by the clocks' error | The trigger is a jump, which no bound covers |
+| A barrier after the end, when the stamp is first looked at | The read set is gone by then, so nothing shows that the reads hold at the new stamp |
+
+**Tests.** `StrongStampTest`, whose second test is marked as expected to fail, and `test_a_snapshot_that_may_trail_is_asked_for_once`.
