@@ -9,8 +9,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.LostCommits;
-import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.catalog.SentMarks;
 import org.branchgraph.core.catalog.Shard;
@@ -90,7 +90,7 @@ public record ShardMarks(Router router, Catalog catalog, Clock clock) {
         .forEach(each -> kept.put(each.shard(), each.found()));
     LostCommits.after(update, kept);
     RevivedMirrors.mark(update, kept, clock.now());
-    Quarantine.imposeBelowMirrors(update, kept);
+    new KeptStamps(update, kept).quarantineAsTheyAre();
   }
 
   private void drawTimeline(Catalog.Update update) {

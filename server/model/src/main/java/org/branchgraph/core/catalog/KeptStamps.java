@@ -17,26 +17,40 @@ public final class KeptStamps {
   private final Catalog.Update update;
   private final CatalogView catalog;
   private final RevivedMirrors shards;
-  private final Consumer<Branch.Builder> announce;
+
   private final boolean spoolIsHit;
   private final Map<Integer, Long> known = new HashMap<>();
 
   /**
    * @param kept the revived shards, each with the stamp up to which it has lost nothing
-   * @param announce stores a branch, and has its shards told whether it lives
    */
-  public KeptStamps(
-      Catalog.Update update, Map<Shard, Long> kept, Consumer<Branch.Builder> announce) {
+  public KeptStamps(Catalog.Update update, Map<Shard, Long> kept) {
     this.update = update;
-    this.announce = announce;
+
     catalog = update.unguarded();
     shards = new RevivedMirrors(catalog, kept);
     spoolIsHit =
         update.branches().anyMatch(each -> isSpool(each) && shards.keptOf(each.getId()) != NO_LOSS);
   }
 
+  /**
+   * For shards that end at their stamps, so that later rebases are lost.
+   *
+   * @param announce stores a branch, and has its shards told whether it lives
+   */
+  public void quarantine(Consumer<Branch.Builder> announce) {
+    impose(last -> keep(last, announce));
+  }
+
+  /**
+   * For shards that may have much more. To take a rebase back could hide commits that are there.
+   */
+  public void quarantineAsTheyAre() {
+    impose(last -> keepUpTo(wholeUntil(last), last.toBuilder()));
+  }
+
   /** Mirrors have other stamps, and are left to {@link RevivedMirrors}. */
-  public void quarantine() {
+  private void impose(Consumer<Branch> keeper) {
     List<Branch> hit =
         update
             .branches()
@@ -46,11 +60,11 @@ public final class KeptStamps {
     hit.stream()
         .filter(Rebases.lastOfTheirLines(catalog))
         .filter(each -> !each.getName().isEmpty() && !Rebases.mayBeErased(each, update))
-        .forEach(this::keep);
+        .forEach(keeper);
   }
 
   /** A rebase whose merge is lost is taken back, since that merge had all of the branch's work. */
-  private void keep(Branch last) {
+  private void keep(Branch last, Consumer<Branch.Builder> announce) {
     Branch survivor = last;
     long whole = wholeUntil(last);
     while (hasLostItsMerge(survivor)
@@ -70,6 +84,10 @@ public final class KeptStamps {
       Rebases.passName(update, last, row);
       announce.accept(row);
     }
+    keepUpTo(whole, row);
+  }
+
+  private void keepUpTo(long whole, Branch.Builder row) {
     update.put(row.setQuarantinedAbove(pinLastUpTo(whole, row)));
   }
 

@@ -69,8 +69,10 @@ class MirrorChecksTest {
           for (String fork : List.of("study", "variant")) {
             assertThatThrownBy(() -> lab.graph(fork)).hasMessageContaining("quarantined");
           }
-          assertThat(lab.graph("early")).isEqualTo(whole);
+          assertThat(new Names(lab).graphAt("early", KeptStampTest.keptStamp(lab, "early")))
+              .isEqualTo(whole);
           Admin.at(lab.cluster).accept("*");
+          assertThat(lab.graph("early")).isEqualTo(whole);
           pair.assertMirrored("main");
           assertThat(lab.graph("study").entities()).containsKey("r0");
         });

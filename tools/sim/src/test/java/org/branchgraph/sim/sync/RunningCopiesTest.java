@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Timeline;
@@ -321,9 +322,11 @@ class RunningCopiesTest {
             restart(home, 1);
           }
           Graph mirror = pair.target.graph("origin/main");
+          
 
           assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
           assertThat(pair.target.graph("origin/main")).isEqualTo(mirror);
+acceptOnceRefused(home, () -> takeOver(home, pair.target));
           takeOver(home, pair.target);
 
           pair.assertMirrored("main");
@@ -343,7 +346,10 @@ class RunningCopiesTest {
           loseACommitThatWasSent(pair.source, () -> pair.sync(0, "main"));
           pair.target.branch("origin/main").fork("study");
           if (takesOver) {
+            acceptOnceRefused(pair.source, () -> takeOver(pair.source, pair.target));
             takeOver(pair.source, pair.target);
+          } else {
+            acceptOnceRefused(pair.source, () -> assertRescued(pair.target, pair.source));
           }
 
           assertRescued(pair.target, pair.source);
@@ -373,6 +379,7 @@ class RunningCopiesTest {
               since -> pair.pump.backup(List.of("*"), since, m -> {}, (w, c) -> {}).manifest();
           Manifest lost = loseACommitThatWasSent(pair.source, () -> backUp.apply(0));
 
+          acceptOnceRefused(pair.source, () -> backUp.apply(lost.getStamp()));
           assertThat(backUp.apply(lost.getStamp()).getSince()).isZero();
         });
   }
@@ -445,6 +452,11 @@ class RunningCopiesTest {
     T sent = send.get();
     putBack(home, List.of(first, home.cluster.node(catalog).host().backUp()));
     return sent;
+  }
+
+  private static void acceptOnceRefused(Site home, ThrowingCallable firstUse) {
+    assertThatThrownBy(firstUse).hasMessageContaining("'main' is quarantined");
+    Admin.at(home.cluster).accept("main");
   }
 
   private static void loseASyncWithMemory(Pair pair) {

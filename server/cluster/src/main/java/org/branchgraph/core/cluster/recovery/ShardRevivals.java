@@ -125,8 +125,8 @@ record ShardRevivals(Casualties casualties, List<Plan> plans) {
     Map<Shard, Long> kept = kept();
     LostCommits.after(update, kept);
     RevivedMirrors.mark(update, kept, now);
-    new KeptStamps(update, kept, branch -> LayerStates.setLife(update, branch, lifeOf(branch), now))
-        .quarantine();
+    new KeptStamps(update, kept)
+        .quarantine(branch -> LayerStates.setLife(update, branch, lifeOf(branch), now));
     lastEpochs(ReplicaInventory::getHoldsMap)
         .forEach((layer, epoch) -> StrayHolds.note(update, layer, epoch));
     lastEpochs(ReplicaInventory::getRetiredMap)

@@ -179,7 +179,7 @@ public final class StatusReport {
         "The disk is full; a shard without a majority that has room takes only deletions",
         node -> node.getDiskUse().getFull());
     addProblem(
-        "Quarantined after a revival, until `revive --accept-branch`; `revive` lists the stamps to fork",
+        "Quarantined after a revival or rollback, until `revive --accept-branch`; `revive` lists the stamps to fork",
         Quarantine.branches(census.view).stream().map(Branch::getName).toList());
     addProblem(
         "In another revival of this cluster; it can join this one only on an empty folder",
