@@ -7,7 +7,6 @@ import com.google.common.collect.Multimaps;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Keeps users from building on what a revival has left of a branch. A commit that moved 100 from
@@ -21,19 +20,6 @@ public final class Quarantine {
   static final long NO_STAMP = 1;
 
   private Quarantine() {}
-
-  /** As {@link KeptStamps}, for only the branches that inherit a mirror's damaged snapshot. */
-  public static void imposeBelowMirrors(Catalog.Update update, Map<Shard, Long> kept) {
-    RevivedMirrors shards = new RevivedMirrors(update.unguarded(), kept);
-    List<Branch> writable = update.branches().filter(each -> !each.getMirror()).toList();
-    ListMultimap<Integer, Branch> forks = Multimaps.index(writable, Branch::getParent);
-    Deque<Branch> damaged = new ArrayDeque<>(writable);
-    damaged.removeIf(each -> !isForkOfDamaged(update.unguarded(), shards, each));
-    while (damaged.poll() instanceof Branch branch) {
-      update.put(branch.toBuilder().setQuarantinedAbove(NO_STAMP));
-      damaged.addAll(forks.get(branch.getId()));
-    }
-  }
 
   static boolean isForkOfDamaged(CatalogView catalog, RevivedMirrors shards, Branch fork) {
     return catalog.branch(fork.getParent()) instanceof Branch parent

@@ -1,12 +1,9 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.api.ClusterGrpc;
-import org.branchgraph.api.MoveRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.pump.Pump;
@@ -46,17 +43,17 @@ class OlderShardsTest {
         2,
         world -> {
           Site site = new Site(world, RunningCopiesTest.SPREAD);
-site.branch("main").fork("wet");
-site.populate("wet", "dam", 1);
-backUp(site, "*");
-site.populate("main", "news", 1);
-new Names(site).rebase("wet");
-site.populate("wet", "weir", 1);
-putBackAround(site, () -> {});
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          backUp(site, "*");
+          site.populate("main", "news", 1);
+          new Names(site).rebase("wet");
+          site.populate("wet", "weir", 1);
+          putBackAround(site, () -> {});
 
-assertThat(KeptStampTest.keptStamp(site, "wet")).isZero();
-Admin.at(site.cluster).accept("*");
-assertThat(site.graph("wet").entities()).containsKeys("dam0", "news0", "weir0");
+          assertThat(KeptStampTest.keptStamp(site, "wet")).isZero();
+          Admin.at(site.cluster).accept("*");
+          assertThat(site.graph("wet").entities()).containsKeys("dam0", "news0", "weir0");
         });
   }
 

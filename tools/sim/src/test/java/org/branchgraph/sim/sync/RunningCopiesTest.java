@@ -322,11 +322,10 @@ class RunningCopiesTest {
             restart(home, 1);
           }
           Graph mirror = pair.target.graph("origin/main");
-          
 
           assertThatThrownBy(() -> pair.sync(0, "main")).hasMessageContaining("--take-over");
           assertThat(pair.target.graph("origin/main")).isEqualTo(mirror);
-acceptOnceRefused(home, () -> takeOver(home, pair.target));
+          acceptOnceRefused(home, () -> takeOver(home, pair.target));
           takeOver(home, pair.target);
 
           pair.assertMirrored("main");

@@ -185,14 +185,13 @@ public final class ManifestWriter {
 
   private boolean mayTravel(int branch, long at) {
     return Snapshots.view(catalog, Snapshots.of(branch, at)).layers().stream()
-        .noneMatch(layer -> isAfterGoal(layer) || isGivenUp(layer));
+        .noneMatch(layer -> isAfterGoal(layer) || isQuarantined(layer));
   }
 
-  /** Nobody can read or accept what a revival has left of a branch that was then deleted. */
-  private boolean isGivenUp(Layer layer) {
+  /** Nobody can read such a snapshot, and it must not hold up the backup of other branches. */
+  private boolean isQuarantined(Layer layer) {
     Branch branch = Snapshots.branch(catalog, layer.id());
-    return branch.getDeletedAt() != 0
-        && Quarantine.covers(branch)
+    return Quarantine.covers(branch)
         && layer.stamp() > branch.getQuarantinedAbove()
         && !Quarantine.isAcceptedWithFork(catalog, branch, layer.stamp());
   }
