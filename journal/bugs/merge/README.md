@@ -31,6 +31,7 @@
 | [props-contradict-the-route](props-contradict-the-route.md) | A settled route left props that contradicted its link |
 | [reach-without-table-or-props](reach-without-table-or-props.md) | An old reach keeps both links if its props name neither |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
+| [rebase-ignores-newer-remains](rebase-ignores-newer-remains.md) | A rebase missed a conflict with the parent's newer remains |
 | [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |
 | [rebase-merges-twice](rebase-merges-twice.md) | A value that was changed and changed back during a rebase overrode the parent |
 | [rebase-missing-from-the-log](rebase-missing-from-the-log.md) | A rebase with nothing to merge was missing from the log |
@@ -47,6 +48,7 @@
 | [retyped-entity-loses-its-remains](retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
+| [reversed-reach-keeps-both-links](reversed-reach-keeps-both-links.md) | A reversed reach kept both links |
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
 | [severed-link-comes-back](severed-link-comes-back.md) | A collected link came back, and led to a new entity |
 | [snapshot-during-handover](snapshot-during-handover.md) | A snapshot from the last moment of a rebase showed the wrong branch |

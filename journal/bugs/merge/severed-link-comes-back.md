@@ -8,12 +8,11 @@
 
 **Fix.** `Severances` also asks about each link that comes back with its entity, and each that the source has collected while the target has it. Such a link is a `link` conflict, which the preference settles.
 
-**Ways not taken.** Dropping the link without a word is what a history without collection gives. But a far end that was only retyped, and has none of its old records left, looks the same, and its link would be lost.
-The header's older versions would tell the two apart only until they are pruned.
+**What failed.** I first inferred the deletion as `SeveredLinks` does, from a new header with no older record beside it. A twin history met a false conflict on a far end that was only retyped.
+Sparing far ends of another type was not enough, as a second history showed. The conflict now takes proof: a tombstone among the header's versions, later than the sweep.
 
-**Still open.** The first version reported a conflict whatever the far end's type, and a twin history then met one that its twin lacked. So a far end of another type passes for retyped, and its link still comes back.
-Telling the two apart needs a stored mark of the deletion. `norDoesOneWhoseNewFarEndHasAnotherType` is marked as expected to fail.
+**Still open.** Pruning removes that tombstone after a retention, and the link then comes back as before. That needs a lasting mark of the deletion, which was not built. `norDoesOneWhoseFarEndWasMadeAnewLongAgo` is marked as expected to fail.
 
-**Cost.** A far end that was retyped, retyped back and emptied is a needless conflict. A merge that meets remains reads the source's changes once more.
+**Cost.** A merge that meets remains reads the source's changes once more.
 
 **Test.** `ReplaysOverRemainsTest.revivedLinkDoesNotSilentlyLeadToANewEntity` and `norDoesOneThatTheTargetStillHas`.

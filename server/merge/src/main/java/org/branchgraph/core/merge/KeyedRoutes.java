@@ -3,13 +3,13 @@ package org.branchgraph.core.merge;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.core.graph.Keys;
@@ -41,9 +41,13 @@ final class KeyedRoutes {
         List.of(sides.base().states(ids), sides.source().states(ids), sides.target().states(ids));
     Map<String, List<List<LinkClaim>>> routes = new LinkedHashMap<>();
     for (String id : ids) {
-      List<Set<String>> named = states.stream().map(each -> named(each.next())).toList();
-      if (Set.copyOf(named).size() == named.size()) {
-        routes.put(id, claims(id, named));
+      var byProp = states.stream().map(each -> named(each.next())).toList();
+      if (Set.copyOf(byProp).size() == byProp.size()) {
+        routes.put(
+            id,
+            claims(
+                id,
+                byProp.stream().<Set<String>>map(each -> new TreeSet<>(each.values())).toList()));
       }
     }
     return routes;
@@ -81,12 +85,13 @@ final class KeyedRoutes {
         && named.containsAll(Lists.transform(ends, Reroutes::plain));
   }
 
-  private static Set<String> named(@Nullable EntityState reach) {
-    return Objects.requireNonNullElse(reach, EntityState.getDefaultInstance())
-        .getPropsList()
-        .stream()
+  /** By prop, since a reach that is reversed names the same ids as before. */
+  private static Map<String, String> named(@Nullable EntityState reach) {
+    Map<String, String> named = new HashMap<>();
+    Objects.requireNonNullElse(reach, EntityState.getDefaultInstance()).getPropsList().stream()
         .filter(prop -> !PackedLists.isList(prop.getValue()))
-        .flatMap(prop -> Reroutes.ids(prop.getValue()))
-        .collect(Collectors.toCollection(TreeSet::new));
+        .forEach(
+            prop -> Reroutes.ids(prop.getValue()).forEach(id -> named.put(prop.getName(), id)));
+    return named;
   }
 }

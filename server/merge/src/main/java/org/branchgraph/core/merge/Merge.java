@@ -404,7 +404,7 @@ final class Merge {
         if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
           visibility.expectArrivals(picks);
         }
-        visibility.revive(new Severances(sides, stored, conflicts, edits), !isPartial());
+        visibility.revive(severances(source, sides, stored, edits), !isPartial());
         revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
         if (kind() != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);
@@ -442,6 +442,16 @@ final class Merge {
           1,
           (changes, _) -> repeats.carry(picks.among(changes)));
     }
+  }
+
+  private Severances severances(View source, Sides sides, StoredSides stored, Edits edits) {
+    return new Severances(
+        sides,
+        stored,
+        id -> reads.lastDeletion(source, id),
+        id -> reads.lastDeletion(targetRead.get(), id),
+        conflicts,
+        edits);
   }
 
   private MergeKind kind() {

@@ -51,6 +51,12 @@ record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
       return headers.isLiveInABase()
           && (Remains.areIn(source) ? !revived : !Remains.areIn(headers.target()));
     }
+    // Other remains in the target hold values that the source has never seen, and may conflict.
+    ByteString inTarget = headers.target().getRemains();
+    if (!inTarget.isEmpty()
+        && headers.bases().stream().noneMatch(base -> base.getRemains().equals(inTarget))) {
+      return false;
+    }
     // A fork may still have the entity that its parent collected after they parted.
     Predicate<Version> isEarlierSweep =
         base ->

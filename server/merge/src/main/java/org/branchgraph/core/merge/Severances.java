@@ -8,23 +8,31 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settles the links that one side still has, and the other has collected and then perhaps
- * {@linkplain SeveredLinks severed}. Nothing stored proves that, so each is a conflict.
+ * Settles the links that one side still has, and the other has collected and then {@linkplain
+ * SeveredLinks severed}. Each is a conflict.
+ *
+ * @param deletedInSource gives the stamp of an entity's last deletion, or 0
  */
-record Severances(Sides sides, StoredSides stored, Conflicts conflicts, Edits edits) {
+record Severances(
+    Sides sides,
+    StoredSides stored,
+    ToLongFunction<String> deletedInSource,
+    ToLongFunction<String> deletedInTarget,
+    Conflicts conflicts,
+    Edits edits) {
   /** Takes the links of entities that come back, and returns those that are to stay away. */
   Set<ByteString> inTarget(List<ByteString> links) {
-    Map<ByteString, Version> severed = severed(stored.target(), stored.source(), links);
+    Map<ByteString, Version> severed =
+        severed(stored.target(), stored.source(), links, deletedInTarget);
     // One whose props the source has changed has had its conflict.
     Iterator<@Nullable ByteString> inBase =
         sides.base().links(List.copyOf(severed.keySet())).iterator();
@@ -46,7 +54,8 @@ record Severances(Sides sides, StoredSides stored, Conflicts conflicts, Edits ed
                         && !each.remainsAfter().isEmpty())
             .map(RecordChange::key)
             .toList();
-    Map<ByteString, Version> severed = severed(stored.source(), stored.target(), collected);
+    Map<ByteString, Version> severed =
+        severed(stored.source(), stored.target(), collected, deletedInSource);
     severed.keySet().retainAll(sides.source().newest(List.copyOf(severed.keySet())).keySet());
     severed.keySet().removeAll(written.newest(List.copyOf(severed.keySet())).keySet());
     severed.forEach(
@@ -60,25 +69,22 @@ record Severances(Sides sides, StoredSides stored, Conflicts conflicts, Edits ed
 
   /** With the other side's records. One that a base lacks was added there, to whatever is now. */
   private Map<ByteString, Version> severed(
-      MergeSide side, MergeSide other, List<ByteString> links) {
+      MergeSide side,
+      MergeSide other,
+      List<ByteString> links,
+      ToLongFunction<String> lastDeletion) {
     Map<ByteString, Version> severed =
         other.shown().newest(List.copyOf(new SeveredLinks(side).among(new LinkedHashSet<>(links))));
     for (MergeSide base : stored.bases()) {
       severed.keySet().retainAll(base.shown().newest(List.copyOf(severed.keySet())).keySet());
     }
-    severed.keySet().removeAll(toRetyped(side, List.copyOf(severed.keySet())));
+    Function<ByteString, Version> remains = StoredSides.lookUp(side, List.copyOf(severed.keySet()));
+    severed
+        .keySet()
+        .removeIf(
+            link ->
+                lastDeletion.applyAsLong(Keys.link(link).getTarget())
+                    <= remains.apply(link).getStamp());
     return severed;
-  }
-
-  /** Another type explains the far end's new header without any deletion. */
-  private Set<ByteString> toRetyped(MergeSide side, List<ByteString> links) {
-    Function<ByteString, ByteString> farEnd = link -> Keys.header(Keys.link(link).getTarget());
-    List<ByteString> headers = links.stream().map(farEnd).toList();
-    Function<Version, String> type = header -> Records.type(header.getValue());
-    var was = farEnd.andThen(StoredSides.lookUp(stored.bases().getFirst(), headers)).andThen(type);
-    var is = farEnd.andThen(StoredSides.lookUp(side, headers)).andThen(type);
-    return links.stream()
-        .filter(link -> !was.apply(link).equals(is.apply(link)))
-        .collect(Collectors.toSet());
   }
 }

@@ -112,6 +112,30 @@ class MergeRouteDisputesTest {
         });
   }
 
+  @Test
+  void reachWithoutATableThatOneSideReversedKeepsOneLink() {
+    play(
+        site -> {
+          layOldPipe(site, "main", "a", "b");
+          site.branch("main").fork("study");
+          layOldPipe(site, "study", "b", "a");
+          layOldPipe(site, "main", "a", "c");
+          Graph expected = site.graph(preferred(site) == Side.SOURCE ? "study" : "main");
+          new Merges(site).merge("study", "main", preferred(site));
+          assertThat(site.graph("main")).isEqualTo(expected);
+        });
+  }
+
+  private static void layOldPipe(Site site, String branch, String from, String to) {
+    site.branch(branch)
+        .write(
+            tx -> {
+              tx.unlink("a", "flows", "b", "pipe");
+              tx.link(from, "flows", to, "pipe", Map.of());
+              tx.set("pipe", Map.of("from", from, "to", to));
+            });
+  }
+
   private static void layPipe(Site site, String branch, String from, String to) {
     Link.Builder link =
         Link.newBuilder().setSource(from).setType("flows").setTarget(to).setKey("pipe");

@@ -37,6 +37,34 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
+  void rebaseHeedsANamesakeThatTheParentHasMadeAndCollectedSince() {
+    play(
+        site -> {
+          site.tag(
+              "main",
+              "first",
+              site.branch("main").write(tx -> tx.create("weir", "Weir", Map.of())));
+          site.age();
+          site.branch("main").fork("wet");
+          site.tag(
+              "main",
+              "newer",
+              site.branch("main").write(tx -> tx.create("weir", "Weir", Map.of("datum", 7))));
+          site.age();
+          assertThat(site.graph("main").entities()).doesNotContainKey("weir");
+          site.branch("wet")
+              .write(
+                  tx -> {
+                    tx.create("weir", "Weir", Map.of("datum", 5));
+                    tx.keep("weir");
+                  });
+          assertThat(new Commits(site).rebase("wet", Side.NEITHER).getConflictsList())
+              .extracting(MergeConflict::getName)
+              .isEqualTo(List.of("datum"));
+        });
+  }
+
+  @Test
   void pickAndMergeBringSuchAnEntity() {
     play(
         site -> {
@@ -121,29 +149,32 @@ class ReplaysOverRemainsTest {
 
   @Test
   void revivedLinkDoesNotSilentlyLeadToANewEntity() {
-    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, ""));
+    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, false));
   }
 
   @Test
   void norDoesOneThatTheTargetStillHas() {
-    play(site -> assertLinkToANewRiverIsAConflict(site, "main", "keeper", Side.SOURCE, ""));
+    play(site -> assertLinkToANewRiverIsAConflict(site, "main", "keeper", Side.SOURCE, false));
   }
 
   @Test
   @KnownIssue(
-      cause = "an entity that is made anew with another type looks retyped",
+      cause = "pruning has removed the deletion's tombstone",
       failsWith = "expected: ..link")
-  void norDoesOneWhoseNewFarEndHasAnotherType() {
-    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, "Canal"));
+  void norDoesOneWhoseFarEndWasMadeAnewLongAgo() {
+    play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, true));
   }
 
   private static void assertLinkToANewRiverIsAConflict(
-      Site site, String source, String target, Side main, String type) {
+      Site site, String source, String target, Side main, boolean longAgo) {
     Merges merges = new Merges(site);
     merges.cut("main", "root", "river");
     site.branch("main").write(tx -> tx.delete("river"));
-    site.branch("main").write(tx -> tx.create("river", type, Map.of()));
+    site.branch("main").write(tx -> tx.create("river", "Canal", Map.of()));
     merges.draw("main", "root>river");
+    if (longAgo) {
+      site.age();
+    }
     assertThat(merges.merge(source, target).getConflictsList())
         .extracting(MergeConflict::getKind)
         .isEqualTo(List.of("link"));
