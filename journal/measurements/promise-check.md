@@ -148,9 +148,9 @@ All runs shared 16 cores with each other and with builds, at a load of 50 to 130
 | **Two shards' safe stamps stood still for over four minutes,** from before the first fault, with 7,263 prepares undecided. | Adds are summed in the order of their commits' stamps. One that waited for an earlier prepare was not woken when that turned out to commit later, so the two waited for each other. After 2 s a decision was dropped, and recovery, which takes 256 at random, seldom met the first in line. | Fixed in 30a7890c. A decision stays in line, and wakes when its rival's stamp is learned. `addsThatCommitInAnotherOrderThanTheyPreparedNeedNoRecovery` failed on 12 of 12 seeds before. |
 | With that fix the line moved, but the lag still reached 130 s, and a backup beside it failed. | A commit is acknowledged before it is decided, and each decision walks all its rivals. Nothing slowed the clients down. | Fixed in f7dcf7be, by a bound of 256 undecided prepares on a prop. `status` then showed 2.4 s under the same work. |
 | **In two of three whole runs of `promises`, a study got no result for three minutes,** through several faults and the gaps between them. Other merges went through. | Not established. Both studies merged with `main`, and the first was about to merge the busy `main` into its fork. The second's last try ran into its timeout of 10 s. Probably the merge was too slow for one call on the starved nodes, while too small to become a job, and each try began again. | No answer was wrong. The probable cause has [since been fixed](../bugs/merge/merge-starves-on-busy-target.md), but these runs were not repeated. |
-| In both heavy runs with a fix, readers confined to the majority's side got one answer or none in the last 5 s of a cut. | The nodes were overloaded. No answer was stale. | Open. At rest the same readers got about 300. |
+| In both heavy runs with a fix, readers confined to the majority's side got one answer or none in the last 5 s of a cut. | The nodes were overloaded. No answer was stale. | Open. At rest the same readers got about 300. `LoadedPartitionTest` tries the same in the simulation, with 1,024 commits under way, and does not show it: one reader got 105 answers in those 5 s. The real run has not been repeated. |
 | In one cut at rest, the reader on the cut-off node got no answer, and in others only a few. | It also asked for forks that were made during the cut, which that node cannot know, and waited 4 s for each. | The check's own mistake. Without those forks it got about 200 answers in 5 s, in each of four cuts. |
-| After the upgrade from 5f1a0a3, `resolve()` of an earlier commit never answered. | From reading the code: a handle from that release has no generation, and the new nodes refuse it. | Open. The program then put the generation into its questions, and all 287 were answered. Resolve such commits before the upgrade. |
+| After the upgrade from 5f1a0a3, `resolve()` of an earlier commit never answered. | From reading the code: a handle from that release has no generation, and the new nodes refuse it. | Open. The program then put the generation into its questions, and all 287 were answered. Resolve such commits before the upgrade. The refusal is left as it is: ids are used again, so without a generation a node could say "never committed" of the wrong branch. |
 
 The first guess about the stall was the resting shards, which were new. But 0d5f13b stopped answering under the same work too. Neither the campaign nor `torture` keeps
 hundreds of adds across shards under way.
