@@ -21,3 +21,5 @@ Three things must not be unique, and each would have broken working queries:
 A call of `rand()` is wrapped in a `Let` with a fresh name. An extra argument would have been simpler, but the checker counts arguments.
 
 **What was measured.** The TCK passes the same scenarios as before. `NamesTest` spells the variables of eight queries with each of the lexer's token names, and with the names of other scopes, and compares rows and steps. The time of the extra pass was not measured; it is linear, and plans are cached.
+
+A second tester found one slip: inside a simple `CASE`, which is a `Let`, an aggregate's arguments were resolved after the grouping, and a sound query was refused.

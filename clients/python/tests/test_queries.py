@@ -112,6 +112,7 @@ def test_a_frame_keeps_large_ints(branch: Branch) -> None:
     assert frame["i"][0] == 9007199254740993
     assert [str(kind) for kind in frame.dtypes] == ["Int64", "boolean"]
     assert list(branch.query("MATCH (n:None) RETURN n.x AS x").frame().columns) == ["x"]
+    assert branch.query("RETURN null AS x").frame()["x"].tolist() == [None]
 
 
 @pytest.mark.parametrize(

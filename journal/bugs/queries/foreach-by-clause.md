@@ -11,3 +11,5 @@
 **Cost.** Such a body no longer fetches for many items at once.
 
 **Test.** `ExpressionsTest.foreachRunsItsWholeBodyForEachItem`.
+
+**A regression.** A second tester found the fix quadratic: 37 s for 20,000 nodes, against 0.6 s. Each item's plan weighed its first row, which holds the whole list. A plan now pays only for what it adds to that row (`foreachDoesNotWeighItsListForEachItem`).

@@ -13,3 +13,5 @@
 **Cost.** One instruction for each alternative, and such expressions are compiled twice, since the group would make `a|*` sound.
 
 **Test.** `RegexTest.generatedExpressionsMatchWhatJavaMatches` compares 3,000 expressions with `java.util.regex`.
+
+**A regression.** Rewriting every expression made `(\w|-|\.){1,255}` too large, since the groups also keep alternatives from becoming one class. Now only one that could have a case-blind letter is rewritten. Those still reach the limit sooner than in 0.4.0.

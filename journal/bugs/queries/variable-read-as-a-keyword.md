@@ -13,3 +13,5 @@
 **Cost.** Such a query is parsed twice.
 
 **Test.** `NamesTest.aVariableIsNeverReadAsAKeyword`, and the test of renaming, which tries every token of the lexer.
+
+**A regression.** The first version refused `RETURN NaN AS NaN`. Only a variable that stands earlier in the text counts now.

@@ -180,7 +180,11 @@ def of_result(labels: list[str], rows: list[tuple[Any, ...]]) -> Any:
         if any(map(_as_id, column))
     ]
     runs = {label: _columns.runs_of(column) for label, column in cells.items()}
-    return _columns.table(runs, pd.RangeIndex(len(rows)), ids)
+    frame = _columns.table(runs, pd.RangeIndex(len(rows)), ids)
+    for label in labels:
+        if not runs[label]:  # Nothing says that it would hold numbers.
+            frame[label] = pd.Series(cells[label], dtype=object)
+    return frame
 
 
 def _as_id(value: Any) -> str:

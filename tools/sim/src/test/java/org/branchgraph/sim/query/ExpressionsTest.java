@@ -1,10 +1,14 @@
 package org.branchgraph.sim.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.query.SmallRiver.ask;
 import static org.branchgraph.sim.query.SmallRiver.expect;
 import static org.branchgraph.sim.query.SmallRiver.expectRefusal;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 
 /** Functions and subqueries at their edges. */
@@ -45,6 +49,27 @@ class ExpressionsTest {
           expect(tx, "RETURN exists(EXISTS { (:Lake) }), exists(EXISTS { () })", "[[false, true]]");
           expect(tx, "MATCH (g:Gauge) RETURN exists(g.flow), exists(g['name'])", "[[false, true]]");
           expectRefusal(tx, "MATCH (r) WHERE exists((r)-->() OR (r)<--()) RETURN 1", "IS NOT NULL");
+        });
+  }
+
+  @Test
+  void foreachDoesNotWeighItsListForEachItem() {
+    Seeds.run(
+        1,
+        world -> {
+          SimBranch main = SmallRiver.in(world);
+          List<Long> micros = new ArrayList<>();
+          for (int items : List.of(1000, 8000)) {
+            long began = world.unixMicros();
+            main.weak()
+                .query(
+                    "UNWIND range(1, "
+                        + items
+                        + ") AS i CREATE (n) WITH collect(n) AS l FOREACH (n IN l | SET n.x = 1 SET n.y = 1)");
+            micros.add(world.unixMicros() - began);
+          }
+          // Virtual time passes whenever the query gives way, so it counts the work.
+          assertThat(micros.getLast()).isLessThan(24 * micros.getFirst());
         });
   }
 

@@ -95,6 +95,10 @@ class NamesTest {
     ask(
         tx -> {
           String match = "MATCH (r:Reach)-[:flows]->(d) ";
+          expect(
+              tx,
+              match + "RETURN CASE count(*) WHEN 0 THEN 0 ELSE sum(COUNT { (r)-->() }) END",
+              "[[3]]");
           expectRefusal(tx, match + "RETURN r.name, count(d) + COUNT { (r)<--() }", "grouping");
           expectRefusal(
               tx, match + "RETURN DISTINCT r.name ORDER BY COUNT { (r)--() }", "grouping");
@@ -132,6 +136,7 @@ class NamesTest {
           expect(tx, "MATCH (r:Reach) WITH r.flow AS inf WHERE inf > 100 RETURN inf", "[[300]]");
           expect(tx, "WITH 3 AS all RETURN all - 1, all(x IN [all] WHERE x = 3)", "[[2, true]]");
           expect(tx, "WITH 3 AS `null` RETURN `null`, null IS NULL, Inf", "[[3, true, Infinity]]");
+          expect(tx, "RETURN NaN AS NaN, true AS true", "[[NaN, true]]");
           for (String word : List.of("null", "true", "not", "distinct")) {
             expectRefusal(tx, "WITH 3 AS # RETURN # - 1".replace("#", word), "is a keyword");
           }

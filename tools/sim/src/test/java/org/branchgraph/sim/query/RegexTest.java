@@ -72,6 +72,7 @@ class RegexTest {
           expect(tx, uuid + "'#{8}-#{4}-#{4}-#{4}-#{12}'".replace("#", "(\\d|[a-f])"), "[[true]]");
           expectRefusal(tx, uuid + "'(((a{1000}){1000})[)]){1000}'", "too high");
           expectRefusal(tx, uuid + "'a{1000}(?i){1000}\\Q\\E{1000}'", "too high");
+          expect(tx, uuid + "'(\\w|-|\\.){1,255}'", "[[true]]");
           expectRefusal(tx, uuid + "'a|*'", "malformed");
         });
   }

@@ -30,6 +30,7 @@ final class RegexSource {
               NO_OPERAND.pattern(),
               "."));
   private static final Pattern IGNORES_CASE = Pattern.compile("\\(\\?[a-zA-Z]*i");
+  private static final Pattern HIDES_LETTERS = Pattern.compile("\\\\[x0-7Q]|\\[\\^");
   private static final Pattern HEX_LETTER = Pattern.compile("\\\\x\\{0*(\\p{XDigit}{1,6})}");
 
   /** The library loops forever when it folds the case of one of these, also within a range. */
@@ -100,6 +101,23 @@ final class RegexSource {
     return hex.matches()
         ? HexFormat.fromHexDigits(hex.group(1))
         : spelt.codePointBefore(spelt.length());
+  }
+
+  /**
+   * Whether it may have alternatives, and a letter that ignores case. The library also makes such a
+   * letter of its two cases, in a class or as alternatives.
+   */
+  boolean mayMixCases() {
+    Set<Integer> letters = text.codePoints().boxed().collect(Collectors.toSet());
+    long folded =
+        letters.stream()
+            .map(letter -> Character.toLowerCase(Character.toUpperCase(letter)))
+            .distinct()
+            .count();
+    return tokens.contains("|")
+        && (folded < letters.size()
+            || HIDES_LETTERS.matcher(text).find()
+            || IGNORES_CASE.matcher(text).find());
   }
 
   /**

@@ -54,7 +54,7 @@ public final class Regexes {
     try {
       // The empty groups would make some malformed expressions sound.
       Pattern pattern = Pattern.compile(expression);
-      if (expression.contains("|")) {
+      if (source.mayMixCases()) {
         pattern = Pattern.compile(source.withAlternativesApart());
       }
       if (pattern.programSize() > INSTRUCTIONS_MAX) {

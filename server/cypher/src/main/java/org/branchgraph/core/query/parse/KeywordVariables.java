@@ -22,12 +22,14 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.VariableContext;
  * would fit. This finds those places.
  */
 final class KeywordVariables {
+  /** Keywords that a query can do without, or spell otherwise. */
+  private static final Set<Integer> YIELDING =
+      Set.of(Cypher25Lexer.INF, Cypher25Lexer.INFINITY, Cypher25Lexer.NAN, Cypher25Lexer.ALL);
+
+  /** As written, up to the token at hand. */
   private final Set<String> variables = new HashSet<>();
 
-  /** Keywords that a query can do without, or spell otherwise. */
   private final List<Token> yielding = new ArrayList<>();
-
-  private final List<Token> reserved = new ArrayList<>();
 
   private KeywordVariables() {}
 
@@ -35,18 +37,6 @@ final class KeywordVariables {
   static boolean settle(ParseTree query) {
     KeywordVariables found = new KeywordVariables();
     found.visit(query);
-    for (Token token : found.reserved) {
-      if (found.variables.contains(token.getText())) {
-        throw TokenReader.at(token)
-            .error(
-                QueryError.quote(token.getText())
-                    + " is a keyword and also a variable; rename the variable, or put it in backticks");
-      }
-    }
-    found.yielding.removeIf(
-        token ->
-            !found.variables.contains(token.getText())
-                && !found.variables.contains("`" + token.getText() + "`"));
     found.yielding.forEach(token -> ((CommonToken) token).setType(Cypher25Lexer.IDENTIFIER));
     return !found.yielding.isEmpty();
   }
@@ -70,12 +60,18 @@ final class KeywordVariables {
             || rule instanceof Expression9Context
             || rule instanceof ReturnBodyContext
             || rule instanceof FunctionInvocationContext;
-    if (beginsExpression) {
-      switch (token.getType()) {
-        case Cypher25Lexer.INF, Cypher25Lexer.INFINITY, Cypher25Lexer.NAN, Cypher25Lexer.ALL ->
-            yielding.add(token);
-        default -> reserved.add(token);
-      }
+    if (!beginsExpression) {
+      return;
+    }
+    String word = token.getText();
+    boolean yields = YIELDING.contains(token.getType());
+    if (yields && (variables.contains(word) || variables.contains("`" + word + "`"))) {
+      yielding.add(token);
+    } else if (variables.contains(word)) {
+      throw TokenReader.at(token)
+          .error(
+              QueryError.quote(word)
+                  + " is a keyword and also a variable; rename the variable, or put it in backticks");
     }
   }
 }

@@ -98,6 +98,9 @@ record ExpressionResolver(UniqueNames names, Bindings bindings, Bindings inAggre
   }
 
   private ExpressionResolver within(String spelling) {
-    return new ExpressionResolver(names, bindings.with(spelling, local(spelling)));
+    return new ExpressionResolver(
+        names,
+        bindings.with(spelling, local(spelling)),
+        inAggregates.with(spelling, local(spelling)));
   }
 }

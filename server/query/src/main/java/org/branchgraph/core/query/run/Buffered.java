@@ -19,13 +19,13 @@ final class Buffered implements Rows {
     this.work = work;
   }
 
-  /** Takes all the rows, and pays for them. */
-  static List<Object[]> drain(Rows input, QueryMemory memory, Meter meter) {
+  /** Takes all the rows, and pays for what they have beyond the row that their plan began with. */
+  static List<Object[]> drain(Rows input, Object[] first, QueryMemory memory, Meter meter) {
     List<Object[]> all = new ArrayList<>();
     for (List<Object[]> batch = input.next(); !batch.isEmpty(); batch = input.next()) {
       // Rows often share a long list, such as the one that they were unwound from.
       for (Object[] row : batch) {
-        memory.add(weigh(row, all.isEmpty() ? new Object[0] : all.getLast(), meter));
+        memory.add(weigh(row, all.isEmpty() ? first : all.getLast(), meter));
         all.add(row);
       }
     }

@@ -197,8 +197,9 @@ final class Program {
         (rows, first, memory) ->
             new Buffered(
                 () -> {
-                  Rows whole = new Buffered(() -> Buffered.drain(rows, memory, meter));
-                  return Buffered.drain(each.opener().open(whole, first, memory), memory, meter);
+                  Rows whole = new Buffered(() -> Buffered.drain(rows, first, memory, meter));
+                  return Buffered.drain(
+                      each.opener().open(whole, first, memory), first, memory, meter);
                 }));
   }
 

@@ -33,10 +33,10 @@ record Writing(Context context, RowLayout input) {
     return new Operator(
         layout,
         prefetch,
-        (rows, _, memory) ->
+        (rows, first, memory) ->
             new Buffered(
                 () -> {
-                  List<Object[]> all = Buffered.drain(rows, memory, meter);
+                  List<Object[]> all = Buffered.drain(rows, first, memory, meter);
                   for (List<Object[]> batch : Lists.partition(all, Rows.BATCH_ROWS_MAX)) {
                     prefetch.forRows(batch);
                     for (int i = 0; i < batch.size(); i++) {
