@@ -48,13 +48,16 @@ def read_weakly(driver: neo4j.Driver) -> tuple[Any, Any]:
     return result.records[0][0], result.summary.metadata.get("snapshot_age_millis")
 
 
-def await_staleness(cluster: Cluster) -> None:
-    def is_stale() -> None:
-        with cluster.connect(node=0) as db, db.branch("main").transaction("weak") as tx:
-            tx.get("gauge")
-            assert tx.snapshot_age > 10
+def await_staleness(cluster: Cluster) -> Any:
+    """The level in the first node's snapshot, once that is old."""
 
-    eventually(is_stale, AssertionError, Unavailable)
+    def stale_level() -> Any:
+        with cluster.connect(node=0) as db, db.branch("main").transaction("weak") as tx:
+            ((level,),) = tx.query(LEVEL)
+            assert tx.snapshot_age > 10
+            return level
+
+    return eventually(stale_level, AssertionError, Unavailable)
 
 
 def logon(cluster: Cluster) -> bytes:
@@ -80,11 +83,11 @@ def test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node(own: Clust
         read_weakly(routing)
         with cut_off(own, 0):
             set_level(own, 2)
-            await_staleness(own)
+            old = await_staleness(own)
             with connect(own) as new:
                 assert {read_weakly(each) for each in [routing, new] * 20} == {(2, None)}
             level, age = read_weakly(direct)
-            assert level in (None, 1)
+            assert level == old
             assert age > 5000
 
 
@@ -103,11 +106,11 @@ def test_a_transaction_whose_node_is_cut_off_may_be_repeated(own: Cluster) -> No
 
 def test_a_routing_driver_reads_weakly_without_a_majority(own: Cluster) -> None:
     own.signal(signal.SIGKILL, 1, 2)
-    await_staleness(own)
+    old = await_staleness(own)
     with connect(own) as driver:
         for _ in range(3):
             level, age = read_weakly(driver)
-            assert level in (None, 1)
+            assert level == old
             assert age > 5000
 
 

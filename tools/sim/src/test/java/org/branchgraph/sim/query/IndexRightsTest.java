@@ -80,7 +80,7 @@ class IndexRightsTest {
             SimTransaction open = user.via(List.of(far)).branch("main").weak();
             open.query("RETURN 1");
             assertThat(afterUnheardRevocation(cluster, user, far, () -> open.query(command)))
-                .isNotNull();
+                .isIn(DENIED, ErrorCode.UNAVAILABLE);
             cluster.world().sleep(10_000);
             assertThat(indexes(cluster)).as(command).hasSize(1);
           }
