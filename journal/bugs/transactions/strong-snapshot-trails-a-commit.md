@@ -12,7 +12,9 @@ On real processes, under the same jumps, none of 4,558 snapshots then lay below 
 
 **Cost.** A new field in `Reply`; a client sends no extra request to a node that lacks it. Asking costs two rounds to every shard of the branch, fails if one has no majority, and can end in `Conflict`. A transaction that does not ask pays nothing.
 
-**Still open.** A stamp that is learned without such a request can trail as before: a reader's commit stamp, the stamp of a Java query's result, and `snapshot` after the end or in a Java callback, which cannot wait. The campaign reads the stamp from ordinary replies, and its allowance of 50 ms is unchanged, so a rare seed can still fail.
+**A regression on the way.** At first Python's `Result.stamp` asked too, so looking at it could raise `Conflict` and end the transaction. A model found that, testing the fix. It sends nothing again, as in Java.
+
+**Still open.** A stamp that is learned without such a request can trail as before: a reader's commit stamp, the stamp of a query's result, and `snapshot` after the end or in a Java callback, which cannot wait. The campaign reads the stamp from ordinary replies, and its allowance of 50 ms is unchanged, so a rare seed can still fail.
 
 | Considered for the rest, and not built | Why |
 | --- | --- |

@@ -78,7 +78,10 @@ class Result:
     def stamp(self) -> int | None:
         """Of its transaction's commit, or else of its snapshot. None if it read many branches."""
         transaction = self._transaction
-        return None if transaction is None else transaction.stamp or transaction.snapshot
+        if transaction is None:
+            return None
+        # Not `snapshot`, which may move the stamp, and so end in a conflict.
+        return transaction.stamp or transaction._with_snapshot().snapshot
 
     def frame(self) -> Any:
         """All rows as a pandas DataFrame, with the dtypes of any other frame."""
