@@ -10,4 +10,6 @@
 
 **Spools.** That first fix left out files which move an existing mirror, or come before their base, since a spool finds each chunk by its receipt. From cluster version 2 on, adjacent receipts move into the spool as a list, and one row leads to it. Two simpler designs failed on paper. Keying a chunk by its first key, so that each leads to the next, breaks when a run is cut again in another size. Joining whole stretches each time makes a chain of lists as deep as the run is long, so a list must have twice the chunks of its largest member. Chunks that come in random order have few neighbours until most are in.
 
+**Chance.** At first each chunk started a join with a chance of 1 in 64. So in about one run of forty, 240 chunks in a row started none, and a test failed when an unrelated change shifted its random numbers. Chunks in random order were wrongly suspected: that test sends them in order. Now a join starts whenever the run's chunks pass a multiple of 64, and lots are drawn only among bookings that overlap.
+
 **Tests.** `JobMemoryTest`, with `setThatWaitsInASpoolTakesFewRowsOfTheCatalog`.

@@ -42,7 +42,7 @@ public final class Carrier {
   private static final int FETCHED_CHUNKS_MAX = 1024;
   private static final long FETCHED_BYTES_MAX = 128 << 20;
 
-  /** A firewall that drops packets delays a job by this much. */
+  /** A firewall that drops packets delays a sync by this much. */
   private static final long REACH_MILLIS = 8000;
 
   /** Another node has got through, and this one may be loading its client on a busy machine. */
@@ -85,17 +85,17 @@ public final class Carrier {
       throw INVALID_ARGUMENT.because("name a partner, or a repository and the key of a pass");
     }
     return unlessHindered(
-        () ->
-            reach(
-                request, deadline.halfWithin(request.hasCut() ? LATER_REACH_MILLIS : REACH_MILLIS)),
+        () -> reach(request, deadline),
         reached -> request.hasCut() ? cutAndDeliver(caller, request, deadline) : advice());
   }
 
   private Done reach(SendChunksRequest request, Deadline deadline) {
     if (request.hasPartner()) {
-      outside.reach(request.getPartner(), deadline);
+      long millis = request.hasCut() ? LATER_REACH_MILLIS : REACH_MILLIS;
+      outside.reach(request.getPartner(), deadline.halfWithin(millis));
     } else {
-      outside.reach(request.getRepository(), request.getPassKey(), deadline);
+      // The S3 library notices a firewall by its sockets' timeouts, which leave out its loading.
+      outside.reach(request.getRepository(), request.getPassKey(), inTimeToAnswer(deadline));
     }
     return Done.DONE;
   }
@@ -142,8 +142,7 @@ public final class Carrier {
     }
     try (Account account = heap.open()) {
       account.take(bytes, deadline);
-      Deadline patience =
-          request.hasApply() ? inTimeToAnswer(deadline) : deadline.halfWithin(REACH_MILLIS);
+      Deadline patience = inTimeToAnswer(deadline);
       Function<CarriedChunk, ByteString> read =
           each -> read(request.getRepository(), each, patience);
       return unlessHindered(

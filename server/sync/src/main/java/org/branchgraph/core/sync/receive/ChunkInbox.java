@@ -4,6 +4,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -145,11 +146,14 @@ public final class ChunkInbox {
     List<Stored> stored = results.stream().flatMap(Optional::stream).toList();
     if (!stored.isEmpty()) {
       mark(stored, deadline);
+      CatalogView before = catalog.view();
       book(
           0,
           deadline,
           bookings -> stored.forEach(each -> bookings.receive(each.arrival(), each.receipt())));
-      stored.stream().map(Stored::arrival).forEach(this::considerJoining);
+      for (var ofRun : Multimaps.index(stored, each -> each.arrival().key()).asMap().values()) {
+        considerJoining(ofRun.iterator().next().arrival().in(before), ofRun.size());
+      }
     }
   }
 
@@ -174,13 +178,23 @@ public final class ChunkInbox {
         .filter(shard -> shard.getFrom() <= last && first < shard.getTo());
   }
 
-  /** By chance, or all the calls that overlap would do it. If it fails, a later one does. */
-  private void considerJoining(Arrival seen) {
-    Arrival arrival = seen.in(catalog.view());
+  /**
+   * Joins when the run's chunks pass a round number. Bookings that overlap all see that happen, so
+   * they draw lots by their shares. If a join fails, a later one makes up for it.
+   */
+  private void considerJoining(Arrival before, int booked) {
+    Arrival arrival = before.in(catalog.view());
+    long had = chunksBooked(before);
+    long has = chunksBooked(arrival);
     if (arrival.written().size() + arrival.spooled().size() > RECEIPTS_PER_JOIN
-        && router.lane().random().nextInt(RECEIPTS_PER_JOIN) == 0) {
+        && has / RECEIPTS_PER_JOIN > had / RECEIPTS_PER_JOIN
+        && router.lane().random().nextLong(Math.min(has - had, RECEIPTS_PER_JOIN)) < booked) {
       Promise<Done> unused = router.lane().start(() -> joinReceipts(arrival));
     }
+  }
+
+  private static long chunksBooked(Arrival arrival) {
+    return Stretches.chunks(arrival.written()) + Stretches.chunks(arrival.spooled());
   }
 
   private void joinReceipts(Arrival arrival) {
