@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.PlacedGroups;
@@ -17,6 +18,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The stamp that a revival names for a branch can be read, and the branch has all up to it. */
@@ -56,6 +58,78 @@ class KeptStampTest {
           names.setFlow("wet", "dam0", 1);
           names.rebase("wet");
           assertThat(site.restoredAs("heir").graph("wet")).isEqualTo(site.graph("wet"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a rebase is taken back only if its own merge is lost",
+      failsWith = "the fork's kept stamp")
+  void aRebaseOntoALostRebaseIsTakenBackToo() {
+    play(
+        3,
+        site -> {
+          Names names = new Names(site);
+          site.branch("wet").fork("study");
+          site.populate("study", "weir", 1);
+          Graph work = site.graph("study");
+          loseRebaseOfWet(site, () -> names.rebase("study"));
+          site.age();
+
+          assertThat(keptStamp(site, "study")).as("the fork's kept stamp").isPositive();
+          assertThat(names.graphAt("study", keptStamp(site, "study"))).isEqualTo(work);
+          Admin.at(site.cluster).accept("*");
+          assertThat(site.graph("study")).isEqualTo(work);
+          names.rebase("wet");
+          names.rebase("study");
+          assertThat(site.graph("study").entities()).containsKeys("news0", "dam0", "weir0");
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a fork's parent is found by a name that the lost branch no longer has",
+      failsWith = "the fork's parent")
+  void aForkOfALostRebaseKeepsItsCommitsAndItsParent() {
+    play(
+        3,
+        site -> {
+          Names names = new Names(site);
+          loseRebaseOfWet(
+              site,
+              () -> {
+                site.branch("wet").fork("study");
+                names.rebase("study");
+                site.populate("study", "weir", 1);
+              });
+          Admin.at(site.cluster).accept("*");
+
+          assertThat(site.branch("study").info().getParent())
+              .as("the fork's parent")
+              .isEqualTo("wet");
+          names.rebase("study");
+          assertThat(site.graph("study").entities()).containsKeys("news0", "dam0", "weir0");
+        });
+  }
+
+  /** The forks and rebases of the later work land on shards that miss nothing. */
+  private static void loseRebaseOfWet(Site site, Runnable later) {
+    ToIntFunction<String> shardOf = name -> site.cluster.shardOf(site.branch(name), "root").getId();
+    int behind = shardOf.applyAsInt("wet");
+    site.populate("main", "news", 1);
+    reviveWithout(
+        site,
+        shard -> shard.getId() == behind,
+        () -> {
+          new Names(site).rebase("wet");
+          assertThat(shardOf.applyAsInt("wet")).isEqualTo(behind);
+          int fillers = 0;
+          do {
+            site.branch("main").fork("filler" + ++fillers);
+          } while (shardOf.applyAsInt("filler" + fillers) == behind);
+          later.run();
+          assertThat(shardOf.applyAsInt("study")).isNotEqualTo(behind);
+          site.world.sleep(3000);
         });
   }
 

@@ -204,7 +204,7 @@ class RebaseBesideWritersTest {
     }
   }
 
-  private static MergeResult rebaseBeside(Site site, Side prefer, Runnable commit) {
+  static MergeResult rebaseBeside(Site site, Side prefer, Runnable commit) {
     return rebaseBeside(site, request -> request.setPrefer(prefer), commit);
   }
 

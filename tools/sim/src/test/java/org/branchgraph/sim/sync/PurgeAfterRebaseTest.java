@@ -1,0 +1,67 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.store.Column;
+import org.branchgraph.core.store.KeyRange;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.testing.KnownIssue;
+import org.branchgraph.api.MergeRequest;
+import org.junit.jupiter.api.Test;
+
+/** A purge erases every copy that rebases have made of a branch. */
+class PurgeAfterRebaseTest {
+  @Test
+  @KnownIssue(cause = "no burial follows the release of a merge base", failsWith = "the bytes left")
+  void theReplacedBranchGoes() {
+    purgeAfter(2, names -> names.rebase("wet"));
+  }
+
+  @Test
+  @KnownIssue(cause = "a dropped draft is in no line", failsWith = "the bytes left")
+  void soDoesADraftThatWasDropped() {
+    purgeAfter(3,
+        names -> {
+          Site site = names.site();
+SimBranch old = site.branch("wet");
+RebaseBesideWritersTest.rebaseBeside(site, MergeRequest.Side.NEITHER, () -> old.write(tx -> tx.set("r0", Map.of("flow", site.world.millis()))));
+        });
+  }
+
+  private static void purgeAfter(int layers, Consumer<Names> script) {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(3).withRetention(Duration.ofDays(7).toMillis()));
+          Names names = new Names(site);
+          site.populate("main", "r", 1);
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          script.accept(names);
+          site.client.deleteBranch("wet");
+
+          assertThat(names.purge("wet")).isNull();
+          // Merge bases are released once a minute.
+          world.sleep(70_000);
+
+          CatalogView catalog = site.cluster.nodes().getFirst().gateway().catalog().view();
+          List<Branch> copies = catalog.branches().filter(each -> each.getParent() != 0).toList();
+          assertThat(copies).hasSize(layers);
+          assertThat(copies).map(each -> bytesOf(site, each.getId())).as("the bytes left").containsOnly(0L);
+        });
+  }
+
+  private static long bytesOf(Site site, int layer) {
+    KeyRange range = KeyRange.ofPositions(Column.GRAPH, Keys.firstPosition(layer), Keys.firstPosition(layer + 1));
+    return site.cluster.nodes().stream().mapToLong(node -> node.host().store().approximateBytes(range)).sum();
+  }
+}
