@@ -4,10 +4,12 @@
 
 **How it showed.** Of 190 MB, 104 were still stored 70 s after the purge.
 
-**Cause.** By reading: a draft that a rebase replaces is not of the branch's line, and the replaced branch is still a merge's base when the burial runs.
+**Cause.** A draft that a rebase dropped was not of the branch's line, so the purge missed it. And the replaced branch was still a merge's base when the purge's one burial ran. The next burial waited for the horizon to rise.
 
-**Fix.** Open. None was tried yet.
+**Fix.** A draft joins the line when it is dropped. Releasing a merge base on a purged branch calls for another burial, whether a rebase or an ordinary merge had pinned it.
 
-**Cost.** None yet.
+**Cost.** That part of the space is freed up to a minute after the purge, when bases are next released. A dropped draft now has `rebased_from`, which is no new field. Drafts that release 0.4.0 dropped still stay for a retention.
 
-**Test.** None yet. It was reproduced on real nodes.
+**Other ways.** A draft could join the line when it is made. A purge could then erase it under a rebase that still runs.
+
+**Test.** `PurgeAfterRebaseTest`. It first waited 70 s, and failed with the fix: a node releases bases for the first time up to 90 s after its start.

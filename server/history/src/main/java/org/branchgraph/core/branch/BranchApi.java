@@ -136,8 +136,10 @@ public final class BranchApi {
   private BranchInfo describe(Branch branch) {
     CatalogView view = catalog.view();
     int id = branch.getId();
-    Branch parent = view.branch(branch.getParent());
-    Branch liveParent = parent == null ? null : Rebases.liveOfLine(view, parent);
+    Branch parent =
+        Rebases.liveParent(view, branch) instanceof Branch live
+            ? live
+            : view.branch(branch.getParent());
     List<Shard> shards = view.shardsOf(id);
     List<String> nodes =
         shards.size() > 1
@@ -153,7 +155,7 @@ public final class BranchApi {
         .setName(branch.getName())
         .setOwner(branch.getOwner())
         .setParent(parent == null ? "" : parent.getName())
-        .setParentId(liveParent == null ? branch.getParent() : liveParent.getId())
+        .setParentId(parent == null ? branch.getParent() : parent.getId())
         .setForkedAt(branch.getForkedAt())
         .setMirror(branch.getMirror())
         .setRetentionMillis(Retention.own(view, id) / Stamps.MILLISECOND)

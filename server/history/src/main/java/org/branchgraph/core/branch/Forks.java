@@ -77,8 +77,8 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
   }
 
   /** Deletes a draft, and returns the id of an empty one with the same fork point. */
-  public int replaceDraft(Catalog.Update update, Branch draft) {
-    new Lifecycle(catalog, clock, router).markDeleted(update, draft);
+  public int replaceDraft(Catalog.Update update, Branch draft, int original) {
+    new Lifecycle(catalog, clock, router).dropDraft(update, draft, original);
     Branch empty = draft.toBuilder().setIdFreeSince(idFreeSince(draft.getForkedAt())).build();
     return add(update, empty, List.of(""), 0).getBranches(0);
   }

@@ -24,7 +24,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
-import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Purges;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Shard;
@@ -114,10 +114,7 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
             update -> {
               Branch branch =
                   change.requireUnchanged(update, lastDeleted(update, request.getName()));
-              for (Branch each : Rebases.lines(update.unguarded(), List.of(branch))) {
-                update.put(each.toBuilder().setDeletedAt(1).clearTagHolders());
-              }
-              Figure.PURGES.set(update, Figure.PURGES.in(update) + 1);
+              Purges.purge(update, branch);
               return Receipt.newBuilder().addBranches(branch.getId());
             });
     log(caller, "purged", receipt);
@@ -197,6 +194,12 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
   public void markDeleted(Catalog.Update update, Branch branch) {
     Branch.Builder deleted = branch.toBuilder().setDeletedAt(clock.now());
     setLife(update, deleted, LayerState.Life.RETIRED);
+  }
+
+  /** The draft joins the line of the branch that it copies, so that a purge takes it too. */
+  public void dropDraft(Catalog.Update update, Branch draft, int original) {
+    String line = update.branch(original) instanceof Branch row ? Rebases.firstOfLine(row) : "";
+    markDeleted(update, draft.toBuilder().setRebasedFrom(line).build());
   }
 
   public void setLife(Catalog.Update update, Branch.Builder branch, LayerState.Life life) {

@@ -189,7 +189,7 @@ final class Landing {
           OutcomeSpool.discard(update, job.getSpool());
           Rebases.endHandover(update, target);
           if (job.getDraft() != 0 && update.branch(job.getDraft()) instanceof Branch draft) {
-            lifecycle.markDeleted(update, draft);
+            lifecycle.dropDraft(update, draft, target);
           }
           if (job.hasEnding()) {
             Ending ending = job.getEnding().toBuilder().setAt(clock.now()).build();

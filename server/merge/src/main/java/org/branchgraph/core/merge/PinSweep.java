@@ -24,6 +24,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
+import org.branchgraph.core.catalog.Purges;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.sync.lineage.Descents;
@@ -93,6 +94,10 @@ final class PinSweep {
     for (BasePin pin : found) {
       if (!keptKeys.contains(pin.key()) && pin.equals(BasePin.in(update, pin.key()))) {
         pin.remove(update);
+        // The burial that followed the purge had to leave it.
+        if (catalog.branch(pin.source()) instanceof Branch source && Purges.covers(source)) {
+          Purges.callForBurial(update);
+        }
       }
     }
   }

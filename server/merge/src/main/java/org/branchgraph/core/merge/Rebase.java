@@ -117,7 +117,7 @@ final class Rebase {
 
   /** If that has been rebased itself, the branch that has taken its place. */
   private static Branch parent(CatalogView catalog, Branch child) {
-    Branch named = Rebases.liveOfLine(catalog, Snapshots.branch(catalog, child.getParent()));
+    Branch named = Rebases.liveParent(catalog, child);
     if (named == null) {
       throw NOT_FOUND.because(
           "the parent of '%s' has been deleted; fork another branch, and merge into that"
@@ -175,7 +175,9 @@ final class Rebase {
     Forks forks = new Forks(catalog, clock, router, views, reader);
     driver.change(
         (update, job) ->
-            job.setDraft(forks.replaceDraft(update, Snapshots.branch(update, job.getDraft()))));
+            job.setDraft(
+                forks.replaceDraft(
+                    update, Snapshots.branch(update, job.getDraft()), job.getTarget())));
     return merge();
   }
 

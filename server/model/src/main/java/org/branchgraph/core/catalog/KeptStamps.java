@@ -63,12 +63,11 @@ public final class KeptStamps {
         .forEach(keeper);
   }
 
-  /** A rebase whose merge is lost is taken back, since that merge had all of the branch's work. */
   private void keep(Branch last, Consumer<Branch.Builder> announce) {
     Branch survivor = last;
     long whole = wholeUntil(last);
-    while (hasLostItsMerge(survivor)
-        && Rebases.replacedIfKept(update, survivor) instanceof Branch earlier) {
+    while (Rebases.replacedIfKept(update, survivor) instanceof Branch earlier
+        && mustBeTakenBack(survivor)) {
       whole = Math.min(wholeUntil(earlier), survivor.getRebasedAt() - 1);
       announce.accept(
           survivor.toBuilder()
@@ -117,6 +116,31 @@ public final class KeptStamps {
     return stamp <= wholeUntil(holder)
         && stamp >= holder.getRebasedAt()
         && Retention.spares(update, holder, stamp);
+  }
+
+  /**
+   * A rebase's merge has all of a branch's work, which the forks rebased onto it need too. But a
+   * fork that never had that work in another way would only lose its later commits.
+   */
+  private boolean mustBeTakenBack(Branch heir) {
+    Branch intact = heir;
+    while (intact != null && restsOnLostMerge(intact)) {
+      intact = Rebases.replacedIfKept(update, intact);
+    }
+    return hasLostItsMerge(heir) || (intact != null && intact.getId() != heir.getId());
+  }
+
+  private boolean restsOnLostMerge(Branch branch) {
+    long seenUntil = Long.MAX_VALUE;
+    for (Branch each = branch;
+        each != null && !each.getMirror();
+        each = catalog.branch(each.getParent())) {
+      if (each.getRebaseMergedAt() <= seenUntil && hasLostItsMerge(each)) {
+        return true;
+      }
+      seenUntil = Math.min(seenUntil, each.getForkedAt());
+    }
+    return false;
   }
 
   private boolean hasLostItsMerge(Branch branch) {

@@ -63,9 +63,25 @@ public final class Rebases {
   }
 
   /** The branch itself, or the one that rebases have put in its place; null if that is deleted. */
-  public static @Nullable Branch liveOfLine(CatalogView catalog, Branch branch) {
+  private static @Nullable Branch liveOfLine(CatalogView catalog, Branch branch) {
     Branch named = catalog.branchNamed(branch.getName());
     return named != null && firstOfLine(named).equals(firstOfLine(branch)) ? named : null;
+  }
+
+  /** As {@link #liveOfLine} for its parent, even if a revival took that back, and so its name. */
+  public static @Nullable Branch liveParent(CatalogView catalog, Branch fork) {
+    Branch parent = catalog.branch(fork.getParent());
+    if (parent == null) {
+      return null;
+    } else if (!parent.getName().isEmpty() || parent.getRebasedAt() == 0) {
+      return liveOfLine(catalog, parent);
+    }
+    String first = firstOfLine(parent);
+    return catalog
+        .branchesAfter("")
+        .filter(each -> firstOfLine(each).equals(first))
+        .findFirst()
+        .orElse(null);
   }
 
   /** The branches, and all of their lines that are still stored. */

@@ -18,7 +18,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The stamp that a revival names for a branch can be read, and the branch has all up to it. */
@@ -62,9 +61,6 @@ class KeptStampTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a rebase is taken back only if its own merge is lost",
-      failsWith = "the fork's kept stamp")
   void aRebaseOntoALostRebaseIsTakenBackToo() {
     play(
         3,
@@ -87,9 +83,6 @@ class KeptStampTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a fork's parent is found by a name that the lost branch no longer has",
-      failsWith = "the fork's parent")
   void aForkOfALostRebaseKeepsItsCommitsAndItsParent() {
     play(
         3,

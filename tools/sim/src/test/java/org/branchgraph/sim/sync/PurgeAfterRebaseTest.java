@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.graph.Keys;
@@ -14,26 +15,28 @@ import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
-import org.branchgraph.api.MergeRequest;
 import org.junit.jupiter.api.Test;
 
 /** A purge erases every copy that rebases have made of a branch. */
 class PurgeAfterRebaseTest {
   @Test
-  @KnownIssue(cause = "no burial follows the release of a merge base", failsWith = "the bytes left")
   void theReplacedBranchGoes() {
     purgeAfter(2, names -> names.rebase("wet"));
   }
 
   @Test
-  @KnownIssue(cause = "a dropped draft is in no line", failsWith = "the bytes left")
   void soDoesADraftThatWasDropped() {
-    purgeAfter(3,
+    purgeAfter(
+        3,
         names -> {
           Site site = names.site();
-SimBranch old = site.branch("wet");
-RebaseBesideWritersTest.rebaseBeside(site, MergeRequest.Side.NEITHER, () -> old.write(tx -> tx.set("r0", Map.of("flow", site.world.millis()))));
+          SimBranch old = site.branch("wet");
+          // Late commits to what the parent has changed make the rebase begin a new draft.
+          names.setFlow("main", "r0", -1);
+          RebaseBesideWritersTest.rebaseBeside(
+              site,
+              request -> request.setPieceRecords(10).setPrefer(MergeRequest.Side.SOURCE),
+              () -> old.write(tx -> tx.set("r0", Map.of("flow", site.world.millis()))));
         });
   }
 
@@ -45,23 +48,30 @@ RebaseBesideWritersTest.rebaseBeside(site, MergeRequest.Side.NEITHER, () -> old.
           Names names = new Names(site);
           site.populate("main", "r", 1);
           site.branch("main").fork("wet");
-          site.populate("wet", "dam", 1);
+          site.populate("wet", "dam", 300);
           script.accept(names);
           site.client.deleteBranch("wet");
 
           assertThat(names.purge("wet")).isNull();
-          // Merge bases are released once a minute.
-          world.sleep(70_000);
+          // Merge bases are released once a minute, and first up to 90 s after the start.
+          world.sleep(100_000);
 
           CatalogView catalog = site.cluster.nodes().getFirst().gateway().catalog().view();
           List<Branch> copies = catalog.branches().filter(each -> each.getParent() != 0).toList();
           assertThat(copies).hasSize(layers);
-          assertThat(copies).map(each -> bytesOf(site, each.getId())).as("the bytes left").containsOnly(0L);
+          assertThat(copies)
+              .map(each -> bytesOf(site, each.getId()))
+              .as("the bytes left")
+              .containsOnly(0L);
         });
   }
 
   private static long bytesOf(Site site, int layer) {
-    KeyRange range = KeyRange.ofPositions(Column.GRAPH, Keys.firstPosition(layer), Keys.firstPosition(layer + 1));
-    return site.cluster.nodes().stream().mapToLong(node -> node.host().store().approximateBytes(range)).sum();
+    KeyRange range =
+        KeyRange.ofPositions(
+            Column.GRAPH, Keys.firstPosition(layer), Keys.firstPosition(layer + 1));
+    return site.cluster.nodes().stream()
+        .mapToLong(node -> node.host().store().approximateBytes(range))
+        .sum();
   }
 }

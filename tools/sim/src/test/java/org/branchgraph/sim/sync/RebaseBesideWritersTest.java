@@ -204,12 +204,12 @@ class RebaseBesideWritersTest {
     }
   }
 
-  static MergeResult rebaseBeside(Site site, Side prefer, Runnable commit) {
+  private static MergeResult rebaseBeside(Site site, Side prefer, Runnable commit) {
     return rebaseBeside(site, request -> request.setPrefer(prefer), commit);
   }
 
   /** The writer goes on until its branch is replaced. */
-  private static MergeResult rebaseBeside(
+  static MergeResult rebaseBeside(
       Site site, UnaryOperator<MergeRequest.Builder> options, Runnable commit) {
     var rebase =
         site.world

@@ -16,6 +16,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.DamagedStretches;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PlanPins;
+import org.branchgraph.core.catalog.Purges;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Clock;
@@ -116,9 +117,8 @@ public final class Burials {
   }
 
   private static boolean isUnneeded(Branch branch, CatalogView catalog, long givenUp) {
-    boolean purged = branch.getDeletedAt() == 1;
     return isPast(branch, catalog)
-        && (purged || !PlanPins.hold(catalog, branch.getId(), givenUp))
+        && (Purges.covers(branch) || !PlanPins.hold(catalog, branch.getId(), givenUp))
         && catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty();
   }
 
