@@ -59,6 +59,9 @@ public final class MergeApi {
   /** These bound the memory that a lane's merges take. */
   private final Gate smallMerges = new Gate(1, WAITING_MAX);
 
+  /** A merge from a branch that a rebase has frozen waits for the rebase, within its gate. */
+  private final Gate smallMergesOfRebases = new Gate(1, WAITING_MAX);
+
   private final Gate largeMerges = Gate.oneAtATime();
 
   public MergeApi(
@@ -145,11 +148,11 @@ public final class MergeApi {
       if (!request.getDryRun()) {
         views.quotas().requireRoom(target, deadline);
       }
+      Gate gate = chosen == null ? smallMerges : smallMergesOfRebases;
       Optional<MergeResult> result =
           request.hasRebaseAt()
               ? beginRebase(caller, request, target, deadline)
-              : smallMerges.pass(
-                  deadline, () -> begin(caller, request, source, chosen, target, deadline));
+              : gate.pass(deadline, () -> begin(caller, request, source, chosen, target, deadline));
       if (result.isPresent()) {
         return result.get();
       }

@@ -53,6 +53,35 @@ class RebaseBesideWritersTest {
   }
 
   @Test
+  void mergesFromItsBranchDoNotHoldItUp() {
+    Site.play(
+        3,
+        site -> {
+          SimBranch old = site.branch("main").fork("wet");
+          site.populate("wet", "r", 20);
+          long began = site.world.millis();
+          Merges merges = new Merges(site);
+          for (int i = 0; i < 12; i++) {
+            site.world.start(
+                () -> {
+                  while (site.world.millis() - began < 500) {
+                    ClientError.codeOf(
+                        () -> merges.run(merges.request("wet", "main").setDryRun(true)));
+                    site.world.sleep(1);
+                  }
+                });
+          }
+
+          rebaseBeside(
+              site,
+              Side.NEITHER,
+              () -> old.write(tx -> tx.set("r0", Map.of("flow", site.world.millis()))));
+
+          assertThat(site.world.millis() - began).as("the rebase's time").isLessThan(3000);
+        });
+  }
+
+  @Test
   void aValueThatIsChangedBackMeanwhileIsNoChange() {
     Site.play(
         12,
