@@ -13,7 +13,7 @@
 **Cause.** The plan was made from weak reads, and written minutes later in weak transactions. A link is always written whole. A `create` that found the entity there was repeated as a `put`, past all checks.
 
 **Fix.** `Premises` keeps a hash of each link that the plan read, in a temporary file. Each commit is now a strong transaction that reads those links again. An edit is left out if a link between its ends
-has come, gone or changed, or if its own table has another link at the end where the plan looked. A `put` or `delete` is left out if the type or a prop that it names has changed. What was left out is planned again.
+has come, gone or changed, or if its own table has another link at the end where the plan looked. A `put` or `delete` is left out if the entity's type has changed, or [that of a prop that it names](live-prop-stops-an-import.md), or a prop that names a link's end. What was left out is planned again.
 A link from `root` is added only if there is none yet.
 
 **Weighed and dropped.**

@@ -12,10 +12,12 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.branchgraph.api.LogRequest;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -138,6 +140,45 @@ class ImportBesideOthersTest extends Imports {
     succeed("put b level=1");
     importInTwoRuns("id,level\nnew,0.5\na,7\n");
     assertThat(entity("a").orElseThrow().props()).containsEntry("level", 7L);
+  }
+
+  @Test
+  void aPropThatIsSetMeanwhileNeedsNoNewPlan() {
+    succeed("put a level=1");
+    Cli done = runAround(() -> succeed("put a level=2"), "--entities", file("id,level\na,0\n"));
+    assertThat(done.err()).doesNotContain("starting over");
+    assertThat(entity("a").orElseThrow().props()).containsEntry("level", 0L);
+  }
+
+  @Test
+  void aNumberKeepsTheTypeThatItGetsMeanwhile() {
+    succeed("put a level=1");
+    importAround(() -> succeed("put a level=1.5"), "--entities", file("id,level\na,7\n"));
+    assertThat(entity("a").orElseThrow().props()).containsEntry("level", 7.0);
+  }
+
+  @Test
+  void aReachThatIsReroutedMeanwhileNamesTheEndOfItsLink() {
+    String table = "--entities %1$s --links %1$s --source-column id --target-column down";
+    succeed("import", table.formatted(file("id,down,km\na,b,1\n")));
+    importAround(
+        () -> succeed("import", river("a,c\n")), table.formatted(file("id,down,km\na,b,2\n")));
+    assertThat(entity("a").orElseThrow().props()).containsEntry("down", "b");
+    assertThat(linksFrom("a")).map(Link::target).containsExactly("b");
+  }
+
+  @Test
+  @KnownIssue(cause = "only the command checks an import's range", failsWith = "the other's gauge")
+  void aClientThatUndoesAnImportSparesOtherCommits() {
+    JsonNode done = documentOf(runBetweenCommits(() -> succeed("put gauge"), command("id\nnew\n")));
+    long first =
+        branch
+            .log(LogRequest.newBuilder().setSince(done.get("stamp_before").asLong()).build())
+            .toList()
+            .getLast()
+            .getStamp();
+    branch.revert(first, done.get("stamp").asLong(), MergeRequest.Side.NEITHER);
+    assertThat(entity("gauge")).as("the other's gauge").isPresent();
   }
 
   private JsonNode importInTwoRuns(String entities) {

@@ -156,13 +156,7 @@ final class DelimitedFile implements Table {
     }
     boolean extendsIds =
         cells.size() == titles.size()
-            && idColumns.stream()
-                .allMatch(
-                    i ->
-                        cells
-                            .get(i)
-                            .toLowerCase(Locale.ROOT)
-                            .endsWith(titles.get(i).toLowerCase(Locale.ROOT)));
+            && idColumns.stream().allMatch(i -> endsInWord(cells.get(i), titles.get(i)));
     return cells.size() == titles.size()
         && cells.stream()
                 .filter(words::contains)
@@ -172,6 +166,16 @@ final class DelimitedFile implements Table {
             > (extendsIds ? 0 : 1)
         && IntStream.range(0, cells.size())
             .noneMatch(i -> Numerals.isNumeric(cells.get(i)) && !Numerals.isNumeric(titles.get(i)));
+  }
+
+  /** As dam_id and damId end in id, and Madrid does not. */
+  private static boolean endsInWord(String cell, String word) {
+    int start = cell.length() - word.length();
+    return cell.regionMatches(true, start, word, 0, word.length())
+        && (start == 0
+            || !Character.isLetter(cell.codePointBefore(start))
+            || (Character.isLowerCase(cell.codePointBefore(start))
+                && Character.isUpperCase(cell.codePointAt(start))));
   }
 
   /**

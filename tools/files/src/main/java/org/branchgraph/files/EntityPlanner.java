@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
@@ -142,11 +143,15 @@ final class EntityPlanner {
         Premises.View.OUTGOING,
         existing(each -> each.isSource || each.isDescribed || all),
         link -> judge(link, requireNonNull(batch.get(link.source())), Role.SOURCE));
+    Consumer<Link> judgeAtTarget =
+        link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET);
     plan.premises.read(
         graph,
         Premises.View.INCOMING,
-        existing(each -> each.isDeleted || each.rivers.containsKey(Role.TARGET)),
-        link -> judge(link, requireNonNull(batch.get(link.target())), Role.TARGET));
+        existing(each -> each.rivers.containsKey(Role.TARGET)),
+        judgeAtTarget);
+    // These are no premise: each is checked at its source, and a new one makes the delete fail.
+    graph.linksTo(existing(each -> each.isDeleted), judgeAtTarget);
     batch.values().forEach(subject -> subject.rivers.values().forEach(ReachLinks::settle));
     if (!betweenJunctions.isEmpty()) {
       plan.junctionLinks.findNear(betweenJunctions, stored);
@@ -319,9 +324,9 @@ final class EntityPlanner {
     if (old == null || edit.hasKeep()) {
       plan.newEntities.add(Fact.of(Fact.place(subject.id), edit));
     } else if (edit.hasPut() && subject.sheets.stream().anyMatch(Sheet::isRiver)) {
-      plan.reachChanges.add(Fact.ofReach(subject.id, edit).restingOn(old));
+      plan.reachChanges.add(Fact.ofReach(subject.id, edit).restingOn(old, plan.premises));
     } else {
-      plan.entityChanges.add(Fact.of(Fact.place(subject.id), edit).restingOn(old));
+      plan.entityChanges.add(Fact.of(Fact.place(subject.id), edit).restingOn(old, plan.premises));
     }
   }
 

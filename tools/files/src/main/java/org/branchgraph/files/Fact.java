@@ -105,9 +105,9 @@ record Fact(
   }
 
   /** The same, for a put or a delete that is right only while the entity is as it was read. */
-  Fact restingOn(Entity stored) {
+  Fact restingOn(Entity stored, Premises premises) {
     return new Fact(
-        place, name, tag, file, line, Premises.of(stored, edits().getFirst()), body, reach);
+        place, name, tag, file, line, premises.of(stored, edits().getFirst()), body, reach);
   }
 
   Fact forReach(String id) {

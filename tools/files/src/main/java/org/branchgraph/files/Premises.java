@@ -18,17 +18,19 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.Prop;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.Transaction;
+import org.branchgraph.files.Column.Role;
 
 /**
  * What a plan has read of the branch, so that the transaction that writes an edit can tell whether
  * its reasons still hold. Any thread may call it.
  *
  * <p>An edit of a link rests on the links of its type between its ends, and on those that its table
- * has at the end where the plan looked. An edit of an entity rests on its type and on the props
- * that the edit names, and its {@link Fact} has their hash for a number.
+ * has at the end where the plan looked. An edit of an entity rests on its type and on those of the
+ * props that the edit names, and its {@link Fact} has their hash for a number.
  */
 final class Premises {
   /** Each is read at a time of its own, so one link may have been different in each. */
@@ -47,9 +49,16 @@ final class Premises {
   private final Fingerprints seen;
   private final Set<String> tables;
 
+  /** Their values count too, since they must go on matching the links. */
+  private final Set<String> propsNamingEnds;
+
   Premises(Staging staging, Scratch scratch) {
     this.seen = new Fingerprints(scratch);
     this.tables = staging.tables.stream().map(table -> table.name).collect(Collectors.toSet());
+    this.propsNamingEnds =
+        staging.sheets.stream()
+            .flatMap(sheet -> Stream.of(Role.SOURCE, Role.TARGET).map(sheet::propNaming))
+            .collect(Collectors.toSet());
   }
 
   /** Reads the entities' links for the plan. */
@@ -71,11 +80,14 @@ final class Premises {
   }
 
   /** The number for the fact that holds a put or a delete. */
-  static long of(Entity stored, Edit edit) {
+  long of(Entity stored, Edit edit) {
     Map<String, Object> named = new HashMap<>();
-    edit.getPut()
-        .getPropsList()
-        .forEach(prop -> named.compute(prop.getName(), (name, _) -> stored.props().get(name)));
+    for (Prop prop : edit.getPut().getPropsList()) {
+      Object value = stored.props().get(prop.getName());
+      named.compute(
+          prop.getName(),
+          (name, _) -> propsNamingEnds.contains(name) ? value : String.valueOf(Held.of(value)));
+    }
     return LinkKeys.hashOf(named)
         + Hashing.farmHashFingerprint64().hashUnencodedChars(stored.type()).asLong();
   }

@@ -80,6 +80,21 @@ class LateFaultsTest extends RiverTables {
     assertThat(graph.links.get(List.of("a", "link", "b", "0")).props()).containsEntry("km", 3.0);
   }
 
+  @Test
+  void anIdThatMerelyEndsInTheLettersOfItsTitleIsARow() throws IOException {
+    options.entities = files("id,type,city\nParis,City,Paris\nMadrid,City,Madrid\nMADRID,City,M\n");
+    assertThat(graph.load(options, 0)).isEqualTo(3);
+    options.entities = files("id,name\ng1,Mill\ndamId,name\n");
+    assertThatThrownBy(() -> graph.load(options, 0)).hasMessageContaining("--one-header");
+  }
+
+  @Test
+  @KnownIssue(cause = "such a header has the bytes of a row", failsWith = "the refusal")
+  void aSecondHeaderThatRepeatsNoTitleIsRefused() throws IOException {
+    options.entities = files("id,name\ng1,Mill\ndam,county\nd1,Burnet\n");
+    assertThat(catchThrowable(() -> graph.load(options, 0))).as("the refusal").isNotNull();
+  }
+
   private static String rows(int count, String form) {
     return IntStream.range(0, count).mapToObj(form::formatted).collect(Collectors.joining());
   }
