@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.BranchInfo;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class FatalCallTest {
@@ -19,16 +20,34 @@ class FatalCallTest {
         var c = new ScriptedNode();
         var d = new ScriptedNode()) {
       List<ScriptedNode> nodes = List.of(a, b, c, d);
-      nodes.forEach(FatalCallTest::dieOfAnyRequest);
-      Config config = Config.of(nodes.stream().map(ScriptedNode::address).toList(), "t");
-      try (Database db = Database.connect(config.withTimeout(Duration.ofSeconds(20)))) {
-        Branch main = db.branch(BranchInfo.newBuilder().setId(1).setName("main").build());
-
-        assertThatThrownBy(() -> main.query("RETURN 1", Map.of()))
-            .isInstanceOf(UnavailableException.class)
-            .hasMessageContaining("two nodes stopped");
-      }
+      sendFatalCall(nodes);
       assertThat(nodes).anyMatch(node -> node.received.isEmpty());
+    }
+  }
+
+  @Test
+  @KnownIssue(cause = "the first death looks like any other", failsWith = "nodes that got the call")
+  void aFatalCallLeavesAMajorityOfThree() throws IOException {
+    try (var a = new ScriptedNode();
+        var b = new ScriptedNode();
+        var c = new ScriptedNode()) {
+      List<ScriptedNode> nodes = List.of(a, b, c);
+      sendFatalCall(nodes);
+      assertThat(nodes.stream().filter(node -> !node.received.isEmpty()).count())
+          .as("nodes that got the call")
+          .isOne();
+    }
+  }
+
+  private static void sendFatalCall(List<ScriptedNode> nodes) {
+    nodes.forEach(FatalCallTest::dieOfAnyRequest);
+    Config config = Config.of(nodes.stream().map(ScriptedNode::address).toList(), "t");
+    try (Database db = Database.connect(config.withTimeout(Duration.ofSeconds(20)))) {
+      Branch main = db.branch(BranchInfo.newBuilder().setId(1).setName("main").build());
+
+      assertThatThrownBy(() -> main.query("RETURN 1", Map.of()))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("two nodes stopped");
     }
   }
 

@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import org.branchgraph.api.Edit;
+import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** An import in parts gives the graph of a whole one, or a refusal. */
@@ -120,6 +122,30 @@ class PartsLikeWholeTest extends Imports {
       loaded += whole.isPresent() ? 1 : 0;
     }
     assertThat(loaded).isBetween(6, 22);
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "parts compare only the names of tables",
+      failsWith = "nights that were loaded")
+  void partsDoNotMixDifferentCopiesOfATable() throws IOException {
+    List<String> ids = List.of("a", "b");
+    for (String night : List.of("1", "2")) {
+      Path copy = Files.createDirectories(dir.resolve(night).resolve("reaches"));
+      for (String id : ids) {
+        Files.writeString(copy.resolve(id + ".csv"), "id,night\n%s,%s\n".formatted(id, night));
+      }
+    }
+    Cli last;
+    int turn = 0;
+    do {
+      int part = turn++ % 2 + 1;
+      last =
+          untilItWaits(WHOLE, "--part", part + "/2", "--entities", dir.resolve(part + "/reaches"));
+    } while (last.err().contains("waiting for"));
+    assertThat(ids.stream().flatMap(id -> entity(id).stream()).map(Entity::props).distinct())
+        .as("nights that were loaded")
+        .hasSizeLessThan(2);
   }
 
   private String randomTables(Random random) {

@@ -8,6 +8,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,6 +21,7 @@ import org.branchgraph.backup.Repository;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,6 +253,52 @@ class RepositoryFaultsTest {
           Backup full = backUp(site, with(store, overtaken), true);
 
           assertThat(backUp(site, store, false).since()).as("base").isEqualTo(full.stamp());
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "a drill looks like a real recovery", failsWith = "restored entities.*trial0")
+  void aDrillThatBacksUpFirstIsNotWhatARestoreGives() {
+    play(
+        (live, store) -> {
+          Site drill = restore(live, store, backUp(live, store, true));
+          drill.populate("main", "trial", 1);
+          Throwable ofDrill = catchThrowable(() -> backUp(drill, store, false));
+          Throwable ofLive = catchThrowable(() -> backUp(live, store, false));
+
+          Site heir = restore(live, store, repository(live, store).list().getLast());
+
+          assertThat(heir.graph("main").entities())
+              .as("restored entities, after the refusals %s and %s", ofDrill, ofLive)
+              .doesNotContainKey("trial0");
+        });
+  }
+
+  /** The late backup plans while the full one is unlisted, and its index arrives last of all. */
+  @Test
+  @KnownIssue(cause = "the failed backup leaves its index", failsWith = "whose index is missing")
+  void aBackupThatLostARaceWithARemoverDoesNotStopARestore() {
+    play(
+        (site, store) -> {
+          backUp(site, store, true);
+          List<Callable<Object>> underWay = new ArrayList<>();
+          Fault slow =
+              (call, real) -> call.startsWith("put indexes/") ? underWay.add(real) : real.call();
+          Fault overtaken =
+              (call, real) -> {
+                if (call.startsWith("put indexes/")) {
+                  assertThatThrownBy(() -> backUp(site, with(store, slow), false))
+                      .hasMessageContaining("run it again");
+                }
+                return real.call();
+              };
+          backUp(site, with(store, overtaken), true);
+          repository(site, store).removeBefore(Instant.MAX);
+          assertThat(catchThrowable(underWay.getFirst()::call)).isNull();
+
+          Site heir = restore(site, store, repository(site, store).listWithBroken().getLast());
+
+          assertThat(heir.graph("main")).isEqualTo(site.graph("main"));
         });
   }
 

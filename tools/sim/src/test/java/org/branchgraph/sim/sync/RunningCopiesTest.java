@@ -24,6 +24,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -281,6 +282,27 @@ class RunningCopiesTest {
             assertThat(home.graph("main")).isEqualTo(pair.target.graph("study"));
           }
           pair.target.remove("study", "r1");
+          assertRescued(pair.target, home);
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "no version shows that both had the last commit", failsWith = "two histories")
+  void aLostCommitThatOverwroteTheLastSurvivingOneIsRescued() {
+    Pair.play(
+        1,
+        SimSpec.of(1).withShards(1, 1),
+        pair -> {
+          Site home = pair.source;
+          home.populate("main", "r", 1);
+          pair.world.sleep(5000);
+          setFlow(home, "r0", 1);
+          List<Runnable> copy = snapshots(home);
+          setFlow(home, "r0", 2);
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          putBack(home, copy);
+
           assertRescued(pair.target, home);
         });
   }
