@@ -2,7 +2,7 @@
 
 **Found by** a model, testing the fix of [blind writes](blind-writes.md) independently.
 
-**How it shows.** An import of 50,000 links from one hub had not ended after 75 s, while a program added ten links of another type to it each second. Release 0.4.0 took 16 s.
+**How it shows.** An import of 50,000 links from one hub had not ended after 300 s, while a program added ten links of another type to it each second. Release 0.4.0 took 16 s.
 
 **Cause.** Each commit is a strong transaction that reads all links of its sources, so any new link of the hub is a conflict. Smaller commits would read just as much.
 
