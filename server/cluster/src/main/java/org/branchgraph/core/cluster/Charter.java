@@ -63,7 +63,7 @@ public final class Charter {
 
   void write(Catalog.Update update, long clusterId) {
     Figure.CLUSTER_ID.set(update, clusterId);
-    Upgrades.setVersion(update, Upgrades.spokenByAll(nodes));
+    Upgrades.found(update, nodes);
     Figure.RETENTION.set(update, rules.getRetentionMillis() * Stamps.MILLISECOND);
     OldImports.setSurvey(update, OldImports.Survey.DONE);
 

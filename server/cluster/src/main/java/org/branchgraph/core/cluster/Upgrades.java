@@ -28,21 +28,25 @@ import org.slf4j.LoggerFactory;
 /** Raises the {@link ClusterVersion}: first in the catalog, and then in every shard's log. */
 public record Upgrades(Catalog catalog, Router router) {
   private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
-  private static final long CHECK_MILLIS = 2000;
-  private static final long TRY_MILLIS = 30_000;
+  private static final long RETRY_MILLIS = 30_000;
   private static final int SHARDS_AT_ONCE = 128;
 
   public void register(Api api) {
     api.serve(SettingsGrpc.getFinishUpgradeMethod(), Caller.Role.ADMIN, this::finish);
   }
 
-  /** For a new cluster, and for shards that the call could not reach. */
+  /** For shards that the call could not reach. */
   public void register(Duties duties) {
-    duties.every(CHECK_MILLIS, () -> tellShards(router.lane().deadline(TRY_MILLIS)));
+    duties.every(RETRY_MILLIS, () -> tellShards(router.lane().deadline(RETRY_MILLIS)));
   }
 
-  static int spokenByAll(List<NodeRow> nodes) {
-    return nodes.stream().mapToInt(Upgrades::newestOf).min().orElseThrow();
+  /** A new cluster's shards begin with its version, unless that is the first, which none stores. */
+  static void found(Catalog.Update update, List<NodeRow> founders) {
+    int version = founders.stream().mapToInt(Upgrades::newestOf).min().orElseThrow();
+    setVersion(update, version);
+    if (version > 1) {
+      Figure.VERSION_LOGGED.set(update, version);
+    }
   }
 
   /** A node that has not started since there are versions is taken to have the first. */
@@ -50,7 +54,7 @@ public record Upgrades(Catalog catalog, Router router) {
     return Math.max(1, node.getNewestVersion());
   }
 
-  static void setVersion(Catalog.Update update, int version) {
+  private static void setVersion(Catalog.Update update, int version) {
     update.put(ClusterVersion.TABLE, "", UInt32Value.of(version));
   }
 

@@ -136,11 +136,16 @@ public final class Replica implements StateMachine {
   }
 
   /** Writes the state from which a new cluster's shard starts. Flush before opening it. */
-  public static void found(Store store, Shard shard, int layer, Version first) {
+  public static void found(Store store, Shard shard, int layer, Version first, int clusterVersion) {
     long stamp = shard.getBornAt();
     Batch batch = new Batch();
     ShardState.found(
-        batch, Progress.newBuilder().setShard(shard).setClosed(stamp).setCeiling(stamp));
+        batch,
+        Progress.newBuilder()
+            .setShard(shard)
+            .setClosed(stamp)
+            .setCeiling(stamp)
+            .setVersion(clusterVersion));
     long position = Keys.position(layer, first.getKey());
     if (holds(shard, position)) {
       StoredValues.put(batch, layer, first, stamp);

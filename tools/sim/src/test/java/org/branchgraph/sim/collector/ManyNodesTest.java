@@ -186,6 +186,7 @@ class ManyNodesTest {
           RandomGenerator random = scene.world.random();
           MutableGraph<String> model = GraphBuilder.directed().allowsSelfLoops(true).build();
           model.addNode(Keys.ROOT);
+          int workersMax = 0;
           for (int round = 0; round < 4; round++) {
             List<EndpointPair<String>> cuts =
                 model.edges().stream()
@@ -212,7 +213,9 @@ class ManyNodesTest {
             draw(scene.main, paths.toArray(String[]::new));
             scene.age();
             scene.world.sleep(2000);
-            assertThat(scene.collect().getRescued()).isZero();
+            Pass pass = scene.collect();
+            assertThat(pass.getRescued()).isZero();
+            workersMax = Math.max(workersMax, pass.getWorkers());
             Set<String> reached = Graphs.reachableNodes(model, Keys.ROOT);
             List.copyOf(model.nodes()).stream()
                 .filter(id -> !reached.contains(id))
@@ -220,6 +223,13 @@ class ManyNodesTest {
             assertThat(Scene.entities(scene.main))
                 .isEqualTo(reached.stream().filter(id -> !id.equals(Keys.ROOT)).sorted().toList());
           }
+          assertThat(workersMax).isGreaterThan(1);
+          // What has survived may happen to fit one worker.
+          draw(
+              scene.main,
+              IntStream.range(0, 2000)
+                  .mapToObj(i -> ">more" + i)
+                  .collect(Collectors.joining("", Keys.ROOT, "")));
           assertThat(scene.pass(true).getWorkers()).isGreaterThan(1);
         });
   }

@@ -15,6 +15,7 @@ import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Draft;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.Charter;
 import org.branchgraph.core.cluster.GroupChanges;
@@ -108,14 +109,19 @@ public final class Hosting {
    * Writes the first state of this founder's replicas. Until its copy has it, it may do so again.
    */
   public void found(Delta charter) {
-    for (Shard group : PlacedGroups.all(Draft.viewOf(charter))) {
+    CatalogView first = Draft.viewOf(charter);
+    for (Shard group : PlacedGroups.all(first)) {
       Member member = assignments.mine(group.getMembersList().stream());
       if (member != null) {
         if (group.getId() == CatalogMachine.GROUP) {
           CatalogMachine.found(store, charter, group);
         } else {
           Replica.found(
-              store, group, Charter.MAIN_ID, Records.header(Keys.ROOT, "Root", List.of()));
+              store,
+              group,
+              Charter.MAIN_ID,
+              Records.header(Keys.ROOT, "Root", List.of()),
+              (int) Figure.VERSION_LOGGED.in(first));
         }
         tenancies.add(group, member);
       }
