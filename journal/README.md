@@ -22,6 +22,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [tables](design/tables.md) | Scans and walks run on tables |
 | [bolt](design/bolt.md) | Bolt is a translator on the node |
 | [queries](design/queries.md) | How Cypher is parsed, planned and run inside a transaction |
+| [names-in-queries](design/names-in-queries.md) | Why one pass resolves all names |
 
 ## The request path
 
@@ -210,3 +211,4 @@ Each says who found it, how it showed, its cause, its fix with the cost, and its
 | [transactions](bugs/transactions/README.md) | Transactions, snapshots and time |
 | [replication](bugs/replication/README.md) | Replication and the network |
 | [queries](bugs/queries/README.md) | Cypher queries |
+| [console](bugs/console/README.md) | The web console |

@@ -492,3 +492,15 @@ Lower floors would judge less, and longer runs would cost every machine the time
 Faults go on too, so that the missing work is not done in peace. Revived and abandoned cycles count ahead of their last census, which comes only after the clients have stopped. The verdict still counts the history alone.
 
 The cost is that `progress` no longer notices a store that is merely slow. One that stops still fails it, and `timeouts` and `lag` keep their limits.
+
+## Tests that a shift in timing tipped over
+
+A simulated run draws its workload and its delays from one stream of random numbers, so any new timer gives every seed another history. Cluster version 2 showed which tests pass only narrowly.
+
+A new cluster's shards first learned the version from the duty that retries upgrades, after 30 s, and `RestTest` rightly objected to those entries. Running the duty every 2 s mended that, and tipped over two other tests.
+Shards are now founded with the version, which needs neither an entry nor a timer.
+
+| Test | What happened |
+| --- | --- |
+| `HotForksTest` | With the 2 s timer its one seed had a p99 of 102 ms against a limit of 100, and without it 74 again. The test is unchanged, but that spread is real, and its cause is not traced |
+| `ManyNodesTest.manyWorkersFindJustWhatNoBranchReaches` | It demanded several workers of a last dry run, on whatever had survived of a random graph, and one worker was sometimes enough. It now adds 2,000 entities before that run, and also demands several workers of a pass whose result it checks |

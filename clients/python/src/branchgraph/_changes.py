@@ -64,7 +64,7 @@ def make(
     nodes: Nodes, method: str, request: Message, reply: type[M], timeout: float | None = None
 ) -> M:
     attempts = Attempts(nodes, timeout)
-    attempts.is_harmless = True
+    attempts.outlasts_crashes = True
     sent: Any = copy.copy(request)
     given = sent.request_id
     sent.request_id = given or secrets.randbits(64)

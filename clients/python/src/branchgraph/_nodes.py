@@ -291,7 +291,7 @@ class Attempts:
         self.unanswered = False
         """A call that is not idempotent was sent, and may have acted or may still."""
         self._failed_nodes: list[Node] = []
-        self.is_harmless = False
+        self.outlasts_crashes = False
         """The call is small and acts once, and its caller must learn its outcome."""
         self._sent_on: tuple[Session, ...] = ()
         self._failures = 0
@@ -334,7 +334,7 @@ class Attempts:
 
     def require_harmless(self) -> None:
         """One node that dies under a call is bad luck. After two, the call may be the cause."""
-        if self.is_harmless or self._slow_failures < 2:
+        if self.outlasts_crashes or self._slow_failures < 2:
             return
         ended = {
             each.address

@@ -25,7 +25,6 @@ final class Attempts {
   private final long deadline;
   private List<Node> failedNodes = List.of();
   private List<Session> sentOn = List.of();
-  private boolean harmless;
   private @Nullable FreshSearch search;
   private @Nullable Node last;
   private @Nullable String refusal;
@@ -151,11 +150,6 @@ final class Attempts {
     outlastsCrashes = true;
   }
 
-  /** For a small call that acts once, and whose outcome the caller must learn. */
-  void presumeHarmless() {
-    harmless = true;
-  }
-
   void sentOn(Session session) {
     if (sentOn.isEmpty()) {
       sentOn = List.of(session);
@@ -169,7 +163,7 @@ final class Attempts {
    * call may be the cause.
    */
   @Nullable UnavailableException harm() {
-    if (harmless || slowFailures < 2 || outlastsCrashes) {
+    if (slowFailures < 2 || outlastsCrashes) {
       return null;
     }
     List<String> ended =

@@ -18,7 +18,7 @@ record CatalogChange(Database database, long id, long firstVersion) {
 
   static <Q, R> R make(
       Database database, MethodDescriptor<Q, R> method, Q request, Attempts attempts) {
-    attempts.presumeHarmless();
+    attempts.outlastCrashes();
     long given = ChangeFields.id((Message) request);
     Ticket ticket = begin(database, attempts);
     var change =
