@@ -29,6 +29,7 @@
 | [open-transaction-at-deleted-tag](open-transaction-at-deleted-tag.md) | Deleting a tag ended the transactions that were open at it |
 | [owner-lifts-protection](owner-lifts-protection.md) | An owner could lift a protection that shut it out |
 | [protection-ignored](protection-ignored.md) | Commits landed on a branch after it was protected |
+| [purge-leaves-copies-of-a-rebased-branch](purge-leaves-copies-of-a-rebased-branch.md) | A purge left copies of a rebased branch |
 | [purge-of-a-rebased-branch](purge-of-a-rebased-branch.md) | Purge and undelete took a replaced branch for a deleted one |
 | [purged-fork-reads-as-parent](purged-fork-reads-as-parent.md) | An open transaction on a purged fork read its parent |
 | [resumed-machine-keeps-a-token](resumed-machine-keeps-a-token.md) | A machine that resumes with its memory accepts a revoked token |

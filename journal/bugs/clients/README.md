@@ -25,6 +25,7 @@
 | [ctrl-c-drops-edits](ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
 | [ctrl-c-hangs-exit](ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [dead-node-hides-refusal](dead-node-hides-refusal.md) | A dead node's "connection refused" hid a live node's reason |
+| [fork-after-two-nodes-hang](fork-after-two-nodes-hang.md) | A fork's outcome was unknown after two nodes hung and restarted |
 | [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
 | [frame-after-a-join](frame-after-a-join.md) | Open: a joined frame turns integers among doubles into doubles |
 | [frame-judges-props-by-another-snapshot](frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |

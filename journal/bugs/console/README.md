@@ -7,4 +7,5 @@
 | [outage-without-a-majority](outage-without-a-majority.md) | Open: status omits an outage that left no majority |
 | [right-to-left-values](right-to-left-values.md) | Arabic values changed places in the console |
 | [sorting-with-nan](sorting-with-nan.md) | The console sorted a column with NaN wrongly |
+| [usage-misses-commits](usage-misses-commits.md) | A branch's usage can count fewer commits than its log has (open) |
 | [values-look-alike](values-look-alike.md) | Different values looked alike in the console |

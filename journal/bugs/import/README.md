@@ -5,13 +5,16 @@
 | [aligned-name-fills-next-column](aligned-name-fills-next-column.md) | An aligned name with a space filled the next column |
 | [binary-file-gets-encoding-advice](binary-file-gets-encoding-advice.md) | A GeoPackage was refused as text in the wrong encoding |
 | [blind-writes](blind-writes.md) | An import overwrote what others committed while it ran |
+| [busy-hub-starves-an-import](busy-hub-starves-an-import.md) | An import of a hub's links can stall while others keep adding links to that hub (open) |
 | [carriage-return-swallows-row](carriage-return-swallows-row.md) | A carriage return in a quoted last cell swallowed the next row |
+| [clients-undo-other-commits](clients-undo-other-commits.md) | Reverting an import's range can undo others' commits within it (open) |
 | [code-spelled-with-exponent](code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
 | [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [correction-under-a-first-name](correction-under-a-first-name.md) | A correction under a table's first name forked the river |
 | [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name kept the old link beside the new one |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
+| [deleted-hub-stalls-an-import](deleted-hub-stalls-an-import.md) | An import that deleted a hub did not end |
 | [edited-link-with-a-hashed-key](edited-link-with-a-hashed-key.md) | An old import's link outlived its row once a program had changed its props |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
@@ -36,6 +39,8 @@
 | [keys-and-empty-parts-widen-replace](keys-and-empty-parts-widen-replace.md) | One file's keys, or an empty part, made an import remove links that were not its own |
 | [last-link-of-a-type](last-link-of-a-type.md) | `--replace-all` kept the last link of a type |
 | [links-saved-by-columns](links-saved-by-columns.md) | Links that were saved by columns joined every source to every target |
+| [live-prop-stops-an-import](live-prop-stops-an-import.md) | One prop that a live feed kept setting failed a whole import |
+| [madrid-is-no-header](madrid-is-no-header.md) | The row of Madrid was refused as a second header |
 | [missing-key-merges-links](missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
 | [moved-key-among-many](moved-key-among-many.md) | A key with a new target passed among 10,000 links |
 | [na-as-type-and-end](na-as-type-and-end.md) | R's `NA` became a type and an entity |
@@ -51,6 +56,7 @@
 | [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
 | [parts-pass-an-unknown-outlet](parts-pass-an-unknown-outlet.md) | An import in parts passed over an outlet that is no entity |
 | [parts-skip-a-cell-with-two-ends](parts-skip-a-cell-with-two-ends.md) | An import in parts cut a river at a cell with two ends |
+| [parts-trust-local-copies](parts-trust-local-copies.md) | The parts of an import can mix different copies of a table (open) |
 | [parts-vouch-for-missing-rows](parts-vouch-for-missing-rows.md) | Imports in parts reported success with rows missing |
 | [pipes-overwrite-junctions](pipes-overwrite-junctions.md) | Pipes overwrote the junctions that had their numbers |
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
@@ -61,6 +67,7 @@
 | [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
 | [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row |
+| [second-header-repeats-nothing](second-header-repeats-nothing.md) | A second header that repeats too few titles is loaded as a row (open) |
 | [second-header-with-other-ids](second-header-with-other-ids.md) | A second header with another title for its ids loaded as a row |
 | [several-ends-in-one-cell](several-ends-in-one-cell.md) | A cell with several ends was one id, and the advice gave a wrong river |
 | [sparse-json-field-in-another-case](sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |

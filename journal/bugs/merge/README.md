@@ -30,6 +30,7 @@
 | [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |
 | [props-contradict-the-route](props-contradict-the-route.md) | A settled route left props that contradicted its link |
 | [reach-without-table-or-props](reach-without-table-or-props.md) | An old reach keeps both links if its props name neither |
+| [rebase-and-merge-wait-for-each-other](rebase-and-merge-wait-for-each-other.md) | A rebase and a merge from its branch waited for each other |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
 | [rebase-ignores-newer-remains](rebase-ignores-newer-remains.md) | A rebase missed a conflict with the parent's newer remains |
 | [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |

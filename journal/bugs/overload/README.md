@@ -11,6 +11,7 @@
 | [deep-request-halts-followers](deep-request-halts-followers.md) | One deeply nested request halted the followers for good |
 | [diff-of-a-busy-fork-exhausts-heap](diff-of-a-busy-fork-exhausts-heap.md) | One `diff` of a busy fork killed a majority |
 | [dry-run-exhausts-heap](dry-run-exhausts-heap.md) | A collection's dry run ended a majority |
+| [fatal-call-ends-two-nodes](fatal-call-ends-two-nodes.md) | A call that ends its node is sent to a second one, and can end a majority of three (open) |
 | [fatal-call-goes-to-every-node](fatal-call-goes-to-every-node.md) | A client took a fatal call to every node |
 | [first-rows-stall-a-lane](first-rows-stall-a-lane.md) | The first rows in a large cache held a lane for a second |
 | [flood-of-large-commits](flood-of-large-commits.md) | A flood of large commits slows the other users |
@@ -24,6 +25,7 @@
 | [history-of-large-prop](history-of-large-prop.md) | `history` was refused for a large prop that was often rewritten |
 | [idle-cluster-refused-as-overloaded](idle-cluster-refused-as-overloaded.md) | The Java client refused commits to an idle cluster as overloaded |
 | [jobs-outside-the-budget](jobs-outside-the-budget.md) | Sync, merges and collection took memory outside the budget |
+| [jobs-read-unmetered](jobs-read-unmetered.md) | Some jobs hold memory that the budget does not count (open) |
 | [large-commit-holds-a-lane](large-commit-holds-a-lane.md) | The largest commits hold up their lanes |
 | [large-deletes-refuse-each-other](large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |
 | [large-values-outside-the-budget](large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |

@@ -15,6 +15,7 @@
 | [exists-of-a-condition](exists-of-a-condition.md) | exists() of a condition was always true |
 | [foreach-by-clause](foreach-by-clause.md) | FOREACH ran each clause for all items before the next |
 | [giving-way-in-a-monitor](giving-way-in-a-monitor.md) | A query could give way while it held a monitor |
+| [image-changes-a-limited-walk](image-changes-a-limited-walk.md) | An image changed what a limited walk returned |
 | [index-command-acts-twice](index-command-acts-twice.md) | An index command whose reply was lost reported an error |
 | [index-command-in-the-past](index-command-in-the-past.md) | Index commands acted in a read of the past |
 | [index-without-an-owner](index-without-an-owner.md) | Any writer could drop an admin's index |

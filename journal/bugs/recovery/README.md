@@ -6,6 +6,7 @@
 | [catalog-needs-every-shard](catalog-needs-every-shard.md) | The catalog cannot be revived if a shard has no replica left |
 | [dropped-entry-returns](dropped-entry-returns.md) | A revival brings back an entry that never committed |
 | [fork-gets-a-lost-id](fork-gets-a-lost-id.md) | After `revive`, a new fork showed the records of a lost one |
+| [fork-rebased-onto-a-lost-rebase](fork-rebased-onto-a-lost-rebase.md) | A revival left a rebased fork without its parent's work |
 | [half-a-commit](half-a-commit.md) | `revive` left half a commit, and readers saw it |
 | [id-of-a-lost-fork](id-of-a-lost-fork.md) | A new fork passed for the lost one whose id it had |
 | [late-acceptance](late-acceptance.md) | A late `--accept-branch` ended a later quarantine |
@@ -14,6 +15,7 @@
 | [lost-majority-returns](lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
 | [lost-nodes-run-on](lost-nodes-run-on.md) | Lost nodes that run on acknowledge commits that are set aside |
 | [merge-across-a-revival](merge-across-a-revival.md) | A large merge whose spool had lost records in a revival reported success, and wrote only the rest |
+| [quarantined-base-blocks-a-backup](quarantined-base-blocks-a-backup.md) | A quarantined branch held up the backup of a whole one |
 | [revival-after-a-rebase](revival-after-a-rebase.md) | A revival whose survivor had missed a rebase lost all of the branch's commits |
 | [revival-brings-back-pruned](revival-brings-back-pruned.md) | After `revive`, a deleted tag or branch comes back and is read wrongly |
 | [revival-on-stopped-nodes](revival-on-stopped-nodes.md) | A revival that only stopped nodes know of takes effect late |
