@@ -51,9 +51,10 @@ final class DamagedMarkers {
       new TreeMap<>(descents.of(branch).getDamagedMap())
           .forEach(
               (kept, until) -> {
+                // A rebase's own markers are all that ties the branch to its earlier forks.
                 Predicate<Version> inStretch =
                     marker ->
-                        kept < marker.getStamp()
+                        Math.max(kept, branch.getRebasedAt()) < marker.getStamp()
                             && marker.getStamp() <= Math.min(until, layer.stamp());
                 List<Version> doubtful = trusted.stream().filter(inStretch).toList();
                 if (trusted.removeIf(inStretch)) {
