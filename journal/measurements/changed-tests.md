@@ -518,6 +518,8 @@ Models that had not written these changes read them, and did not run them.
 | `RebaseTwinsTest`, new | It keeps the entities that several branches share | Weaker than its first form, since it no longer collects them |
 | `SyncThroughCrashesTest`, new | Its fix cut the default from 5,000 chunks and 36 crashes to 600 and 9, at the same rate | Weaker. The full size passed once, and is still to be made the default |
 | `ExtremeShapesTest`, new | Its fix raised the client's timeout from 15 s to 2 minutes | Noted, with no verdict |
-| `IndexRightsTest` and `test_bolt_faults.py`, new | Their fixes let any error, and an empty snapshot, pass | Weaker, and tightened since: two named errors, and the snapshot that the Python client gets there |
+| `IndexRightsTest` and `test_bolt_faults.py`, new | Their fixes let any error, and an empty snapshot, pass | Weaker. The first now names two errors. Demanding the snapshot that the Python client gets there was tried for the second, and is wrong, since two stale reads need not agree |
 
 Nobody else has checked the longer wait in the new `PurgeAfterRebaseTest`, or the restaged tests of undoing an import.
+
+Nor has anyone checked the last change to `Twins`, which eases it: after a reset it excuses [an unreachable entity that survives a deletion](../bugs/merge/garbage-survives-a-deletion.md), whose cause is not traced.

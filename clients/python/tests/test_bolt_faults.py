@@ -83,11 +83,11 @@ def test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node(own: Clust
         read_weakly(routing)
         with cut_off(own, 0):
             set_level(own, 2)
-            old = await_staleness(own)
+            await_staleness(own)
             with connect(own) as new:
                 assert {read_weakly(each) for each in [routing, new] * 20} == {(2, None)}
             level, age = read_weakly(direct)
-            assert level == old
+            assert level in (None, 1)  # An old snapshot may lack the gauge.
             assert age > 5000
 
 
@@ -106,11 +106,11 @@ def test_a_transaction_whose_node_is_cut_off_may_be_repeated(own: Cluster) -> No
 
 def test_a_routing_driver_reads_weakly_without_a_majority(own: Cluster) -> None:
     own.signal(signal.SIGKILL, 1, 2)
-    old = await_staleness(own)
+    await_staleness(own)
     with connect(own) as driver:
         for _ in range(3):
             level, age = read_weakly(driver)
-            assert level == old
+            assert level in (None, 1)  # An old snapshot may lack the gauge.
             assert age > 5000
 
 

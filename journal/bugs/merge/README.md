@@ -13,6 +13,7 @@
 | [dry-run-beside-a-drain](dry-run-beside-a-drain.md) | A dry run listed live entities just after a large merge |
 | [dry-run-lists-what-is-gone](dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
 | [from-fork-point-drops-change](from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
+| [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | After a reset, a merge can miss the deletion of an unreachable entity |
 | [hub-keeps-both-routes](hub-keeps-both-routes.md) | A merge kept both routes of an entity with 1,000 links |
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
@@ -50,6 +51,7 @@
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
 | [reused-ids-in-merges](reused-ids-in-merges.md) | An id that was used again after collection confused merges |
 | [reversed-reach-keeps-both-links](reversed-reach-keeps-both-links.md) | A reversed reach kept both links |
+| [revival-unties-a-rebased-branch](revival-unties-a-rebased-branch.md) | After a revival, a rebased branch merged with its forks from too old a base |
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
 | [severed-link-comes-back](severed-link-comes-back.md) | A collected link came back, and led to a new entity |
 | [snapshot-during-handover](snapshot-during-handover.md) | A snapshot from the last moment of a rebase showed the wrong branch |
