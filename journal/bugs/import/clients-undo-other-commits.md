@@ -1,11 +1,23 @@
-# Reverting an import's range can undo others' commits within it (open)
+# A client's revert of an import's range undid others' commits within it
 
 **Found by** a model, while fixing [the command](undo-takes-other-commits.md).
 
-**How it shows.** Someone adds a gauge between two commits of an import. A program passes the import's first and last commit to `Branch.revert`, and the gauge is gone too.
+**How it showed.** Someone added a gauge between two commits of an import. A program passed the import's first and last commit to `Branch.revert`, and the gauge was gone too.
 
-**Cause.** The check is in the command, and not in the nodes. It also needs the log and the import's marks, so it misses ranges beyond retention and imports of earlier releases.
+**Cause.** The check was in the command. It also let pass whatever it could not judge: a range beyond retention, and an import by 0.4.0, whose commits have no marks.
 
-**No fix was tried yet.** The nodes would have to check, and the request and both clients would need a way to ask for the whole range.
+**Fix.** The node checks, where it turns any revert into two snapshots (`ImportRange`), and the command's check is deleted. `revert_all` in the request skips it. A range is refused in three cases:
 
-**Test.** `ImportBesideOthersTest.aClientThatUndoesAnImportSparesOtherCommits` is expected to fail.
+- Its newest commit is an import's, and something else was committed since that import began. The command had compared both stamps with the reported ones, but a client names the first commit instead, and a user may give a tag.
+- It has several authors, and an end that is neither a commit nor a tag. That is all that shows a range which 0.4.0 reported.
+- The log does not cover it.
+
+**Weighed and dropped.**
+
+- Refusing every range that has an import anywhere in it would read the whole log of each range, and stop those that users pick from the log on purpose.
+- A time cannot be told from a stamp that 0.4.0 reported by its low bits: both usually come from the clock. So a range of times with several authors needs `--all` too.
+- A tag could store whether it ends an import, so that other tags would work beyond retention as before. Existing tags lack that, and so would restored ones, so the refusal would be needed anyway.
+
+**Cost.** A revert between tags beyond retention or from before a restore needs `--all`, which it did not in 0.4.0. A revert of several commits reads one or two entries of the log, and all of the range in the first two cases. What the importing user committed during an import by 0.4.0 looks like the import, and is undone with it.
+
+**Test.** `ImportBesideOthersTest.aClientThatUndoesAnImportSparesOtherCommits` and `ImportRangeTest`.

@@ -329,13 +329,16 @@ class Branch:
         until: When | None = None,
         prefer: Prefer = None,
         dry_run: bool = False,
+        all: bool = False,
         message: str | None = None,
     ) -> MergeResult:
         """Undoes a commit, or all from that one up to `until`, by a new one. Later changes stay.
 
         Raises MergeConflict as a merge does. To prefer "source" is to undo in any case.
+        The range of an import that has other commits in it raises InvalidArgument, unless `all`.
         """
         request = MergeRequest(revert=self._range(stamp, until), dry_run=bool(dry_run))
+        request.revert_all = bool(all)
         return self._merge(self, request, prefer, message)[0]
 
     def reset(self, to: When, *, dry_run: bool = False, message: str | None = None) -> MergeResult:

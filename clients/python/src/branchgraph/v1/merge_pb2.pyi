@@ -47,7 +47,7 @@ class MergeProgress(_message.Message):
     def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
 
 class MergeRequest(_message.Message):
-    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "message", "only", "pick", "piece_records", "prefer", "rebase_at", "request_id", "reset_to", "revert", "source", "target"]
+    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "message", "only", "pick", "piece_records", "prefer", "rebase_at", "request_id", "reset_to", "revert", "revert_all", "source", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ALLOW_UNRELATED_FIELD_NUMBER: _ClassVar[int]
@@ -62,6 +62,7 @@ class MergeRequest(_message.Message):
     REBASE_AT_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     RESET_TO_FIELD_NUMBER: _ClassVar[int]
+    REVERT_ALL_FIELD_NUMBER: _ClassVar[int]
     REVERT_FIELD_NUMBER: _ClassVar[int]
     SOURCE: MergeRequest.Side
     SOURCE_FIELD_NUMBER: _ClassVar[int]
@@ -79,9 +80,10 @@ class MergeRequest(_message.Message):
     request_id: int
     reset_to: int
     revert: CommitRange
+    revert_all: bool
     source: str
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ..., message: _Optional[str] = ..., pick: _Optional[_Union[CommitRange, _Mapping]] = ..., revert: _Optional[_Union[CommitRange, _Mapping]] = ..., reset_to: _Optional[int] = ..., rebase_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ..., message: _Optional[str] = ..., revert_all: bool = ..., pick: _Optional[_Union[CommitRange, _Mapping]] = ..., revert: _Optional[_Union[CommitRange, _Mapping]] = ..., reset_to: _Optional[int] = ..., rebase_at: _Optional[int] = ...) -> None: ...
 
 class MergeResult(_message.Message):
     __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "rebased", "stamp"]

@@ -315,6 +315,9 @@ public final class Branch {
   /**
    * Undoes the commits from the first stamp up to the last by a new one. Conflicts are as in {@link
    * #mergeInto}, whose options can say this and the next three calls too.
+   *
+   * @throws InvalidArgumentException if the range is an import's, and others committed within it.
+   *     To undo theirs too, pass a request with {@code revert_all} to {@link #mergeInto}.
    */
   public MergeResult revert(long first, long last, MergeRequest.Side prefer) {
     return mergeInto(

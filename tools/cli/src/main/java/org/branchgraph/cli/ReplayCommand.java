@@ -46,7 +46,7 @@ abstract class ReplayCommand extends ClientCommand {
 
     @Option(
         names = "--all",
-        description = "If the range is an import's, also undo what others committed while it ran.")
+        description = "Undo the whole range, also what others may have committed during an import.")
     private boolean all;
 
     @Mixin private BranchOption branch;
@@ -54,11 +54,11 @@ abstract class ReplayCommand extends ClientCommand {
     @Override
     MergeRequest.Builder request(Database db) {
       Branch target = branch.in(db);
-      CommitRange range = range(target, commits);
-      if (range.hasAfter() && !all) {
-        ImportRange.requireNoOthers(target, range.getAfter(), range.getLast());
-      }
-      return options.request(target.name(), target.name()).setSource(target.ref()).setRevert(range);
+      return options
+          .request(target.name(), target.name())
+          .setSource(target.ref())
+          .setRevert(range(target, commits))
+          .setRevertAll(all);
     }
   }
 

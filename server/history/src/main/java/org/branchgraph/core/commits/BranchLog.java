@@ -99,6 +99,12 @@ public final class BranchLog {
       return ofMaker(branch, stamp, deadline).commit(stamp, false);
     }
 
+    /** The first page of the log of whichever branch had the stamp {@code until} as its own. */
+    public LogPage newest(Branch branch, long since, long until, int limit, Deadline deadline) {
+      LogRequest request = LogRequest.newBuilder().setSince(since).setLimit(limit).build();
+      return ofMaker(branch, until, deadline).read(request, until);
+    }
+
     BranchLog ofMaker(Branch heir, long stamp, Deadline deadline) {
 
       Branch holder = Rebases.holderOf(catalog.view(), heir, stamp);

@@ -59,6 +59,10 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
     }
     Snapshot start = at.apply(before);
     Snapshot end = at.apply(range.getLast());
+    if (request.hasRevert() && !request.getRevertAll() && range.getFirst() != range.getLast()) {
+      new ImportRange(logs.catalog().view(), logs, branch, range, before, deadline)
+          .requireNoOthers();
+    }
     return request.hasRevert()
         ? new Replay(start, end, "Revert " + name)
         : new Replay(

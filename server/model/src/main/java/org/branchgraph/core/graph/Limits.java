@@ -9,6 +9,7 @@ import java.util.List;
 import org.branchgraph.api.Condition;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.Link;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.SetProps;
@@ -63,7 +64,8 @@ public final class Limits {
   }
 
   public static String checkMessage(String message) {
-    if (Utf8.encodedLength(message) > MESSAGE_BYTES_MAX) {
+    if (Utf8.encodedLength(message) > MESSAGE_BYTES_MAX
+        && Utf8.encodedLength(ImportMarks.read(message).getMessage()) > MESSAGE_BYTES_MAX) {
       throw INVALID_ARGUMENT.because("a commit's message may have 4,096 bytes; shorten it");
     }
     return message;

@@ -145,7 +145,7 @@ class UndoTest {
 
           assertThat(
                   new Commits(site)
-                      .run("main", "main", request -> request.setRevert(range))
+                      .run("main", "main", request -> request.setRevert(range).setRevertAll(true))
                       .getConflictsList())
               .isEmpty();
           assertThat(site.graph("main")).isEqualTo(whole);

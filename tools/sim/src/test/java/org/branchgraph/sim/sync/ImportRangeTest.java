@@ -1,0 +1,93 @@
+package org.branchgraph.sim.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.function.Consumer;
+import org.branchgraph.api.Begin;
+import org.branchgraph.api.CommitRange;
+import org.branchgraph.api.ImportMarks;
+import org.branchgraph.api.TokenRole;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.client.SimUser;
+import org.junit.jupiter.api.Test;
+
+/** Which ranges a node undoes only when it is told to undo all. */
+class ImportRangeTest {
+  @Test
+  void anImportsRangeIsStillRefusedOnceOnlyTagsKeepIt() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          long began = main.latestStamp();
+          link(main, "first", ImportMarks.marked("", began));
+          long other = link(main, "other", "");
+          long last = link(main, "last", ImportMarks.marked("", began));
+          site.tag("main", "before", began);
+          site.tag("main", "after", last);
+          assertThatThrownBy(() -> revert(site, began, last, false))
+              .hasMessageContaining(other + " by ");
+
+          site.age();
+          assertThatThrownBy(() -> revert(site, began, last, false))
+              .hasMessageContaining("no longer shows");
+          assertThat(site.graph("main").links()).hasSize(3);
+
+          revert(site, began, last, true);
+          assertThat(site.graph("main").links()).isEmpty();
+        });
+  }
+
+  @Test
+  void anUnmarkedImportSparesOtherUsersUnlessTagsNameTheRange() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          var olga =
+              SimUser.create(site.client, "olga", TokenRole.WRITER).via(site.cluster.nodes());
+          long before = main.latestStamp();
+          link(main, "first", "");
+          long other = link(olga.branch("main"), "other", "");
+          link(main, "last", "");
+          long after = main.latestStamp();
+          assertThatThrownBy(() -> revert(site, before, after, false))
+              .hasMessageContaining(other + " by olga");
+
+          site.tag("main", "before", before);
+          site.tag("main", "after", after);
+          revert(site, before, after, false);
+          assertThat(site.graph("main").links()).isEmpty();
+        });
+  }
+
+  @Test
+  void anUnmarkedImportAloneIsUndone() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          long before = main.latestStamp();
+          link(main, "first", "");
+          link(main, "last", "");
+          revert(site, before, main.latestStamp(), false);
+          assertThat(site.graph("main").links()).isEmpty();
+        });
+  }
+
+  private static void play(Consumer<Site> script) {
+    Seeds.run(2, world -> script.accept(new Site(world, SimSpec.of(3).withRetention(10_000))));
+  }
+
+  private static long link(SimBranch branch, String type, String message) {
+    SimTransaction tx = branch.begin(Begin.newBuilder().setMessage(message));
+    tx.link("root", type, "root");
+    return tx.commit();
+  }
+
+  private static void revert(Site site, long after, long last, boolean all) {
+    var range = CommitRange.newBuilder().setAfter(after).setLast(last);
+    new Commits(site).run("main", "main", request -> request.setRevert(range).setRevertAll(all));
+  }
+}
