@@ -183,18 +183,28 @@ class LinksVersion(_message.Message):
     def __init__(self, origin: _Optional[int] = ..., stamp: _Optional[int] = ..., unchanged_since: _Optional[int] = ...) -> None: ...
 
 class ListLinks(_message.Message):
-    __slots__ = ["cursor", "id", "incoming", "limit", "type"]
+    __slots__ = ["among", "cursor", "id", "incoming", "limit", "type"]
+    AMONG_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     INCOMING_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
+    among: _containers.RepeatedCompositeFieldContainer[ParallelLinks]
     cursor: bytes
     id: str
     incoming: bool
     limit: int
     type: str
-    def __init__(self, id: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., incoming: bool = ..., type: _Optional[str] = ..., cursor: _Optional[bytes] = ..., limit: _Optional[int] = ..., among: _Optional[_Iterable[_Union[ParallelLinks, _Mapping]]] = ...) -> None: ...
+
+class ParallelLinks(_message.Message):
+    __slots__ = ["other_end", "type"]
+    OTHER_END_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    other_end: str
+    type: str
+    def __init__(self, type: _Optional[str] = ..., other_end: _Optional[str] = ...) -> None: ...
 
 class Replies(_message.Message):
     __slots__ = ["cut_off", "draining", "end", "nodes", "now", "partners", "queued_millis", "replies"]

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.ParallelLinks;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Scan;
@@ -118,6 +120,33 @@ public final class Transaction implements AutoCloseable {
     var listing = Reads.listing(id, false, type);
     Reads reads = lazyReads();
     return Page.lazily(() -> reads.links(listing));
+  }
+
+  /**
+   * The outgoing links that have one of up to 100,000 pairs of a type and a target. A strong
+   * transaction does not conflict with changes to the entity's other links, except on a node of
+   * release 0.4.0.
+   */
+  public Stream<Link> linksAmong(String id, Set<ParallelLinks> among) {
+    Set<ParallelLinks> wanted = Set.copyOf(among);
+    List<String> types = wanted.stream().map(ParallelLinks::getType).distinct().toList();
+    if (types.isEmpty()) {
+      return Stream.empty();
+    }
+    // The type and the filter are for a node that lists more than was asked for.
+    var listing =
+        Reads.listing(id, false, types.size() == 1 ? types.get(0) : null).toBuilder()
+            .addAllAmong(wanted)
+            .build();
+    Reads reads = lazyReads();
+    return Page.lazily(() -> reads.links(listing))
+        .filter(
+            link ->
+                wanted.contains(
+                    ParallelLinks.newBuilder()
+                        .setType(link.type())
+                        .setOtherEnd(link.target())
+                        .build()));
   }
 
   public CompletableFuture<List<Link>> linksFromAsync(String id, @Nullable String type) {

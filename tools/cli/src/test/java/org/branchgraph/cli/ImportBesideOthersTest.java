@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
@@ -16,10 +17,12 @@ import org.branchgraph.api.LogRequest;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
+import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.client.Link;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports into a branch that others write to, imports that are stopped, and undoing both. */
 class ImportBesideOthersTest extends Imports {
@@ -168,7 +171,6 @@ class ImportBesideOthersTest extends Imports {
   }
 
   @Test
-  @KnownIssue(cause = "only the command checks an import's range", failsWith = "the other's gauge")
   void aClientThatUndoesAnImportSparesOtherCommits() {
     JsonNode done = documentOf(runBetweenCommits(() -> succeed("put gauge"), command("id\nnew\n")));
     long first =
@@ -177,8 +179,77 @@ class ImportBesideOthersTest extends Imports {
             .toList()
             .getLast()
             .getStamp();
-    branch.revert(first, done.get("stamp").asLong(), MergeRequest.Side.NEITHER);
+    assertThatThrownBy(
+            () -> branch.revert(first, done.get("stamp").asLong(), MergeRequest.Side.NEITHER))
+        .isInstanceOf(InvalidArgumentException.class)
+        .hasMessageContaining("other commits");
     assertThat(entity("gauge")).as("the other's gauge").isPresent();
+  }
+
+  @Test
+  void anImportTakesAMessageOfTheFullLength() {
+    String message = "m".repeat(4096);
+    assertThat(run("import --entities", file("id\nnew\n"), "-m", message + "m").err())
+        .contains("4,096");
+    succeed("import --entities", file("id\nnew\n"), "-m", message);
+    assertThat(branch.log().findFirst().orElseThrow().getMessage()).isEqualTo(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_100})
+  void twoCorrectionsDoNotRemoveEachOthersLink(int otherLinks) {
+    addLinksFromA(otherLinks);
+    succeed("import --table own --links", file("source,target\na,c\na,d\n"));
+    replaceAround(
+        () -> succeed("import --table own --replace --links", file("source,target\na,c\n")), "a,d");
+    assertThat(linksFrom("a"))
+        .filteredOn(link -> link.type().equals("link"))
+        .map(Link::target)
+        .containsExactly("d");
+  }
+
+  @Test
+  void ofTwoCorrectionsOfAHubTheLastToEndWins() {
+    addLinksFromA(1_100);
+    replaceAround(
+        () -> succeed("import --table own --replace --links", file("source,target\na,c\n")), "a,d");
+    assertThat(linksFrom("a"))
+        .filteredOn(link -> link.type().equals("link"))
+        .map(Link::target)
+        .containsExactly("d");
+  }
+
+  @Test
+  void aHubsLinkKeepsThePropThatItGetsMeanwhile() {
+    addLinksFromA(1_100);
+    importAround(
+        () -> succeed("link a link b --key 0 weir=true"),
+        "--links",
+        file("source,target,km\na,b,2\n"));
+    assertThat(linksFrom("a")).map(Link::props).contains(Map.of("km", 2L, "weir", true));
+  }
+
+  private void addLinksFromA(int count) {
+    succeed(
+        "import --table notes --links", file("source,type,target\n" + "a,note,b\n".repeat(count)));
+  }
+
+  /** Giving up a link that another table lists prints a note between planning and writing. */
+  private void replaceAround(Runnable other, String row) {
+    Path shared = file("source,target\nx,y\nx,z\n");
+    succeed("import --table own --links", shared);
+    succeed("import --table other --links", shared);
+    var acted = new AtomicBoolean();
+    documentOf(
+        runWith(
+            line -> {
+              if (line.contains("still lists stay") && !acted.getAndSet(true)) {
+                other.run();
+              }
+            },
+            "import --table own --replace --links",
+            file("source,target\nx,y\n" + row + "\n")));
+    assertThat(acted).isTrue();
   }
 
   private JsonNode importInTwoRuns(String entities) {

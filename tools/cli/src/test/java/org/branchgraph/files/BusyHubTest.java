@@ -1,27 +1,29 @@
 package org.branchgraph.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Branch;
+import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Link;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Takes the steps of one commit of an import, since the command cannot be paused within it. */
 class BusyHubTest {
   @Test
-  @KnownIssue(cause = "the commit reads all links of its source", failsWith = "ConflictException")
   void aLinkOfAnotherTypeDoesNotConflictWithAnImportsCommit(@TempDir Path dir) throws IOException {
     var options = new ImportOptions();
     options.links =
@@ -77,6 +79,56 @@ class BusyHubTest {
         assertThat(slow.commit()).isGreaterThan(earlier);
       }
     }
+  }
+
+  @Test
+  void aCommitReadsAllThatItChangesOfAHubAndNoMore(@TempDir Path dir) throws IOException {
+    List<String> ids = IntStream.range(0, 5_000).mapToObj(i -> "g" + i).toList();
+    var options = new ImportOptions();
+    options.missing = ImportOptions.Missing.CREATE;
+    options.links =
+        List.of(
+            Files.writeString(
+                dir.resolve("links.csv"), "source,target\nhub," + String.join("\nhub,", ids)));
+    try (var cluster = oneNode();
+        var db = cluster.connect()) {
+      Branch main = db.branch("main");
+      Importer.run(main, options, _ -> {});
+      try (var workspace = new Workspace(main);
+          var scratch = new Scratch();
+          var importing = main.transaction(Isolation.STRONG)) {
+        var progress = new Progress(_ -> {});
+        var staging = new Staging(options, workspace, workspace, scratch, progress);
+        var plan = new Plan(staging, workspace, scratch, progress, false);
+        List<Fact> facts = ids.stream().map(id -> Fact.of(0, fromHub(id, "km"))).toList();
+        workspace.commit(ids.stream().skip(1).map(id -> fromHub(id, "weir")).toList());
+
+        assertThat(facts)
+            .filteredOn(plan.premises.check(importing, facts, true))
+            .containsExactly(facts.getFirst());
+
+        workspace.commit(List.of(fromHub("hub", "weir")));
+        importing.edit(fromHub("g0", "km"));
+        assertThat(importing.commit()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void aLinkThatWasFoundAbsentConflictsOnceItIsMade() {
+    var loop = new Link("root", "feeds", "root", "0", Map.of());
+    try (var cluster = oneNode();
+        var db = cluster.connect();
+        var slow = db.branch("main").transaction(Isolation.STRONG)) {
+      assertThat(slow.linksAmong("root", Set.of(Edits.parallelTo(loop)))).isEmpty();
+      db.branch("main").run(Isolation.WEAK, fast -> fast.link("root", "feeds", "root"));
+      slow.edit(Edits.link(loop));
+      assertThatThrownBy(slow::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  private static Edit fromHub(String target, String prop) {
+    return Edits.link(new Link("hub", "link", target, "0", Map.of(prop, 1L)));
   }
 
   private static void writeTables(ImportOptions options, Path dir, String hub) throws IOException {

@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import static java.util.stream.Collectors.toSet;
 import static org.branchgraph.files.Graph.ROOT;
 
 import com.google.common.collect.Iterables;
@@ -12,7 +13,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.branchgraph.api.ParallelLinks;
 import org.branchgraph.client.Isolation;
+import org.branchgraph.client.Link;
 import org.branchgraph.client.Transaction;
 import org.branchgraph.client.Traversal;
 
@@ -121,14 +124,26 @@ final class Attacher {
   }
 
   private void link(List<String> heads) {
-    if (!heads.isEmpty()) {
-      commits.commit(
-          Isolation.STRONG,
-          strong ->
-              unattached(strong, heads)
-                  .forEach(head -> strong.edit(Edits.link(LinkKeys.attaching(head)))));
-      attached.add(heads.size());
+    if (heads.isEmpty()) {
+      return;
     }
+    // A node of release 0.4.0 would list all of root's links, so they are asked for only if a head
+    // is busy.
+    if (!commits.tryCommit(strong -> link(strong, unattached(strong, heads)))) {
+      commits.commit(Isolation.STRONG, strong -> link(strong, uncontained(strong, heads)));
+    }
+    attached.add(heads.size());
+  }
+
+  private static void link(Transaction strong, Stream<String> heads) {
+    heads.forEach(head -> strong.edit(Edits.link(LinkKeys.attaching(head))));
+  }
+
+  private static Stream<String> uncontained(Transaction strong, List<String> heads) {
+    Set<ParallelLinks> among =
+        heads.stream().map(LinkKeys::attaching).map(Edits::parallelTo).collect(toSet());
+    Set<String> contained = strong.linksAmong(ROOT, among).map(Link::target).collect(toSet());
+    return heads.stream().filter(head -> !contained.contains(head));
   }
 
   /** A link that root has got meanwhile may have the same key, and must keep its props. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.LinkOrigin;
+import org.branchgraph.api.ParallelLinks;
 import org.branchgraph.api.Value;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
@@ -57,6 +58,10 @@ final class Edits {
     return Edit.newBuilder()
         .setUnlink(encode(link).toBuilder().clearProps().clearOrigins())
         .build();
+  }
+
+  static ParallelLinks parallelTo(Link link) {
+    return ParallelLinks.newBuilder().setType(link.type()).setOtherEnd(link.target()).build();
   }
 
   static Link with(Link link, String key, Map<String, Object> props) {

@@ -146,7 +146,7 @@ final class FileLoader {
         throw secondRow(row);
       }
     }
-    return Ledger.readLatest(
+    return Workspace.readLatest(
         branch,
         reader -> {
           reader.forEach(
@@ -179,7 +179,7 @@ final class FileLoader {
   private List<Change> withoutMissing(List<Change> rows) {
     List<String> ids = rows.stream().flatMap(row -> needs(row.edit()).stream()).distinct().toList();
     Set<String> stored =
-        Ledger.readLatest(branch, reader -> reader.getMany(ids, false)).stream()
+        Workspace.readLatest(branch, reader -> reader.getMany(ids, false)).stream()
             .flatMap(Optional::stream)
             .map(Entity::id)
             .collect(Collectors.toSet());

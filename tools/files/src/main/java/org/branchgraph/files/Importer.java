@@ -119,7 +119,8 @@ public final class Importer {
     removed = Math.max(removed, plan.removed.sum());
     deleted = Math.max(deleted, plan.deleted.sum());
     try {
-      if (!new PlanWriter(plan, commits, progress).write()) {
+      if (!new PlanWriter(plan, commits, progress).write()
+          || !plan.premises.postponedListsHold(branch)) {
         throw new ConflictException("others have changed what the import had read");
       }
     } catch (DeniedException | InvalidArgumentException e) {

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.branchgraph.client.AlreadyExistsException;
@@ -18,7 +17,6 @@ import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.InvalidArgumentException;
 import org.branchgraph.client.NotFoundException;
-import org.branchgraph.client.Transaction;
 
 /**
  * What the parts of an import tell each other: named texts, each written once.
@@ -62,7 +60,7 @@ final class Ledger {
 
   /** Whether the branch has nothing but root. */
   static boolean isEmpty(Branch branch) {
-    return readLatest(
+    return Workspace.readLatest(
         branch,
         reader ->
             reader.scan(null).allMatch(entity -> entity.id().equals(ROOT))
@@ -91,7 +89,7 @@ final class Ledger {
                     return value;
                   }));
     } catch (AlreadyExistsException e) {
-      return value(readLatest(marks, reader -> reader.get(name)).orElseThrow());
+      return value(Workspace.readLatest(marks, reader -> reader.get(name)).orElseThrow());
     }
   }
 
@@ -125,16 +123,6 @@ final class Ledger {
         () -> {
           marks.setTimeToLive(AFTERLIFE);
           return true;
-        });
-  }
-
-  /** Sees every acknowledged commit, and takes no lock. */
-  static <T> T readLatest(Branch branch, Function<Transaction, T> read) {
-    return Retry.patiently(
-        () -> {
-          try (Transaction reader = branch.transactionAt(branch.latestStamp())) {
-            return read.apply(reader);
-          }
         });
   }
 

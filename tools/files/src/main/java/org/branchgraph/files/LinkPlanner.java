@@ -82,6 +82,10 @@ final class LinkPlanner {
   private final Set<String> named = new HashSet<>();
   private int parallels;
 
+  // Of the last source with stored links that its rows list: how many those are.
+  private String listedSource = "";
+  private int listedLinks;
+
   // Of the present source and type: the first new link, and one that it may correct.
   private @Nullable Fact added;
   private @Nullable Link doubtful;
@@ -327,11 +331,20 @@ final class LinkPlanner {
       origins.addAll(row.origins);
     }
     Edit link = write(row, Edits.with(row.link, key, props), origins);
+    if (existing.replaces() && key.equals(old.link.key())) {
+      noteListed(old.link);
+    }
     if (!key.equals(old.link.key())) {
       plan.addForRow(row.fact, row.link, plan.linkChanges, Edits.unlink(old.link), link);
     } else if (changes || !origins.equals(Set.copyOf(old.link.origins()))) {
       plan.addForRow(row.fact, row.link, plan.linkChanges, link);
     }
+  }
+
+  private void noteListed(Link link) {
+    listedLinks = link.source().equals(listedSource) ? listedLinks + 1 : 1;
+    listedSource = link.source();
+    plan.premises.noteListed(link, listedLinks);
   }
 
   private Edit write(Listed row, Link link, Set<Origin> origins) {

@@ -2,7 +2,6 @@ package org.branchgraph.files;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,7 @@ final class PlanWriter {
     plan.newEntities.forEachRange(edits -> write(edits, this::create));
     for (Sorter step : Iterables.skip(plan.steps(), 1)) {
       if (!isOutdated) {
-        step.forEachRange(edits -> write(edits, batch -> change(byPlace(batch))));
+        step.forEachRange(edits -> write(edits, batch -> change(groupsOf(batch), true)));
       }
     }
     return !isOutdated;
@@ -69,8 +68,8 @@ final class PlanWriter {
   }
 
   /**
-   * A reach's edits stay together, unless they are very many. So do those of a hub, all of whose
-   * links each commit reads.
+   * A reach's edits stay together, unless they are very many. So do those of a hub, whose links a
+   * node of release 0.4.0 lists for each commit.
    */
   private static boolean joins(Fact next, List<Fact> batch, long bytes) {
     boolean samePlace = next.place() == batch.getLast().place();
@@ -88,12 +87,16 @@ final class PlanWriter {
     }
   }
 
-  /** A smaller transaction reads less and ends sooner, so it gets past other writers. */
-  private void change(List<List<Fact>> groups) {
+  /**
+   * A smaller transaction reads less and ends sooner, so it gets past other writers. One of a
+   * single entity that still meets them leaves its other links unread.
+   */
+  private void change(List<List<Fact>> groups, boolean withLists) {
     Consumer<Transaction> work =
         transaction -> {
           Predicate<Fact> holds =
-              plan.premises.check(transaction, groups.stream().flatMap(List::stream).toList());
+              plan.premises.check(
+                  transaction, groups.stream().flatMap(List::stream).toList(), withLists);
           for (List<Fact> group : groups) {
             if (group.stream().allMatch(holds)) {
               add(group, transaction);
@@ -102,15 +105,31 @@ final class PlanWriter {
             }
           }
         };
-    if (groups.size() == 1) {
+    if (groups.size() == 1 && !withLists) {
       commits.commit(Isolation.STRONG, work);
     } else if (!commits.tryCommit(work)) {
-      Lists.partition(groups, Math.ceilDiv(groups.size(), 2)).forEach(this::change);
+      if (withLists
+          && groups.getFirst().getFirst().place() == groups.getLast().getFirst().place()) {
+        change(groups, false);
+      } else {
+        Lists.partition(groups, Math.ceilDiv(groups.size(), 2))
+            .forEach(half -> change(half, withLists));
+      }
     }
   }
 
-  private static List<List<Fact>> byPlace(List<Fact> batch) {
-    return List.copyOf(Multimaps.asMap(Multimaps.index(batch, Fact::place)).values());
+  /** Those of one reach, which have its name, commit together or not at all. */
+  private static List<List<Fact>> groupsOf(List<Fact> batch) {
+    List<List<Fact>> groups = new ArrayList<>();
+    String reach = "";
+    for (Fact fact : batch) {
+      if (reach.isEmpty() || !reach.equals(fact.name())) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(fact);
+      reach = fact.name();
+    }
+    return groups;
   }
 
   private static void add(List<Fact> facts, Transaction transaction) {

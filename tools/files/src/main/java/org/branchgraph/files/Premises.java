@@ -1,7 +1,11 @@
 package org.branchgraph.files;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
@@ -13,12 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.ParallelLinks;
 import org.branchgraph.api.Prop;
+import org.branchgraph.client.Branch;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.Transaction;
@@ -31,6 +38,10 @@ import org.branchgraph.files.Column.Role;
  * <p>An edit of a link rests on the links of its type between its ends, and on those that its table
  * has at the end where the plan looked. An edit of an entity rests on its type and on those of the
  * props that the edit names, and its {@link Fact} has their hash for a number.
+ *
+ * <p>A commit that read all links of a hub or of a busy entity would be slow, and might never get
+ * through. It reads only those between its edits' ends, and the rest of the list is compared once,
+ * after the last commit.
  */
 final class Premises {
   /** Each is read at a time of its own, so one link may have been different in each. */
@@ -45,15 +56,25 @@ final class Premises {
   }
 
   private static final String WRITTEN = "written";
+  private static final String HUB = "hub";
+  private static final String POSTPONED = "postponed";
+  private static final String LISTED = "listed";
+  private static final String LISTED_AT_LEAST = "listed at least";
+  private static final int HUB_LINKS_MIN = 1_000;
+  private static final int LISTS_PER_READ = 100;
 
   private final Fingerprints seen;
   private final Set<String> tables;
+
+  /** The entities whose lists some commit has left unread, with the view for a number. */
+  private final Sorter postponed;
 
   /** Their values count too, since they must go on matching the links. */
   private final Set<String> propsNamingEnds;
 
   Premises(Staging staging, Scratch scratch) {
     this.seen = new Fingerprints(scratch);
+    this.postponed = new Sorter(scratch);
     this.tables = staging.tables.stream().map(table -> table.name).collect(Collectors.toSet());
     this.propsNamingEnds =
         staging.sheets.stream()
@@ -64,7 +85,7 @@ final class Premises {
   /** Reads the entities' links for the plan. */
   void read(Graph graph, View view, List<String> ids, Consumer<Link> links) {
     ids.forEach(id -> seen.add(view.name(), id));
-    Consumer<Link> noting = links.andThen(link -> note(view, link));
+    Consumer<Link> noting = links.andThen(link -> note(view, link)).andThen(hubFinder(view));
     if (view == View.INCOMING) {
       graph.linksTo(ids, noting);
     } else {
@@ -77,6 +98,25 @@ final class Premises {
     if (seen.add(view.name(), ends(link), link.key())) {
       seen.add(state(view.name(), link));
     }
+  }
+
+  private Consumer<Link> hubFinder(View view) {
+    Multiset<String> ends = HashMultiset.create();
+    return link -> {
+      if (ends.add(view.end(link), 1) == HUB_LINKS_MIN) {
+        seen.add(HUB, view.end(link));
+      }
+    };
+  }
+
+  /**
+   * Notes a stored link that a row lists, and for whose sake its source's others may go.
+   *
+   * @param count of such links of its source so far
+   */
+  void noteListed(Link link, int count) {
+    seen.add(LISTED, ends(link), link.key());
+    seen.add(LISTED_AT_LEAST, link.source(), Integer.toString(count));
   }
 
   /** The number for the fact that holds a put or a delete. */
@@ -92,16 +132,44 @@ final class Premises {
         + Hashing.farmHashFingerprint64().hashUnencodedChars(stored.type()).asLong();
   }
 
-  /** Reads all that the facts' edits rest on, and returns which of them may be written. */
+  /** Reads what the facts' edits change, and returns which of them may be written. */
   Predicate<Fact> check(Transaction strong, List<Fact> facts) {
+    return check(strong, facts, false);
+  }
+
+  /** The same, if need be with all links of their ends but the hubs. */
+  Predicate<Fact> check(Transaction strong, List<Fact> facts, boolean withLists) {
     var check = new Check();
-    facts.forEach(fact -> fact.edits().forEach(check::expect));
+    facts.forEach(fact -> fact.edits().forEach(edit -> check.expect(edit, withLists)));
     check.read(strong);
     return fact -> fact.edits().stream().allMatch(edit -> check.allows(fact, edit));
   }
 
+  /** Call it after the last commit. */
+  boolean postponedListsHold(Branch branch) {
+    var hold = new AtomicBoolean(true);
+    postponed.forEachRange(
+        range -> {
+          if (!Iterators.all(
+              Iterators.partition(range, LISTS_PER_READ),
+              ends -> Workspace.readLatest(branch, reader -> listsHold(reader, ends)))) {
+            hold.set(false);
+          }
+        });
+    return hold.get();
+  }
+
+  private boolean listsHold(Transaction reader, List<Fact> ends) {
+    var check = new Check();
+    ends.forEach(end -> check.lists.put(View.values()[(int) end.number()], end.name()));
+    check.read(reader);
+    return check.changedLists.isEmpty();
+  }
+
   private final class Check {
     private final SetMultimap<View, String> lists = HashMultimap.create();
+    private final SetMultimap<String, ParallelLinks> pairs = HashMultimap.create();
+    private final Multiset<String> listed = HashMultiset.create();
     private final List<String> ids = new ArrayList<>();
     private final Map<String, Entity> entities = new HashMap<>();
 
@@ -111,14 +179,22 @@ final class Premises {
     private final Set<String> changedEnds = new HashSet<>();
     private final SetMultimap<View, String> changedLists = HashMultimap.create();
 
-    void expect(Edit edit) {
+    void expect(Edit edit, boolean withLists) {
       if (edit.hasPut() || edit.hasDelete()) {
         ids.add(idOf(edit));
         return;
       }
       Link link = linkOf(edit);
       for (View view : viewsOf(link)) {
-        lists.put(view, view.end(link));
+        String end = view.end(link);
+        if (withLists && !seen.contains(HUB, end)) {
+          lists.put(view, end);
+        } else {
+          pairs.put(link.source(), Edits.parallelTo(link));
+          if (seen.add(POSTPONED, view.name(), end)) {
+            postponed.add(Fact.about(end, Fact.Tag.ON_BRANCH, 0, 0, view.ordinal()));
+          }
+        }
         if (seen.contains(view.name(), ends(link), link.key())) {
           missing.put(ends(link), link.key());
         }
@@ -137,23 +213,45 @@ final class Premises {
       Set<String> sources = Sets.union(lists.get(View.OUTGOING), lists.get(View.FROM_JUNCTIONS));
       if (!sources.isEmpty()) {
         strong.forEach(
-            List.copyOf(sources),
-            _ -> {},
-            link -> {
-              compare(View.OUTGOING, link);
-              compare(View.FROM_JUNCTIONS, link);
-            });
+            List.copyOf(sources), _ -> {}, hubFinder(View.OUTGOING).andThen(this::compareAtSource));
       }
       lists
           .get(View.INCOMING)
-          .forEach(id -> strong.linksTo(id).forEach(link -> compare(View.INCOMING, link)));
+          .forEach(
+              id ->
+                  strong
+                      .linksTo(id)
+                      .forEach(
+                          hubFinder(View.INCOMING).andThen(link -> compare(View.INCOMING, link))));
+      Multimaps.asMap(pairs)
+          .forEach((id, among) -> strong.linksAmong(id, among).forEach(this::compareAlone));
+      lists.get(View.OUTGOING).stream()
+          .filter(id -> seen.contains(LISTED_AT_LEAST, id, Integer.toString(listed.count(id) + 1)))
+          .forEach(id -> changedLists.put(View.OUTGOING, id));
+    }
+
+    private void compareAtSource(Link link) {
+      compare(View.OUTGOING, link);
+      compare(View.FROM_JUNCTIONS, link);
+      if (seen.contains(LISTED, ends(link), link.key())) {
+        listed.add(link.source());
+      }
+    }
+
+    private void compareAlone(Link link) {
+      missing.remove(ends(link), link.key());
+      if (viewsOf(link).stream().anyMatch(view -> isNew(view, link))) {
+        changedEnds.add(ends(link));
+      }
+    }
+
+    private boolean isNew(View view, Link link) {
+      return !seen.contains(state(view.name(), link)) && !seen.contains(state(WRITTEN, link));
     }
 
     private void compare(View view, Link link) {
       missing.remove(ends(link), link.key());
-      if (lists.containsEntry(view, view.end(link))
-          && !seen.contains(state(view.name(), link))
-          && !seen.contains(state(WRITTEN, link))) {
+      if (lists.containsEntry(view, view.end(link)) && isNew(view, link)) {
         changedEnds.add(ends(link));
         if (link.origins().stream().anyMatch(origin -> tables.contains(origin.table()))) {
           changedLists.put(view, view.end(link));

@@ -45,6 +45,16 @@ final class Workspace implements Graph, AutoCloseable {
     return new Workspace(branch, stamp, branch::transactionAt);
   }
 
+  /** Sees every acknowledged commit, and takes no lock. */
+  static <T> T readLatest(Branch branch, Function<Transaction, T> read) {
+    return Retry.patiently(
+        () -> {
+          try (Transaction reader = branch.transactionAt(branch.latestStamp())) {
+            return read.apply(reader);
+          }
+        });
+  }
+
   long startStamp() {
     return startStamp;
   }

@@ -23,6 +23,7 @@ import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
+import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
@@ -236,20 +237,37 @@ public final class GraphReader {
   public Answer links(ListLinks list) {
     Limits.checkId(list.getId());
     Limits.checkName("link type", list.getType());
-    Span all =
-        Spans.links(list.getId(), list.getIncoming(), list.hasType() ? list.getType() : null);
     int limit = list.getLimit() <= 0 ? PAGE_RECORDS : Math.min(list.getLimit(), PAGE_RECORDS);
-    Page page =
-        linkPages(List.of(from(list.getCursor(), all)), list.getIncoming(), limit).getFirst();
+    Page page = linkPage(LinkSpans.left(list), list.getIncoming(), limit);
     Page cut = Pages.cut(page, limit);
     ByteString links = Messages.links(cut, list.getIncoming() ? Part.IN : Part.OUT);
-    boolean continues = !list.getIncoming() && !list.hasType() && !list.getCursor().isEmpty();
+    boolean continues =
+        !list.getIncoming()
+            && !list.hasType()
+            && list.getAmongCount() == 0
+            && !list.getCursor().isEmpty();
     return new Answer(
         Reply.LINKS_FIELD_NUMBER,
         links,
         cut.isLast(),
         continues ? version() : null,
         ByteString.EMPTY);
+  }
+
+  /** The first links in these ascending spans. */
+  private Page linkPage(List<Span> spans, boolean incoming, int limit) {
+    if (spans.size() == 1) {
+      return linkPages(spans, incoming, limit).getFirst();
+    }
+    List<Span> leading = spans.subList(0, Math.min(spans.size(), limit));
+    PageWriter links = new PageWriter();
+    for (Page page : linkPages(leading, incoming, limit)) {
+      links.addAll(page);
+      if (!page.isLast()) {
+        return links.build(page.getResume());
+      }
+    }
+    return links.build(spans.size() > limit ? spans.get(limit).getFrom() : ByteString.EMPTY);
   }
 
   /** A page of links for each span. Their sources are rescued. */
