@@ -8,6 +8,6 @@
 
 **Fix.** It is made among all, and one whose chain has a gap is refused. Every backup now records its own generation, so that it keeps its place without its full backup.
 
-**Cost.** After a backup has failed in a race with `--keep`, a restore needs `--at` until the next backup.
+**Cost.** After a backup has failed in a race with `--keep`, a restore [was refused](failed-backup-stops-a-restore.md).
 
 **Test.** `RepositoryTest.aRestoreDoesNotPassOverABackupWhoseChainHasAGap`.

@@ -1,11 +1,13 @@
-# A restore that skips a middle `--out` folder succeeds with older branches (open)
+# A restore that skips a middle `--out` folder succeeds with older branches
 
 **Found by** a model, reading the code.
 
-**How it shows.** A full backup is followed by one of a study, and then by one of another branch. A restore from the first and the last gives the study without its later commits. It prints a note and exits with 0, so a script sees nothing.
+**How it showed.** A full backup was followed by one of a study, and then by one of another branch. A restore from the first and the last gave the study without its later commits. It printed a note and exited with 0, so a script saw nothing.
 
-**Cause.** The command goes on by design, since the folder may be lost and the later backups must still restore.
+**Cause.** The command went on by design, since the folder may be lost and the later backups must still restore. That was a reason to load them, and none to report success.
 
-**No fix was tried yet.** It could restore and then exit with 1, as it does for a tag that it leaves out.
+**Fix.** It restores, and then exits with 1, in the same step that reports a lost tag. A single branch is in doubt only if it comes from before the skipped backup.
 
-**Test.** `SkippedFolderTest` is expected to fail.
+**Cost.** Nothing says what the missing folder held, so the exit code is 1 even if later backups have all its branches by name.
+
+**Test.** `SkippedFolderTest`.

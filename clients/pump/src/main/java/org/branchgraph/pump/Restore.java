@@ -92,6 +92,22 @@ public final class Restore {
     return skipped;
   }
 
+  /** Those of {@link #skipped} that may have a later state of this branch. */
+  public List<Long> skippedAfter(String branch) {
+    Manifest.Entry entry = entryOf(branch);
+    // A mirror's stamps are another cluster's.
+    return skipped.stream()
+        .filter(stamp -> entry.hasMirrorOf() || stamp > entry.getStamp())
+        .toList();
+  }
+
+  private Manifest.Entry entryOf(String branch) {
+    return manifest.getBranchesList().stream()
+        .filter(each -> !branch.isEmpty() && each.getName().equals(branch))
+        .findFirst()
+        .orElseThrow(() -> lacks("branch '" + branch + "'"));
+  }
+
   /** Has the nodes read the chunks where they can, and otherwise says why not. Labels are keys. */
   public Restore onNodes(Supplier<RepositoryAccess> access, Consumer<String> obstacles) {
     fetching = new Loader.Fetching(access, obstacles);
@@ -116,11 +132,7 @@ public final class Restore {
       Remote cluster,
       Workers workers,
       Consumer<Moved> progress) {
-    Manifest.Entry entry =
-        manifest.getBranchesList().stream()
-            .filter(each -> !branch.isEmpty() && each.getName().equals(branch))
-            .findFirst()
-            .orElseThrow(() -> lacks("branch '" + branch + "'"));
+    Manifest.Entry entry = entryOf(branch);
     Manifest.Entry.Builder goal = entry.toBuilder().clearPins().clearEarlierTags().clearBases();
     long stamp = entry.getStamp();
     if (tag != null) {

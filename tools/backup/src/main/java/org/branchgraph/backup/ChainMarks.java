@@ -1,8 +1,8 @@
 package org.branchgraph.backup;
 
-import com.google.common.collect.Maps;
+import com.google.common.base.Ascii;
+import java.time.Instant;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,18 +11,29 @@ import java.util.regex.Pattern;
 import org.branchgraph.backup.ObjectStore.Listed;
 
 /**
- * What a repository records of a chain besides its indexes. Each fact is the name of an object, and
- * is never taken back while the chain is there.
+ * What a repository records of its backups besides their indexes. Each fact is the name of an
+ * object.
  */
 final class ChainMarks {
+  /** What can hold of a backup. */
+  enum Fact {
+    /** Of a full one, and for good: no backup succeeds that goes on from it, directly or not. */
+    CLOSED,
+    /** Its command has not reported success. */
+    PENDING,
+    /** Its cluster was still running after a relative had taken its place here. */
+    CLAIMED,
+    /** It was made with {@code --take-over}, which overrules the claims of all earlier ones. */
+    CHOSEN
+  }
+
   private static final String PREFIX = "chains/";
-  private static final String CLOSED = "closed";
   private static final String GENERATION = "generation-";
   private static final Pattern KEY =
-      Pattern.compile(PREFIX + "(\\p{XDigit}+)/(?:" + CLOSED + "|" + GENERATION + "(\\d{1,9}))");
+      Pattern.compile(PREFIX + "(\\p{XDigit}+)/(?:[a-z]+|" + GENERATION + "(\\d{1,9}))");
 
   private final Map<Listed, String> chainOf = new HashMap<>();
-  private final Set<String> closed = new HashSet<>();
+  private final Map<String, Instant> written = new HashMap<>();
   private final Map<String, Integer> generations = new HashMap<>();
 
   ChainMarks(ObjectStore store) {
@@ -30,27 +41,33 @@ final class ChainMarks {
       Matcher key = KEY.matcher(mark.key());
       if (key.matches()) {
         chainOf.put(mark, key.group(1));
-        if (key.group(2) == null) {
-          closed.add(key.group(1));
-        } else {
+        written.put(mark.key(), mark.written());
+        if (key.group(2) != null) {
           generations.merge(key.group(1), Integer.parseInt(key.group(2)), Math::max);
         }
       }
     }
   }
 
-  /** From now on no backup succeeds that goes on from this one, directly or not. */
-  static void close(ObjectStore store, Backup full) {
-    put(store, full, CLOSED);
+  static void set(ObjectStore store, Backup backup, Fact fact) {
+    store.put(key(backup.id(), fact), new byte[1]);
   }
 
-  boolean isClosed(Backup full) {
-    return closed.contains(full.id());
+  static void clearPending(ObjectStore store, Backup backup) {
+    store.delete(key(backup.id(), Fact.PENDING));
+  }
+
+  boolean has(Backup backup, Fact fact) {
+    return written.containsKey(key(backup.id(), fact));
+  }
+
+  boolean wasSetAfter(Backup backup, Fact fact, Instant time) {
+    return written.getOrDefault(key(backup.id(), fact), Instant.MIN).isAfter(time);
   }
 
   static void setGeneration(ObjectStore store, Backup backup, int generation) {
     if (generation != 0) {
-      put(store, backup, GENERATION + generation);
+      store.put(folderOf(backup.id()) + GENERATION + generation, new byte[1]);
     }
   }
 
@@ -59,12 +76,20 @@ final class ChainMarks {
     return generations.getOrDefault(backup.id(), 0);
   }
 
-  /** The marks of all but the backups with these ids. */
+  /** The marks of all but the backups with these ids. A pending one's index may still arrive. */
   List<Listed> apartFrom(Set<String> ids) {
-    return List.copyOf(Maps.filterValues(chainOf, id -> !ids.contains(id)).keySet());
+    return chainOf.entrySet().stream()
+        .filter(mark -> !ids.contains(mark.getValue()))
+        .filter(mark -> !written.containsKey(key(mark.getValue(), Fact.PENDING)))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
-  private static void put(ObjectStore store, Backup backup, String fact) {
-    store.put(PREFIX + backup.id() + "/" + fact, new byte[1]);
+  private static String key(String id, Fact fact) {
+    return folderOf(id) + Ascii.toLowerCase(fact.name());
+  }
+
+  private static String folderOf(String id) {
+    return PREFIX + id + "/";
   }
 }

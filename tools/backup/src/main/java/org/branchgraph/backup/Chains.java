@@ -7,9 +7,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.branchgraph.backup.ChainMarks.Fact;
 
 /** A repository's backups at one moment, and what each goes on from. */
 final class Chains {
+  private final List<Backup> listed;
   private final List<Backup> all;
   private final ChainMarks marks;
   private final List<Backup> restorable;
@@ -35,13 +38,48 @@ final class Chains {
         byFullBackup.computeIfAbsent(start, unused -> new ArrayList<>()).add(backup);
       }
     }
-    all =
+    List<Backup> inOrder =
         byStamp.stream()
             .sorted(
                 Comparator.comparingInt(
                     each -> marks.generation(starts.getOrDefault(each.stamp(), each))))
             .toList();
-    restorable = all.stream().filter(each -> each.equals(whole.get(each.stamp()))).toList();
+    restorable = inOrder.stream().filter(each -> each.equals(whole.get(each.stamp()))).toList();
+    all = inOrder.stream().filter(each -> !hasLostARace(each)).toList();
+    listed = inOrder;
+  }
+
+  /**
+   * Whether the backup never succeeded, and a later one replaces the base that it lacks. With no
+   * later one, its index is the only sign that the newest successful backup is missing.
+   */
+  private boolean hasLostARace(Backup backup) {
+    return !whole.containsKey(backup.stamp())
+        && marks.has(backup, Fact.PENDING)
+        && restorable.stream()
+            .anyMatch(
+                each ->
+                    each.stamp() > backup.since()
+                        && marks.generation(each) >= marks.generation(backup));
+  }
+
+  /** Every index, also those that failed commands have left. */
+  List<Backup> listed() {
+    return listed;
+  }
+
+  /**
+   * The last backup of a cluster that this one's has displaced unasked, and that still ran then.
+   */
+  Optional<Backup> rivalOf(Backup backup) {
+    return all.subList(0, all.indexOf(backup) + 1).reversed().stream()
+        .filter(each -> marks.has(each, Fact.CHOSEN) || isClaimedAgainst(each, backup))
+        .findFirst()
+        .filter(each -> isClaimedAgainst(each, backup));
+  }
+
+  private boolean isClaimedAgainst(Backup earlier, Backup later) {
+    return !earlier.id().equals(later.id()) && marks.has(earlier, Fact.CLAIMED);
   }
 
   /** Those whose chains are there, oldest first. */
@@ -78,12 +116,17 @@ final class Chains {
 
   /** Whether a backup with the stamp is listed, in a chain that no command has begun to remove. */
   boolean isOpen(long stamp) {
-    return whole.get(stamp) instanceof Backup backup && !marks.isClosed(upTo(backup).getFirst());
+    return whole.get(stamp) instanceof Backup backup
+        && !marks.has(upTo(backup).getFirst(), Fact.CLOSED);
   }
 
-  /** Also those that go on from a backup which is gone. */
+  /** Also those that go on from a backup which is gone, unless they have only lost a race. */
   List<Backup> all() {
     return all;
+  }
+
+  boolean endsItsChain(Backup backup) {
+    return families().stream().anyMatch(family -> family.getLast().equals(backup));
   }
 
   /** Each full backup, followed by all that need it. */

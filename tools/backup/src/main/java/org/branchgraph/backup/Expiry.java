@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.Run;
+import org.branchgraph.backup.ChainMarks.Fact;
 import org.branchgraph.backup.ObjectStore.Listed;
 import org.branchgraph.pump.Workers;
 
@@ -28,7 +29,7 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
       return List.of();
     }
     List<List<Backup>> due = superseded(chains, limit);
-    due.forEach(family -> ChainMarks.close(store, family.getFirst()));
+    due.forEach(family -> ChainMarks.set(store, family.getFirst(), Fact.CLOSED));
     // A backup looks for the mark once it is listed, so it either fails or is seen here.
     Chains after = new Chains(store);
     if (!after.isOpen(chains.last().getLast().stamp())) {
@@ -37,13 +38,14 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
     List<Backup> removed =
         due.stream().filter(family -> !hasGrown(family, after)).flatMap(List::stream).toList();
     // Two commands that finished one backup at the same moment have each left an index.
-    ListMultimap<String, Backup> indexes = Multimaps.index(after.all(), Backup::id);
+    ListMultimap<String, Backup> indexes = Multimaps.index(after.listed(), Backup::id);
     for (Backup backup : removed.reversed()) {
       indexes.get(backup.id()).forEach(each -> store.delete(each.indexKey()));
+      ChainMarks.clearPending(store, backup);
       delete(store.list(Backup.chunksOf(backup.id())));
     }
     removeAbandoned(
-        Sets.union(indexes.keySet(), Multimaps.index(chains.all(), Backup::id).keySet()));
+        Sets.union(indexes.keySet(), Multimaps.index(chains.listed(), Backup::id).keySet()));
     return removed;
   }
 
@@ -54,11 +56,13 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
     Audit audit = new Audit(store, workers);
     List<Backup> last = chains.last();
     Stream<List<Backup>> orphans =
-        chains.all().stream().filter(each -> !chains.upTo(each).getFirst().isFull()).map(List::of);
+        chains.listed().stream()
+            .filter(each -> !chains.upTo(each).getFirst().isFull())
+            .map(List::of);
     List<List<Backup>> due =
         Stream.concat(chains.families().stream(), orphans)
             .filter(family -> !family.contains(last.getLast()))
-            .filter(family -> family.stream().allMatch(each -> each.time().isBefore(limit)))
+            .filter(family -> family.stream().allMatch(each -> isOld(each, chains.marks(), limit)))
             .filter(
                 family ->
                     audit.anyRun(family).filter(old -> mayReplace(audit, last, old)).isPresent())
@@ -70,9 +74,14 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
     return due;
   }
 
+  /** The last backup of a displaced cluster stays for as long as that keeps trying. */
+  private static boolean isOld(Backup backup, ChainMarks marks, Instant limit) {
+    return backup.time().isBefore(limit) && !marks.wasSetAfter(backup, Fact.CLAIMED, limit);
+  }
+
   /** A chain without a sound run passes here, and fails when it is read back. */
   private static boolean mayReplace(Audit audit, List<Backup> chain, Run old) {
-    return audit.anyRun(chain).stream().allMatch(run -> Repository.areRelated(run, old));
+    return audit.anyRun(chain).stream().allMatch(run -> Succession.areRelated(run, old));
   }
 
   private static boolean hasGrown(List<Backup> family, Chains now) {

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.branchgraph.api.RepositoryAccess;
 
 /** Objects as files, which only their owner may read. */
@@ -94,7 +96,8 @@ record FolderStore(Path root) implements ObjectStore {
           }
         };
     try {
-      Files.walkFileTree(root.resolve(prefix), visitor);
+      Files.walkFileTree(
+          root.resolve(prefix), Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -105,7 +108,10 @@ record FolderStore(Path root) implements ObjectStore {
   public void delete(String key) {
     try {
       Files.deleteIfExists(root.resolve(key));
-      Files.deleteIfExists(parent(root.resolve(key)));
+      // A link would go although its folder is not empty.
+      if (!Files.isSymbolicLink(parent(root.resolve(key)))) {
+        Files.deleteIfExists(parent(root.resolve(key)));
+      }
     } catch (DirectoryNotEmptyException e) {
       // The folder goes with its last file.
     } catch (IOException e) {

@@ -4,16 +4,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.branchgraph.api.Glob;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Run;
+import org.branchgraph.backup.ChainMarks.Fact;
 import org.branchgraph.client.ExpiredException;
 import org.branchgraph.client.NotFoundException;
 import org.branchgraph.pump.Moved;
@@ -69,16 +68,16 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
       Upload next = begin(pump, begun.manifest().getStamp(), owner, chains);
       Moved moved = next.manifest().getSince() == 0 ? null : resume(begun, pump, progress);
       if (moved != null) {
-        List<BackupIndex> longer = enter(begun, earlier, chains);
+        List<BackupIndex> longer = enter(begun, earlier, chains, pump);
         Pump.Result written = next.run(pump, more -> progress.accept(moved.plus(more)));
-        enter(next, longer, chains);
+        enter(next, longer, chains, pump);
         return new Pump.Backup(
             new Pump.Result(moved.plus(written.moved()), written.branches()), next.manifest());
       }
     }
     Upload upload = begin(pump, since, owner, chains);
     Pump.Result written = upload.run(pump, progress);
-    enter(upload, earlier, chains);
+    enter(upload, earlier, chains, pump);
     return new Pump.Backup(written, upload.manifest());
   }
 
@@ -112,42 +111,14 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
 
   private Upload begin(Pump pump, long since, Optional<Run> owner, Chains chains) {
     Upload upload = new Upload(store, clock, pump.planBackup(List.of(Glob.ALL), since));
-    owner.ifPresent(run -> requireSuccessor(upload, run, chains.all().getLast(), pump.takesOver()));
+    owner.ifPresent(
+        run -> new Succession(store, audit(), chains).admit(upload, run, pump.takesOver()));
     return upload;
   }
 
-  /** The timer of a new cluster, or of a drill, must not bury the backups of the real one. */
-  private void requireSuccessor(Upload upload, Run owner, Backup last, boolean takesOver) {
-    Run own = upload.runs().getFirst();
-    long cluster = owner.getBranch().getCluster();
-    long restored = upload.manifest().getRestoredUnixMillis();
-    boolean succeeds =
-        restored == 0
-            ? own.getPredecessorsList().contains(cluster)
-            : restored >= last.time().toEpochMilli();
-    if (!areRelated(own, owner)) {
-      throw new IllegalStateException(
-          store + " holds another cluster's backups; restore from it first, or use another path");
-    } else if (own.getBranch().getCluster() != cluster && !succeeds && !takesOver) {
-      throw new IllegalStateException(
-          "%s holds another cluster's backups up to %s, and that relative of this one may be in use; use another path, or add --take-over"
-              .formatted(store, last.time()));
-    }
-  }
-
-  /** Whether the runs' clusters are the same, or go back to one by restores. */
-  static boolean areRelated(Run one, Run other) {
-    return !Collections.disjoint(lineOf(one), lineOf(other));
-  }
-
-  private static List<Long> lineOf(Run run) {
-    return Stream.concat(
-            Stream.of(run.getBranch().getCluster()), run.getPredecessorsList().stream())
-        .toList();
-  }
-
   /** Lists a backup whose chunks are stored, and returns its chain. */
-  private List<BackupIndex> enter(Upload upload, List<BackupIndex> earlier, Chains before) {
+  private List<BackupIndex> enter(
+      Upload upload, List<BackupIndex> earlier, Chains before, Pump pump) {
     Backup backup = upload.describe();
     List<BackupIndex> needed = new ArrayList<>(backup.isFull() ? List.of() : earlier);
     needed.add(upload.index());
@@ -161,6 +132,10 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
             absent.getFirst() + "; check the nodes' mounts, or add --through-command");
       }
       ChainMarks.setGeneration(store, backup, before.generationOfNext(backup));
+      ChainMarks.set(store, backup, Fact.PENDING);
+      if (pump.takesOver()) {
+        ChainMarks.set(store, backup, Fact.CHOSEN);
+      }
       store.put(backup.indexKey(), needed.getLast().encode());
     }
     upload.removeNotes();
@@ -168,7 +143,16 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
       throw new IllegalStateException(
           "another command is removing the backups that this one goes on from; run it again");
     }
+    ChainMarks.clearPending(store, backup);
     return needed;
+  }
+
+  /**
+   * Present if the backup may be a drill's: the last one of the cluster whose place it took, and
+   * which has tried to back up since.
+   */
+  public Optional<Backup> rivalOf(Backup backup) {
+    return new Chains(store).rivalOf(backup);
   }
 
   public Restore restore(Backup backup) {

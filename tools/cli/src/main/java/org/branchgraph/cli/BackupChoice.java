@@ -5,9 +5,11 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.branchgraph.backup.Backup;
+import org.branchgraph.backup.Repository;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -30,12 +32,28 @@ final class BackupChoice {
     return limit() == null ? when : null;
   }
 
-  Backup among(List<Backup> oldestFirst) {
+  /** One that may be a drill's is taken only by its own stamp. */
+  Backup in(Repository repository) {
+    Backup chosen = among(RepositoryOptions.requireBackups(repository));
+    Optional<Backup> rival = repository.rivalOf(chosen);
+    if (rival.isPresent() && !isNamed(chosen)) {
+      throw new Failure(
+          ("backup %s may be a drill's, since the cluster that made backup %s went on running beside its own;"
+                  + " name one of these stamps with --at")
+              .formatted(chosen.stamp(), rival.get().stamp()));
+    }
+    return chosen;
+  }
+
+  private boolean isNamed(Backup backup) {
+    return Long.toString(backup.stamp()).equals(when);
+  }
+
+  private Backup among(List<Backup> oldestFirst) {
     Predicate<Backup> limit = limit();
     Backup first = oldestFirst.getFirst();
     // Stamps can go back between chains, and every backup must be within reach of its own.
-    Stream<Backup> named =
-        oldestFirst.stream().filter(backup -> Long.toString(backup.stamp()).equals(when));
+    Stream<Backup> named = oldestFirst.stream().filter(this::isNamed);
     return Stream.concat(named, oldestFirst.reversed().stream())
         .filter(backup -> limit == null || limit.test(backup))
         .findFirst()

@@ -106,6 +106,11 @@ final class BackupCommand extends BulkCommand {
     if (keep != null) {
       transfer.note("Removed " + Words.count(removed, "old backup") + ".");
     }
+    if (opened.rivalOf(opened.list().getLast()).isPresent()) {
+      output.progress(
+          "The cluster that backed up here before this one has tried again, so a restore now needs --at STAMP."
+              + " Back up once with --take-over from the one that is in use.");
+    }
     return made;
   }
 

@@ -2,6 +2,7 @@ package org.branchgraph.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -72,8 +73,7 @@ final class RestoreCommand extends BulkCommand {
     if (repository.isGiven()) {
       repository.use(
           opened -> {
-            Restore restore =
-                opened.restore(choice.among(RepositoryOptions.requireBackups(opened)));
+            Restore restore = opened.restore(choice.in(opened));
             load(carrying.of(restore, opened.store(), new Transfer(output)), db);
             return opened;
           });
@@ -89,7 +89,7 @@ final class RestoreCommand extends BulkCommand {
     try (RecutFiles recut = new RecutFiles()) {
       Restore restore = Restore.of(folders, recut::of, manifests);
       requireListed(restore);
-      restore.skipped().forEach(this::reportSkipped);
+
       load(restore, db);
     }
     if (manifests.stream().allMatch(each -> each.getBranchesCount() == 0)) {
@@ -104,11 +104,7 @@ final class RestoreCommand extends BulkCommand {
       return;
     }
     Restore.Result result = restore.into(db::call, Transfer.workers(), transfer::progress);
-    if (result.restored().getLostTagsCount() > 0) {
-      throw new Failure(
-          "the branches are restored, but none of these backups has the snapshots of the tags "
-              + String.join(", ", result.restored().getLostTagsList()));
-    }
+    requireNothingLeftOut(restore.skipped(), result.restored().getLostTagsList());
     transfer.report("Restored", result.moved(), result.restored().getBranchesList());
   }
 
@@ -120,6 +116,7 @@ final class RestoreCommand extends BulkCommand {
             saved, target, choice.tag(), db::call, Transfer.workers(), transfer::progress);
     db.branch(loaded.mirror()).fork(target, loaded.stamp());
     db.deleteBranch(loaded.mirror());
+    requireNothingLeftOut(restore.skippedAfter(saved), List.of());
     transfer.report("Restored", loaded.moved(), loaded.stamp(), List.of(target), List.of());
   }
 
@@ -129,12 +126,21 @@ final class RestoreCommand extends BulkCommand {
     }
   }
 
-  /** No refusal, since it may be lost, and the later backups must restore all the same. */
-  private void reportSkipped(long stamp) {
-    output.progress(
-        ("The backup of stamp %s belongs to this chain, but was not given. Branches that only it"
-                + " was asked for come back as of an earlier backup, or not at all.")
-            .formatted(stamp));
+  /** Comes last, since what is missing may be lost, and the rest must restore all the same. */
+  private static void requireNothingLeftOut(List<Long> skipped, List<String> lostTags) {
+    List<String> gaps = new ArrayList<>();
+    for (long stamp : skipped) {
+      gaps.add(
+          ("the backup of stamp %s belongs to this chain and was not given, so branches that only it"
+                  + " was asked for are older, or missing")
+              .formatted(stamp));
+    }
+    if (!lostTags.isEmpty()) {
+      gaps.add("none of them has the snapshots of the tags " + String.join(", ", lostTags));
+    }
+    if (!gaps.isEmpty()) {
+      throw new Failure("these backups are restored, but " + String.join("; ", gaps));
+    }
   }
 
   private List<Manifest> manifests() {

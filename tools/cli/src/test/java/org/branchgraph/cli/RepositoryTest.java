@@ -328,6 +328,33 @@ class RepositoryTest {
     on(source, "restore", repo, "--branch", "main", "--as", "gap", "--at", stamps.getFirst());
   }
 
+  @Test
+  void aDrillThatBacksUpFirstIsNotWhatARestoreGives() {
+    List<Object> repo = List.of("--repo", dir);
+    try (LocalCluster drill = SyncCommandsTest.oneNode();
+        Database drilled = drill.connect()) {
+      String real = on(source, "backup", repo).get("stamp_text").asText();
+      on(drill, "restore", repo);
+      Instant afterIt = Instant.now();
+      put(drilled.branch("main"), "trial", 1);
+      String trial = on(drill, "backup", repo).get("stamp_text").asText();
+      assertThat(failure(source, "backup", repo)).contains("--take-over");
+
+      assertThat(failure(drill, "restore", repo, "--branch", "main", "--as", "any"))
+          .contains(real, trial);
+      on(drill, "restore", repo, "--branch", "main", "--as", "named", "--at", trial);
+      assertThat(digest(drill, "named")).isEqualTo(digest(drill, "main"));
+      assertThat(progress(drill, "backup", repo)).contains("--take-over");
+      ObjectStore store = ObjectStore.at(dir.toString(), null);
+      assertThat(new Repository(store, Transfer.workers(), Instant::now).removeBefore(afterIt))
+          .isEmpty();
+
+      on(source, "backup", repo, "--take-over");
+      on(drill, "restore", repo, "--branch", "main", "--as", "any");
+      assertThat(digest(drill, "any")).isEqualTo(digest(source, "main"));
+    }
+  }
+
   /** For each backup, whether it is full. */
   private static List<String> kinds(List<Object> repo) {
     return Cli.json(flat("backup", "list", repo)).get("backups").findValuesAsText("full");

@@ -4,14 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import org.branchgraph.client.Branch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class SkippedFolderTest extends Imports {
   @Test
-  @KnownIssue(
-      cause = "a skipped backup gives only a note",
-      failsWith = "exit code after.*was not given")
   void aRestoreThatLacksABranchsLastBackupDoesNotReportSuccess() {
     Branch study = branch;
     takeEmptyBranch();
@@ -27,5 +23,9 @@ class SkippedFolderTest extends Imports {
     Cli restore = run("restore --as restored", dir.resolve("full"), dir.resolve("last"));
 
     assertThat(restore.exitCode()).as("exit code after %s", restore.err()).isOne();
+    assertThat(restore.out() + restore.err()).contains(middle.get("stamp").asText());
+
+    branch = other;
+    succeed("restore --as whole", dir.resolve("full"), dir.resolve("last"));
   }
 }

@@ -21,7 +21,6 @@ import org.branchgraph.backup.Repository;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,26 +256,50 @@ class RepositoryFaultsTest {
   }
 
   @Test
-  @KnownIssue(cause = "a drill looks like a real recovery", failsWith = "restored entities.*trial0")
-  void aDrillThatBacksUpFirstIsNotWhatARestoreGives() {
+  void aDrillThatBacksUpFirstIsDisputedUntilOneClusterTakesOver() {
     play(
         (live, store) -> {
-          Site drill = restore(live, store, backUp(live, store, true));
-          drill.populate("main", "trial", 1);
-          Throwable ofDrill = catchThrowable(() -> backUp(drill, store, false));
-          Throwable ofLive = catchThrowable(() -> backUp(live, store, false));
+          Backup real = backUp(live, store, true);
+          Site drill = restore(live, store, real);
+          Backup trial = backUp(drill, store, false);
+          Repository repository = repository(live, store);
+          assertThat(repository.rivalOf(trial)).isEmpty();
 
-          Site heir = restore(live, store, repository(live, store).list().getLast());
+          assertThatThrownBy(() -> backUp(live, store, false)).hasMessageContaining("--take-over");
+          assertThat(repository.rivalOf(backUp(drill, store, true))).contains(real);
+          assertThat(repository.rivalOf(real)).isEmpty();
 
-          assertThat(heir.graph("main").entities())
-              .as("restored entities, after the refusals %s and %s", ofDrill, ofLive)
-              .doesNotContainKey("trial0");
+          repository.backUp(
+              new Pump(live.client.remote(), live.workers, true), Instant.MIN, moved -> {});
+          assertThatThrownBy(() -> backUp(drill, store, false)).hasMessageContaining("--take-over");
+          assertThat(repository.rivalOf(backUp(live, store, false))).isEmpty();
+          assertThat(repository.rivalOf(trial)).contains(real);
+        });
+  }
+
+  @Test
+  void aFailedBackupStillShowsThatTheIndexBeforeItIsMissing() {
+    play(
+        (site, store) -> {
+          backUp(site, store, true);
+          String newest = keyOf(store, "indexes/", backUp(site, store, false));
+          Fault losing =
+              (call, real) -> {
+                if (call.startsWith("put indexes/")) {
+                  store.delete(newest);
+                }
+                return real.call();
+              };
+          assertThatThrownBy(() -> backUp(site, with(store, losing), false))
+              .hasMessageContaining("run it again");
+          Backup last = repository(site, store).listWithBroken().getLast();
+          assertThatThrownBy(() -> restore(site, store, last))
+              .hasMessageContaining("whose index is missing");
         });
   }
 
   /** The late backup plans while the full one is unlisted, and its index arrives last of all. */
   @Test
-  @KnownIssue(cause = "the failed backup leaves its index", failsWith = "whose index is missing")
   void aBackupThatLostARaceWithARemoverDoesNotStopARestore() {
     play(
         (site, store) -> {

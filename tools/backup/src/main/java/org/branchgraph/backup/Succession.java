@@ -1,0 +1,61 @@
+package org.branchgraph.backup;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.branchgraph.api.Run;
+import org.branchgraph.backup.ChainMarks.Fact;
+
+/**
+ * Decides which cluster may add to a repository. A drill and a real recovery look alike until the
+ * original turns up again. That is then recorded, and only an operator can say which one counts.
+ */
+record Succession(ObjectStore store, Audit audit, Chains chains) {
+  /** The timer of a new cluster, or of a drill, must not bury the backups of the real one. */
+  void admit(Upload upload, Run owner, boolean takesOver) {
+    Backup last = chains.all().getLast();
+    Run own = upload.runs().getFirst();
+    long cluster = owner.getBranch().getCluster();
+    long restored = upload.manifest().getRestoredUnixMillis();
+    boolean succeeds =
+        restored == 0
+            ? own.getPredecessorsList().contains(cluster)
+            : restored >= last.time().toEpochMilli();
+    if (!areRelated(own, owner)) {
+      throw new IllegalStateException(
+          store + " holds another cluster's backups; restore from it first, or use another path");
+    } else if (own.getBranch().getCluster() != cluster && !succeeds && !takesOver) {
+      claim(own.getBranch().getCluster());
+      throw new IllegalStateException(
+          "%s holds another cluster's backups up to %s, and that relative of this one may be in use; use another path, or add --take-over"
+              .formatted(store, last.time()));
+    }
+  }
+
+  /** Marks the cluster's last backup, unless an operator has chosen another cluster since. */
+  private void claim(long cluster) {
+    for (Backup backup : chains.restorable().reversed()) {
+      if (chains.endsItsChain(backup)
+          && audit
+              .anyRun(List.of(backup))
+              .filter(run -> run.getBranch().getCluster() == cluster)
+              .isPresent()) {
+        ChainMarks.set(store, backup, Fact.CLAIMED);
+        return;
+      } else if (chains.marks().has(backup, Fact.CHOSEN)) {
+        return;
+      }
+    }
+  }
+
+  /** Whether the runs' clusters are the same, or go back to one by restores. */
+  static boolean areRelated(Run one, Run other) {
+    return !Collections.disjoint(lineOf(one), lineOf(other));
+  }
+
+  private static List<Long> lineOf(Run run) {
+    return Stream.concat(
+            Stream.of(run.getBranch().getCluster()), run.getPredecessorsList().stream())
+        .toList();
+  }
+}
