@@ -10,6 +10,6 @@
 As a cost, a restored cluster may doubt a deletion that the original would merge.
 
 **What was weighed.** Trusting restored tombstones too would pass the test below, but a copy does not say which of them it made up, and a wrong guess deletes in silence. Marking those needs a new chunk format, and helps no existing backup.
-Where no record is left, no fix is possible short of keeping one for every entity ever collected, which is what `partner forget` is there to end.
+A tag that shows the entity, or a lasting record of each sweep on a branch that is backed up, [now proves a deletion](../sync/old-backup-doubts-deletions.md). That leaves bases from before those records began, and entities that were really collected. For these no exact merge is possible short of keeping all remains for good, since the edits before the sweep are gone.
 
-**Test.** `RestoredMergesTest.soDoesItAfterARestore` is marked as expected to fail. `whatWentLongAgo…` and `NamedSweepsTest` show that the doubt is reported, and never guessed at.
+**Test.** `RestoredRelativesTest.norIsItAConflictWhereAForkOfThatTimeWouldHaveNone` is marked as expected to fail. `whatWentLongAgo…` and `NamedSweepsTest` show that the doubt is reported, and never guessed at.

@@ -8,8 +8,8 @@
 
 **Fix.** Each direct sync records its goals under its partner, and the record stays while a mirror ends at one of them. Asking only the timelines would need no record, but would prune what a machine lost when it was rolled back with its memory. The JSON has `kept`.
 
-**Cost.** A table in the catalog, from cluster version 2 on. Mirrors that only a predecessor has synced still stay, and are named: a restored cluster cannot show that it ever had their state.
+**Cost.** A table in the catalog, from cluster version 2 on.
 
-**Still open.** Pruning those up to the stamp of the restore was considered and not built: the original may itself have lost the branch, in a rollback that no timeline shows. Backups would have to carry the record of syncs. `aRestoredClusterPrunesTheMirrorsThatItsOriginalSynced` is expected to fail.
+**That left** the mirrors of [a restored cluster's original](heir-cannot-prune.md).
 
 **Test.** `LastCopiesTest.aMirrorIsPrunedHoweverManyPlansCameAfterItsLastSync`, `LastCopiesTest.theMirrorOfAPrunedMirrorIsPruned`.

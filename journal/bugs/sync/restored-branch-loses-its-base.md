@@ -10,6 +10,6 @@
 
 **Cost.** One more snapshot for each such fork point, kept until `partner forget restored`.
 
-**Still open.** If the original no longer has the backup's stamp, the conflicts appear with no full restore at all. Pruning has then removed what tells a deletion from a collection. No fix was tried; it would have to keep remains for as long as any backup exists, which the cluster does not know. `aBranchThatIsRestoredFromAnOldBackupMergesWithoutFalseConflicts` is expected to fail.
+**That left** the case in which the original [no longer has the backup's stamp](old-backup-doubts-deletions.md).
 
 **Test.** `RestoredRelativesTest.aBranchThatWasRestoredAloneMergesAsBeforeInARestoredCluster`.

@@ -216,7 +216,7 @@ class ListPartnersRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Manifest(_message.Message):
-    __slots__ = ["all_listed_at", "branches", "complete", "globs", "histories", "inherited_until", "lost_stamps", "restored_unix_millis", "since", "stamp", "unix_millis"]
+    __slots__ = ["all_listed_at", "branches", "complete", "globs", "histories", "inherited_until", "lost_stamps", "restored_unix_millis", "sent_by", "since", "stamp", "unix_millis"]
     class AllListedAtEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -302,6 +302,13 @@ class Manifest(_message.Message):
         stamp: int
         tagger: str
         def __init__(self, key: _Optional[str] = ..., stamp: _Optional[int] = ..., holder: _Optional[_Union[SourceBranch, _Mapping]] = ..., tagger: _Optional[str] = ...) -> None: ...
+    class SentByEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     ALL_LISTED_AT_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
@@ -310,6 +317,7 @@ class Manifest(_message.Message):
     INHERITED_UNTIL_FIELD_NUMBER: _ClassVar[int]
     LOST_STAMPS_FIELD_NUMBER: _ClassVar[int]
     RESTORED_UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    SENT_BY_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     UNIX_MILLIS_FIELD_NUMBER: _ClassVar[int]
@@ -321,10 +329,11 @@ class Manifest(_message.Message):
     inherited_until: _containers.ScalarMap[int, int]
     lost_stamps: _containers.ScalarMap[int, int]
     restored_unix_millis: int
+    sent_by: _containers.ScalarMap[int, int]
     since: int
     stamp: int
     unix_millis: int
-    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., unix_millis: _Optional[int] = ..., restored_unix_millis: _Optional[int] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., branches: _Optional[_Iterable[_Union[Manifest.Entry, _Mapping]]] = ..., globs: _Optional[_Iterable[str]] = ..., since: _Optional[int] = ..., complete: bool = ..., lost_stamps: _Optional[_Mapping[int, int]] = ..., all_listed_at: _Optional[_Mapping[int, int]] = ..., histories: _Optional[_Iterable[_Union[ClusterHistory, _Mapping]]] = ..., inherited_until: _Optional[_Mapping[int, int]] = ..., unix_millis: _Optional[int] = ..., restored_unix_millis: _Optional[int] = ..., sent_by: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class MatchRequest(_message.Message):
     __slots__ = ["branches", "holdings"]

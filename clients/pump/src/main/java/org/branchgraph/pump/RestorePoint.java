@@ -26,6 +26,7 @@ final class RestorePoint {
   private final Map<String, Goal> goals = new TreeMap<>();
 
   private final Map<Long, Long> allListedAt = new TreeMap<>();
+  private Map<Long, Long> sentBy = Map.of();
 
   private RestorePoint() {}
 
@@ -98,6 +99,7 @@ final class RestorePoint {
 
   private void add(Manifest backup, boolean given) {
     if (hasAll(backup)) {
+      sentBy = backup.getSentByMap();
       allListedAt.putAll(backup.getInheritedUntilMap());
       allListedAt.put(backup.getBranches(0).getBranch().getCluster(), backup.getStamp());
     }
@@ -152,7 +154,7 @@ final class RestorePoint {
       }
     }
     entries.values().forEach(merged::addBranches);
-    return merged.putAllAllListedAt(allListedAt);
+    return merged.putAllAllListedAt(allListedAt).putAllSentBy(sentBy);
   }
 
   /** A later backup's forks may stand on merges that the branch, as it is restored, lacks. */

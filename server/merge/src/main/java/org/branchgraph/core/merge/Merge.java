@@ -532,6 +532,10 @@ final class Merge {
         stored(view),
         side(bases::getFirst),
         trust.forgotten().stream().map(each -> stored(() -> each)).toList(),
+        trust.forgotten().stream()
+            .flatMap(
+                each -> UsersDeletions.since(each, view, catalog.view(), this::stored).stream())
+            .toList(),
         trust);
   }
 

@@ -46,13 +46,19 @@ final class MissingRecords {
    *
    * @param exact whether all that was collected since the base has remains
    * @param upgraded whether the base is older than data format 3
+   * @param upgradedAt a later sweep left remains, and nothing can stand in for those
    * @param recordedAfter a later tombstone is a user's, unless it has a {@link Condemned#SWEPT}
    *     record
    * @param copied whether a sync or backup of an earlier format has blurred its stamps
    * @param forgotten the parts of the bases for which pruning may have spared no remains
    */
   record Trust(
-      boolean exact, boolean upgraded, long recordedAfter, boolean copied, List<View> forgotten) {
+      boolean exact,
+      boolean upgraded,
+      long upgradedAt,
+      long recordedAfter,
+      boolean copied,
+      List<View> forgotten) {
     static Trust of(CatalogView catalog, View side, List<View> bases, long now) {
       Descents descents = new Descents(catalog);
       List<Branch> branches =
@@ -69,12 +75,13 @@ final class MissingRecords {
       List<View> forgotten =
           bases.stream()
               .flatMap(base -> base.layers().stream())
-              .filter(layer -> isForgotten(catalog, side, layer))
+              .filter(layer -> !forgetters(catalog, side, layer).isEmpty())
               .map(layer -> Snapshots.view(catalog, Snapshots.of(layer.id(), layer.stamp())))
               .toList();
       return new Trust(
           !upgraded && forgotten.isEmpty(),
           upgraded,
+          upgradedAt,
           Math.max(
               upgradedAt - Retention.shortestEver(catalog),
               forgotten.isEmpty() ? 0 : copiedUntil(catalog, side)),
@@ -115,8 +122,8 @@ final class MissingRecords {
       return until;
     }
 
-    /** Whether the layer is a copy of one of the side's own, at a past stamp that is not kept. */
-    private static boolean isForgotten(CatalogView catalog, View side, Layer layer) {
+    /** The side's branches that the layer is a copy of, at a past stamp which they do not keep. */
+    static List<Branch> forgetters(CatalogView catalog, View side, Layer layer) {
       Descents descents = new Descents(catalog);
       GlobalSnapshot name = descents.name(layer.id(), layer.stamp());
       Retained retained = new Retained(catalog);
@@ -128,7 +135,8 @@ final class MissingRecords {
           .map(own -> Snapshots.branch(catalog, own.id()))
           .filter(own -> !own.getMirror() && !own.getKeepsRemains())
           .filter(own -> !retained.holds(own, layer.stamp()))
-          .anyMatch(own -> !retained.holdsForEarlierTags(own, layer.stamp()));
+          .filter(own -> !retained.holdsForEarlierTags(own, layer.stamp()))
+          .toList();
     }
   }
 
@@ -136,6 +144,7 @@ final class MissingRecords {
   private final MergeSide stored;
   private final MergeSide base;
   private final List<MergeSide> forgotten;
+  private final List<UsersDeletions> proofs;
   private final Trust trust;
   private boolean filled;
 
@@ -145,11 +154,13 @@ final class MissingRecords {
       MergeSide stored,
       MergeSide base,
       List<MergeSide> forgotten,
+      List<UsersDeletions> proofs,
       Trust trust) {
     this.uncollected = uncollected;
     this.stored = stored;
     this.base = base;
     this.forgotten = forgotten;
+    this.proofs = proofs;
     this.trust = trust;
   }
 
@@ -196,6 +207,7 @@ final class MissingRecords {
     List<ByteString> headers = Lists.transform(ids, Keys::header);
     Set<ByteString> deleted = new HashSet<>(stored.newest(headers).keySet());
     forgotten.forEach(each -> deleted.removeAll(each.newest(headers).keySet()));
+    proofs.forEach(proof -> proof.among(ids).forEach(id -> deleted.add(Keys.header(id))));
     return withCause(
         Cause.UNKNOWN, ids.stream().filter(id -> !deleted.contains(Keys.header(id))).toList());
   }
@@ -273,8 +285,9 @@ final class MissingRecords {
         : Cause.UNKNOWN;
   }
 
-  private static boolean isSweep(@Nullable Version sweep, @Nullable Version tombstone) {
+  private boolean isSweep(@Nullable Version sweep, @Nullable Version tombstone) {
     return sweep != null
+        && sweep.getStamp() <= trust.upgradedAt()
         && sweep.getValue().equals(Condemned.SWEPT)
         && (tombstone == null || tombstone.getStamp() == sweep.getStamp());
   }

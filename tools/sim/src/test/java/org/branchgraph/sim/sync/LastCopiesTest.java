@@ -3,6 +3,7 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,6 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.control.Admin;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -260,9 +260,6 @@ class LastCopiesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A restored cluster does not prune mirrors that only its original has synced",
-      failsWith = "pruned")
   void aRestoredClusterPrunesTheMirrorsThatItsOriginalSynced() {
     Pair.play(
         1,
@@ -274,6 +271,50 @@ class LastCopiesTest {
           heir.client.deleteBranch("wet");
 
           assertThat(prune(heir, pair.target, "w*")).as("pruned").containsExactly("origin/wet");
+        });
+  }
+
+  @Test
+  void itsOwnHeirPrunesThemTooButSparesWhatNoBackupHad() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          sync(new Site(pair.world, SPEC.named("home")), pair.source, "main", false);
+          pair.source.branch("main").forkMany(List.of("early", "late", "ahead"), 0);
+          pair.sync(0, "*", "origin/main");
+          pair.source.client.deleteBranch("early");
+          for (int i = 0; i < 130; i++) {
+            pair.pump.planBackup(List.of("main"), 0);
+          }
+          Site heir = pair.source.restoredAs("first").restoredAs("heir");
+          pair.source.populate("ahead", "precious", 1);
+          pair.source.branch("main").fork("lost");
+          pair.sync(0, "ahead", "lost");
+          List.of("late", "ahead").forEach(heir.client::deleteBranch);
+
+          assertThat(prune(heir, pair.target, "*"))
+              .containsExactlyInAnyOrder("origin/early", "origin/late");
+          assertThat(prune(heir, pair.target, "origin/*")).isEmpty();
+        });
+  }
+
+  @Test
+  void aClusterThatWasRestoredInPartSparesTheMirrorsOfTheRest() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.branch("main").fork("wet");
+          pair.sync(0, "wet");
+          List<ByteString> chunks = new ArrayList<>();
+          Pump.Backup backup =
+              pair.pump.backup(
+                  List.of("main"), 0, moved -> {}, (wave, chunk) -> chunks.add(chunk.bytes()));
+          Site heir = new Site(pair.world, SPEC.named("heir"));
+          heir.restore(chunks, List.of(backup.manifest()));
+
+          assertThat(prune(heir, pair.target, "*")).isEmpty();
         });
   }
 

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,9 +39,6 @@ class RestoredMergesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a restored tombstone may stand for remains that were pruned",
-      failsWith = "deleted or collected")
   void soDoesItAfterARestore() {
     play(2, home -> assertOldDeletionMerges(home, () -> home.restored("restored")));
   }

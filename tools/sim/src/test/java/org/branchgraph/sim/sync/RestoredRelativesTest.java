@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.branchgraph.api.Manifest;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.SetRetentionRequest;
 import org.branchgraph.api.SettingsGrpc;
@@ -216,24 +217,66 @@ class RestoredRelativesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "A branch that was restored alone from an old backup has false merge conflicts",
-      failsWith = "deleted or collected")
   void aBranchThatIsRestoredFromAnOldBackupMergesWithoutFalseConflicts() {
     play(
         site -> {
-          Restore backup = backUp(site);
-          site.remove("main", "r0");
-          for (int i = 0; i < 5; i++) {
-            backUp(site);
-          }
-          site.age();
-          finish(site, load(site, backup, "monday"), "monday");
-
+          restoreMondayLongAfter(site, () -> site.remove("main", "r0"));
           assertThat(new Merges(site).merge("main", "monday").getConflictsList())
               .as("conflicts")
               .isEmpty();
+          assertThat(site.graph("monday")).isEqualTo(site.graph("main"));
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"main", "wet"})
+  void whatWasCollectedSinceThatBackupIsNotTakenForDeleted(String source) {
+    play(
+        site -> {
+          site.branch("main").write(tx -> tx.link("r1", "feeds", "r2"));
+          restoreMondayLongAfter(
+              site,
+              () -> {
+                site.remove("main", "r0");
+                site.branch("main")
+                    .write(
+                        tx -> List.of("r1", "r2").forEach(id -> tx.unlink("root", "contains", id)));
+              });
+          assertThat(site.hasRemainsOf("r2")).isFalse();
+          assertThat(site.graph("main").entities()).containsOnlyKeys("root");
+          site.branch("main").fork("wet");
+          site.branch("monday").write(tx -> tx.link("root", "studies", "r1"));
+
+          assertThat(new Merges(site).merge(source, "monday").getConflictsList())
+              .map(MergeConflict::getId)
+              .containsExactlyInAnyOrder("r1", "r2");
+          site.assertSound();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "only the id of a collected entity outlasts its remains",
+      failsWith = "deleted or collected")
+  void norIsItAConflictWhereAForkOfThatTimeWouldHaveNone() {
+    play(
+        site -> {
+          restoreMondayLongAfter(
+              site, () -> site.branch("main").write(tx -> tx.unlink("root", "contains", "r1")));
+          assertThat(new Merges(site).merge("main", "monday").getConflictsList()).isEmpty();
+        });
+  }
+
+  /** By then the cluster has pruned all that only the backup's stamp had kept. */
+  private static void restoreMondayLongAfter(Site site, Runnable changes) {
+    Restore backup = backUp(site);
+    changes.run();
+    site.age();
+    for (int i = 0; i < 5; i++) {
+      backUp(site);
+    }
+    site.age();
+    finish(site, load(site, backup, "monday"), "monday");
   }
 
   static Restore backUp(Site site) {

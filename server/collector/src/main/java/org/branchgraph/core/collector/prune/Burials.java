@@ -17,6 +17,7 @@ import org.branchgraph.core.catalog.DamagedStretches;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Purges;
+import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.fence.Milestone;
 import org.branchgraph.core.runtime.Clock;
@@ -74,6 +75,7 @@ public final class Burials {
             update.put(ERASED, key(layer), erased);
             Retention.forget(update, layer);
             DamagedStretches.forget(update, layer);
+            RecordedSweeps.forget(update, layer);
             if (Pins.forgottenUntil(update, layer) != 0) {
               update.remove(Pins.FORGOTTEN, Integer.toString(layer));
             }

@@ -186,7 +186,8 @@ final class Gleaning {
     return switch (part) {
       case CONDEMNED ->
           isSwept(part, walk.value())
-              ? !needs.leftNoRemains(walk.stamp()) || !mayBeMerged(walk, 0)
+              ? walk.stamp() <= needs.recordedAfter()
+                  && (!needs.leftNoRemains(walk.stamp()) || !mayBeMerged(walk, 0))
               : !isFlag(walk.value());
       case PARDON -> !isIn(walk, flagged);
       default ->

@@ -20,6 +20,7 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.prune.Relatives.Relative;
@@ -205,7 +206,7 @@ final class Holds {
     LongSortedSet held = stamps.getOrDefault(layer, LongSortedSets.EMPTY_SET);
     LongSortedSet sent = abroad.getOrDefault(layer, LongSortedSets.EMPTY_SET);
     if (branch == null) {
-      return new Needs(0, held, sent, Long.MAX_VALUE, merged, 0, 0);
+      return new Needs(0, held, sent, Long.MAX_VALUE, merged, 0, 0, 0);
     }
     return new Needs(
         branch.getMirror()
@@ -216,6 +217,7 @@ final class Holds {
         sharedUntil(branch),
         relatives(branch),
         Figure.REMAINS_SINCE.in(catalog),
+        RecordedSweeps.after(catalog, layer),
         0);
   }
 

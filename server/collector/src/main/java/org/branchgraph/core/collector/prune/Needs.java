@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
  * @param abroad the stamps that only a partner can still read, and may merge from
  * @param sharedUntil what the layer had by then, others had too; -1 if there are none
  * @param remainsSince earlier sweeps left no remains; 0 if that is not known yet
+ * @param recordedAfter a later sweep keeps its record for good
  * @param judged a tombstone up to here, with no version under it, hides an inherited record
  */
 record Needs(
@@ -17,9 +18,11 @@ record Needs(
     long sharedUntil,
     Relatives relatives,
     long remainsSince,
+    long recordedAfter,
     long judged) {
   Needs judgedUpTo(long stamp) {
-    return new Needs(from, held, abroad, sharedUntil, relatives, remainsSince, stamp);
+    return new Needs(
+        from, held, abroad, sharedUntil, relatives, remainsSince, recordedAfter, stamp);
   }
 
   /** Whether, held stamps aside, another branch may have what the layer had between the stamps. */

@@ -2,6 +2,7 @@ package org.branchgraph.core.collector.prune;
 
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -16,7 +17,9 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.BackgroundThrottle;
 import org.branchgraph.core.collector.scan.SpanReading;
 import org.branchgraph.core.collector.scan.VersionCursor;
+import org.branchgraph.core.graph.Condemned;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -257,18 +260,34 @@ final class ShardPruning {
         removals.add(tombstone.toBuilder().clearRemains().build());
       }
     }
+    Iterable<Version> puts = Iterables.concat(traces, sweepRecords(going, needs));
     List<Rewrite> rewrites = new ArrayList<>();
     for (List<Version> some : Lists.partition(removals, REMOVALS_PER_ENTRY)) {
       rewrites.add(
           Rewrite.newBuilder()
               .setLayer(layer)
               .setEpoch(Long.MAX_VALUE)
-              .addAllPuts(rewrites.isEmpty() ? traces : List.of())
+              .addAllPuts(rewrites.isEmpty() ? puts : List.of())
               .addAllRemovals(some)
               .setFreedBytes(finds.bytes * some.size() / finds.count())
               .build());
     }
     return rewrites;
+  }
+
+  /** The collector writes these too, but a rebase, revert or reset that leaves remains does not. */
+  private static List<Version> sweepRecords(List<Version> going, Needs needs) {
+    return going.stream()
+        .filter(each -> Keys.part(each.getKey()) == Part.HEADER && Remains.areIn(each))
+        .filter(header -> header.getStamp() > needs.recordedAfter())
+        .map(
+            header ->
+                Version.newBuilder()
+                    .setKey(Keys.condemned(Keys.entity(header.getKey())))
+                    .setStamp(header.getStamp())
+                    .setValue(Condemned.SWEPT)
+                    .build())
+        .toList();
   }
 
   /**

@@ -20,6 +20,7 @@ class LastCommitsTest {
             -1,
             new Relatives(Stream.of()),
             0,
+            Long.MAX_VALUE,
             0);
     Version tombstone = Version.newBuilder().setKey(Keys.header("gauge")).setStamp(7).build();
     LastCommits round = new LastCommits();

@@ -27,6 +27,7 @@ import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.sync.lineage.Copies;
+import org.branchgraph.core.sync.lineage.InheritedSyncs;
 import org.branchgraph.core.sync.lineage.Predecessors;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SyncPins;
@@ -74,6 +75,7 @@ public final class ManifestWriter {
     entries.values().forEach(manifest::addBranches);
     manifest.putAllInheritedUntil(Predecessors.inheritedUntil(catalog));
     if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog)) {
+      manifest.putAllSentBy(InheritedSyncs.upTo(catalog, stamp));
       WallTimes times = new WallTimes(catalog);
       manifest.setUnixMillis(times.toUnixMillis(stamp));
       catalog

@@ -42,6 +42,7 @@ import org.branchgraph.core.sync.Copy;
 import org.branchgraph.core.sync.lineage.Copies;
 import org.branchgraph.core.sync.lineage.Descents;
 import org.branchgraph.core.sync.lineage.HeardHistories;
+import org.branchgraph.core.sync.lineage.InheritedSyncs;
 import org.branchgraph.core.sync.lineage.Predecessors;
 import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.TimelineStamp;
@@ -195,6 +196,7 @@ public record Restorer(
         });
     rows.store();
     Predecessors.succeed(update, copies, manifests);
+    manifests.forEach(each -> InheritedSyncs.add(update, each));
     HeardHistories histories = new HeardHistories(update);
     manifests.forEach(each -> each.getHistoriesList().forEach(histories::hear));
     backup.pinBases(update);

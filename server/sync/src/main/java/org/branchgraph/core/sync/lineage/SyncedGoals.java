@@ -32,7 +32,7 @@ public final class SyncedGoals {
   private SyncedGoals() {}
 
   public static void add(
-      Catalog.Update update, Holdings partner, List<NamedSnapshot> goals, long now) {
+      Catalog.Update update, Holdings partner, List<NamedSnapshot> goals, long ownStamp, long now) {
     if (!ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update)) {
       return;
     }
@@ -42,7 +42,7 @@ public final class SyncedGoals {
         .skip(PLANS_RUNNING_MAX)
         .filter(plan -> snapshots(plan.getValue()).noneMatch(ends::contains))
         .forEach(plan -> update.remove(TABLE, plan.getKey()));
-    Export.Builder plan = Export.newBuilder();
+    Export.Builder plan = Export.newBuilder().setOwnStamp(ownStamp);
     goals.forEach(
         goal -> plan.putGoals(goal.getSnapshot().getBranch(), goal.getSnapshot().getStamp()));
     update.put(TABLE, prefix + HexFormat.of().toHexDigits(now), plan.build());
@@ -52,6 +52,13 @@ public final class SyncedGoals {
     return catalog.rows(TABLE, SyncPins.partnerId(partner) + "/").values().stream()
         .flatMap(SyncedGoals::snapshots)
         .collect(Collectors.toSet());
+  }
+
+  /** Those of all partners, apart from what was only passed on. */
+  static Stream<Long> ownStamps(CatalogView catalog) {
+    return catalog.rows(TABLE, "").values().stream()
+        .map(Export::getOwnStamp)
+        .filter(stamp -> stamp != 0);
   }
 
   public static void forget(Catalog.Update update, String partner) {

@@ -16,6 +16,7 @@ import org.branchgraph.core.compare.NameSearch;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.sync.lineage.HeardHistories;
+import org.branchgraph.core.sync.lineage.InheritedSyncs;
 import org.branchgraph.core.sync.lineage.Runs;
 import org.branchgraph.core.sync.lineage.SentLog;
 import org.branchgraph.core.sync.lineage.SyncedGoals;
@@ -62,13 +63,15 @@ public record GlobMatching(CatalogView catalog, Deadline deadline) {
   }
 
   private boolean wasSentFromHere(HeldBranch mirror, SentLog log, Set<Snapshot> synced) {
-    if (mirror.getBranch().getCluster() != Runs.cluster(catalog)
-        || mirror.getPublishedCount() == 0) {
+    if (mirror.getPublishedCount() == 0) {
       return false;
     }
     int branch = mirror.getBranch().getId();
     long stamp = mirror.getPublishedList().getLast();
-    return log.lists(branch, stamp) || synced.contains(Snapshots.of(branch, stamp));
+    long cluster = mirror.getBranch().getCluster();
+    return cluster == Runs.cluster(catalog)
+        ? log.lists(branch, stamp) || synced.contains(Snapshots.of(branch, stamp))
+        : InheritedSyncs.include(catalog, cluster, stamp);
   }
 
   private boolean mayBeLost(HeldBranch mirror, Predicate<TimelineStamp> lostElsewhere) {

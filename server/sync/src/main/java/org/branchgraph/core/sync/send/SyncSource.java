@@ -35,6 +35,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Receipt;
+import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Timelines;
@@ -271,7 +272,7 @@ public final class SyncSource {
           new RunPlanner(catalog, retained, histories, goals, request.getTakeOver());
       if (request.hasHoldings()) {
         plan.addAllWaves(planner.forPartner(request.getHoldings()));
-        SyncedGoals.add(update, request.getHoldings(), goals, clock.now());
+        SyncedGoals.add(update, request.getHoldings(), goals, stamp, clock.now());
       } else {
         plan.addAllWaves(planner.forFiles(request.getSince()));
         MirrorExportLog.add(
@@ -309,6 +310,10 @@ public final class SyncSource {
         new BackupPlanner(catalog, retained, earlier, goals, telling, listed.kept());
     long since = earlier.getChainsCount() == 0 ? 0 : request.getSince();
     Manifest manifest = listed.manifest(request.getBranchesList()).setSince(since).build();
+    goals.forEach(
+        goal ->
+            RecordedSweeps.begin(
+                update, Snapshots.branch(catalog, goal.getSnapshot().getBranch())));
     BackupLog.add(update, manifest.getStamp(), since, planner.contents());
     plan.addAllWaves(planner.waves()).setManifest(manifest);
     telling.addHistories(plan.getManifestBuilder());
