@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,15 +18,23 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.junit.jupiter.api.Test;
 
-/** A purge erases every copy that rebases have made of a branch. */
+/** A purge erases a branch at once, with every copy that rebases have made of it. */
 class PurgeAfterRebaseTest {
   @Test
-  void theReplacedBranchGoes() {
+  @KnownIssue(cause = "bases are released once a minute", failsWith = "the bytes left")
+void theReplacedBranchGoes() {
     purgeAfter(2, names -> names.rebase("wet"));
   }
 
   @Test
-  void soDoesADraftThatWasDropped() {
+  @KnownIssue(cause = "bases are released once a minute", failsWith = "the bytes left")
+void soDoesABranchThatWasMerged() {
+purgeAfter(1, names -> new Merges(names.site()).merge("wet", "main"));
+}
+
+@Test
+@KnownIssue(cause = "bases are released once a minute", failsWith = "the bytes left")
+void soDoesADraftThatWasDropped() {
     purgeAfter(
         3,
         names -> {
@@ -53,9 +62,7 @@ class PurgeAfterRebaseTest {
           site.client.deleteBranch("wet");
 
           assertThat(names.purge("wet")).isNull();
-          // Merge bases are released once a minute, and first up to 90 s after the start.
-          world.sleep(100_000);
-
+          world.sleep(10_000);
           CatalogView catalog = site.cluster.nodes().getFirst().gateway().catalog().view();
           List<Branch> copies = catalog.branches().filter(each -> each.getParent() != 0).toList();
           assertThat(copies).hasSize(layers);

@@ -1,5 +1,7 @@
 package org.branchgraph.sim.sync;
 
+import com.google.common.collect.Sets;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -187,21 +189,36 @@ class RebaseTwinsTest {
       both(name -> site.client.protect(name, "admin", user));
     }
 
-    /** When garbage goes depends on which stored branches share it, so the shared ones are kept. */
+    /**
+     * Shared garbage goes once all the stored branches that share it let go, so one twin may keep
+     * some longer. Both are then reset, and what is left is kept, so that they go on alike.
+     */
     private void collect() {
       List<String> suffixes = Stream.concat(Stream.of(""), forks.stream()).toList();
+      Map<String, Graph> before = Maps.toMap(suffixes, suffix -> site.graph(PLAIN + suffix));
       Multiset<String> ids = HashMultiset.create(site.graph("main").entities().keySet());
-      suffixes.forEach(suffix -> ids.addAll(site.graph(PLAIN + suffix).entities().keySet()));
-      for (String suffix : suffixes) {
-        List<Edit> keeps =
-            site.graph(PLAIN + suffix).entities().keySet().stream()
-                .filter(id -> ids.count(id) > 1)
-                .map(id -> Edit.newBuilder().setKeep(id).build())
-                .toList();
-        both(name -> site.branch(name + suffix).write(tx -> keeps.forEach(tx::edit)));
-      }
+      before.values().forEach(graph -> ids.addAll(graph.entities().keySet()));
+      Map<String, Long> stamps = new HashMap<>();
+      suffixes.forEach(suffix -> both(name -> stamps.put(name + suffix, site.branch(name + suffix).latestStamp())));
+      String tag = "tag" + serial++;
+      stamps.forEach((name, stamp) -> site.tag(name, tag, stamp));
       site.age();
       moments.clear();
+      before.forEach((suffix, whole) -> {
+        both(name -> assertLostOnlyGarbage(site.graph(name + suffix), whole));
+        same("its own entities", name -> site.graph(name + suffix).only(id -> ids.count(id) == 1).entities());
+        if (!site.graph(PLAIN + suffix).equals(site.graph(REBASED + suffix))) {
+          both(name -> new Commits(site).reset(name + suffix, stamps.get(name + suffix)));
+        }
+        Graph left = site.graph(PLAIN + suffix);
+        Set<String> garbage = Sets.difference(left.entities().keySet(), left.live());
+        both(name -> site.branch(name + suffix).write(tx -> garbage.forEach(tx::keep)));
+      });
+    }
+
+    private static void assertLostOnlyGarbage(Graph left, Graph whole) {
+      assertThat(left.live()).isEqualTo(whole.live());
+      assertThat(left).isEqualTo(whole.only(left.entities()::containsKey));
     }
 
     private void sync() {

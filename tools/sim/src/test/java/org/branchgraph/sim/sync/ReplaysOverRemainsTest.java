@@ -165,16 +165,50 @@ class ReplaysOverRemainsTest {
     play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, true));
   }
 
-  private static void assertLinkToANewRiverIsAConflict(
-      Site site, String source, String target, Side main, boolean longAgo) {
-    Merges merges = new Merges(site);
+  @Test
+@KnownIssue(cause = "a backup leaves out the deletion's tombstone", failsWith = "expected: ..link")
+void norDoesItAfterARestore() {
+play(site -> {
+makeRiverAnew(site);
+assertLinkIsAConflict(site.restoredAs("heir"), "keeper", "main", Side.TARGET);
+});
+}
+
+@Test
+@KnownIssue(cause = "the deletion's tombstone is still there", failsWith = "Expecting empty")
+void linkComesBackIfTheDeletionOfItsFarEndWasUndone() {
+play(site -> {
+long before = site.branch("main").latestStamp();
+long deleted = site.branch("main").write(tx -> {
+tx.unlink("root", "to", "river");
+tx.delete("river");
+});
+if (site.world.seed() % 2 == 0) {
+new Commits(site).reset("main", before);
+} else {
+new Commits(site).revert("main", deleted, Side.NEITHER);
+}
+assertThat(new Merges(site).merge("keeper", "main").getConflictsList()).isEmpty();
+assertThat(site.graph("main")).isEqualTo(site.graph("keeper"));
+});
+}
+
+private static void assertLinkToANewRiverIsAConflict( Site site, String source, String target, Side main, boolean longAgo) {
+makeRiverAnew(site);
+if (longAgo) { site.age(); }
+assertLinkIsAConflict(site, source, target, main);
+}
+
+private static void makeRiverAnew(Site site) {
+Merges merges = new Merges(site);
     merges.cut("main", "root", "river");
     site.branch("main").write(tx -> tx.delete("river"));
     site.branch("main").write(tx -> tx.create("river", "Canal", Map.of()));
     merges.draw("main", "root>river");
-    if (longAgo) {
-      site.age();
-    }
+}
+
+private static void assertLinkIsAConflict(Site site, String source, String target, Side main) {
+Merges merges = new Merges(site);
     assertThat(merges.merge(source, target).getConflictsList())
         .extracting(MergeConflict::getKind)
         .isEqualTo(List.of("link"));

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.sync;
 
+import org.branchgraph.core.graph.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -205,6 +206,15 @@ final class Site {
   }
 
   boolean hasRemainsOf(String name, String id) {
+return Remains.anyIn(storedHeader(name, id));
+}
+
+/** Whether the branch stores the entity, its remains or its tombstone. */
+boolean hasRecordOf(String name, String id) {
+return storedHeader(name, id).getCount() > 0;
+}
+
+private Page storedHeader(String name, String id) {
     Gateway gateway = cluster.node(0).gateway();
     View view =
         Snapshots.view(
@@ -215,12 +225,10 @@ final class Site {
         .on(
             gateway.lane(),
             () ->
-                Remains.anyIn(
-                    gateway
+                gateway
                         .reader()
                         .readStored(view, header, 0, false, gateway.lane().deadline(5000))
-                        .getFirst()))
-        .await();
+                        .getFirst()).await();
   }
 
   void assertSound() {

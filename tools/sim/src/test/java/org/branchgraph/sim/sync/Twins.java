@@ -44,6 +44,7 @@ final class Twins {
   private static final int POOL = 2;
 
   private final World world;
+private final Choices choices;
   private final boolean varied;
   private final Site plain;
   private final List<Place> places;
@@ -52,11 +53,11 @@ final class Twins {
   /** Ids that were used again after their remains were pruned. For the twin that was an update. */
   private final Set<String> madeAgain = new HashSet<>();
 
-  private final Set<String> collected = new HashSet<>();
+  
 
   private int names;
-  private boolean replayed;
-  private boolean wasReset;
+  
+  
   private int merges;
   private int compared;
 
@@ -86,6 +87,7 @@ final class Twins {
   /** A varied history also uses ids again, changes types, tags, and forks the past. */
   Twins(World world, boolean withPartner, boolean varied) {
     this.world = world;
+choices = new Choices(world.seed());
     this.varied = varied;
     plain = new Site(world, SimSpec.of(1).named("plain"));
     Place home = new Place(collecting());
@@ -113,20 +115,20 @@ final class Twins {
   }
 
   void takeRandomStep() {
-    Place place = world.pick(places);
-    String branch = world.pick(place.writable());
+    Place place = choices.pick(places);
+    String branch = choices.pick(place.writable());
     List<String> others =
         place.twins.keySet().stream().filter(name -> !name.equals(branch)).toList();
-    int dice = world.random().nextInt(100);
-    if (varied && world.chance(0.06)) {
+    int dice = choices.random().nextInt(100);
+    if (varied && choices.chance(0.06)) {
       tagOrForkATag(place, branch);
     } else if (others.isEmpty() || (dice < 10 && place.writable().size() < BRANCHES_MAX)) {
-      fork(place, world.pick(List.copyOf(place.twins.keySet())));
+      fork(place, choices.pick(List.copyOf(place.twins.keySet())));
     } else if (dice < 35) {
-      merge(place, world.pick(others), branch);
+      merge(place, choices.pick(others), branch);
     } else if (dice < 47 && places.size() > 1) {
       sync(place, branch);
-      merge(partnerOf(place), "peer/" + branch, world.pick(partnerOf(place).writable()));
+      merge(partnerOf(place), "peer/" + branch, choices.pick(partnerOf(place).writable()));
     } else if (dice < 52 && places.size() > 1) {
       sync(place, branch);
     } else if (dice < 62) {
@@ -141,17 +143,17 @@ final class Twins {
 
   /** Rebases a branch, or makes a commit that is later reverted, picked or undone by a reset. */
   void takeRandomReplay(boolean resets) {
-    replayed = true;
-    Place place = world.pick(places);
-    String branch = world.pick(place.writable());
-    Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
+    
+    Place place = choices.pick(places);
+    String branch = choices.pick(place.writable());
+    Side prefer = choices.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
     String parent = place.site.branch(branch).info().getParent();
-    if (world.chance(0.3)
+    if (choices.chance(0.3)
         && place.writable().contains(parent)
         && parent.equals(plain.branch(branch).info().getParent())) {
       steps.add("rebase %s, %s".formatted(branch, prefer));
       merge(place, branch, branch, (site, request) -> request.setPrefer(prefer).setRebaseAt(0));
-    } else if (place.commits.isEmpty() || world.chance(0.4)) {
+    } else if (place.commits.isEmpty() || choices.chance(0.4)) {
       long before = tag(place, branch);
       var twin = CommitRange.newBuilder().setAfter(plain.branch(branch).latestStamp());
       plain.tag(branch, "t" + names++, twin.getAfter());
@@ -163,16 +165,16 @@ final class Twins {
               CommitRange.newBuilder().setAfter(before).setLast(tag(place, branch)).build(),
               twin.build()));
       steps.add("that is commit " + (place.commits.size() - 1));
-    } else if (resets && world.chance(0.5)) {
-      Made made = world.pick(place.commits);
+    } else if (resets && choices.chance(0.5)) {
+      Made made = choices.pick(place.commits);
       steps.add(
           "reset %s to before commit %s".formatted(made.branch(), place.commits.indexOf(made)));
-      wasReset = true;
+      
       new Commits(place.site).reset(made.branch(), made.range().getAfter());
       new Commits(plain).reset(made.branch(), made.twin().getAfter());
       assertAlike(place, made.branch());
     } else {
-      Made made = world.pick(place.commits);
+      Made made = choices.pick(place.commits);
       boolean reverts = made.branch().equals(branch);
       steps.add(
           "%s commit %s on %s, %s"
@@ -220,7 +222,7 @@ final class Twins {
 
   private void tagOrForkATag(Place place, String branch) {
     String name = "b" + names++;
-    if (place.tags.isEmpty() || place.writable().size() > BRANCHES_MAX || world.chance(0.5)) {
+    if (place.tags.isEmpty() || place.writable().size() > BRANCHES_MAX || choices.chance(0.5)) {
       steps.add("tag " + branch + " as " + name);
       long stamp = place.site.branch(branch).latestStamp();
       place.site.client.call(
@@ -229,7 +231,7 @@ final class Twins {
       plain.branch(branch).fork(name);
       place.tags.add(new Tagged(branch, stamp, name));
     } else {
-      Tagged tag = world.pick(place.tags);
+      Tagged tag = choices.pick(place.tags);
       steps.add("fork " + name + " from the tag " + tag.twin());
       place.site.branch(tag.branch()).forkAt(name, tag.stamp());
       plain.branch(tag.twin()).fork(name);
@@ -246,7 +248,7 @@ final class Twins {
             to.site.client.remote(),
             "peer",
             List.of(branch),
-            world.pick(List.of(0, 5)),
+            choices.pick(List.of(0, 5)),
             moved -> {});
     String snapshot = "mirror" + names++;
     plain.branch(branch).fork(snapshot);
@@ -275,7 +277,7 @@ final class Twins {
    * varied history it may also be between bases that differ, as in garbage that has been pruned.
    */
   private void merge(Place place, String source, String target) {
-    Side prefer = world.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
+    Side prefer = choices.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
     steps.add("merge %s into %s, %s".formatted(source, target, prefer));
     merge(place, source, target, (site, request) -> request.setPrefer(prefer));
   }
@@ -297,7 +299,7 @@ final class Twins {
       compared++;
       new Commits(place.site).run(source, target, request -> kind.apply(place.site, request));
       new Commits(plain).run(twinSource, target, request -> kind.apply(plain, request));
-      assertMergedAlike(place, target);
+      assertAlike(place, target);
     } else {
       // A base may lack such an entity, where the twin's has the old one with the same values.
       assertThat(Sets.difference(conflicts, twins))
@@ -313,20 +315,23 @@ final class Twins {
         if (varied && isGarbage && extra.getBase().equals("(bases differ)")) {
           continue;
         }
-        // The twin's bases differ in garbage that was pruned, as after a pick that made it again.
-        if (replayed
-            && extra.getBase().equals("(bases differ)")
-            && Stream.of(source, target)
-                .anyMatch(side -> !place.site.graph(side).entities().containsKey(extra.getId()))
-            && collected.contains(extra.getId())
-            && Stream.of(twinSource, target)
-                .noneMatch(side -> plain.graph(side).live().contains(extra.getId()))) {
-          continue;
-        }
-        boolean inSource = extra.getSource().equals("linked");
+        if (isGoneWithoutTrace(place, List.of(source, target), extra)) {
+continue;
+}
+boolean inSource = extra.getSource().equals("linked");
         assertLinkedByGarbage(place, inSource ? source : target, extra);
       }
     }
+  }
+
+  /**
+   * The twin hands on garbage that was pruned before any other branch saw it, so its bases can
+   * differ in an entity of which neither side here stores a record.
+   */
+  private boolean isGoneWithoutTrace(Place place, List<String> sides, MergeConflict conflict) {
+    String id = conflict.getId();
+    return conflict.getBase().equals("(bases differ)")
+        && sides.stream().noneMatch(side -> place.site.hasRecordOf(side, id) || plain.graph(place.twins.get(side)).live().contains(id));
   }
 
   private static Set<MergeConflict> tryOut(Site site, String source, String target, Kind kind) {
@@ -348,35 +353,10 @@ final class Twins {
         .anyMatch(arc -> !left.contains(arc.source()));
   }
 
-  /**
-   * A known issue: after a reset, a merge may miss the deletion of an entity that was once
-   * collected. If that is unreachable and has no links, it is deleted here, and all must agree.
-   */
-  private void assertMergedAlike(Place place, String branch) {
+  /** What the collector has left, garbage too, is just as the twin has it. */
+  private void assertAlike(Place place, String branch) {
     Graph graph = place.site.graph(branch);
     Graph twin = plain.graph(place.twins.get(branch));
-    List<String> survivors =
-        Sets.difference(graph.entities().keySet(), twin.entities().keySet()).stream()
-            .filter(id -> wasReset && collected.contains(id) && !graph.live().contains(id))
-            .filter(id -> graph.arcsAt(id, true, "to").isEmpty())
-            .filter(id -> graph.arcsAt(id, false, "to").isEmpty())
-            .toList();
-    if (survivors.isEmpty()) {
-      assertAlike(branch, graph, twin);
-    } else {
-      steps.add("delete the survivors " + survivors);
-      place.site.branch(branch).write(tx -> survivors.forEach(tx::delete));
-      assertAlike(place, branch);
-    }
-  }
-
-  private void assertAlike(Place place, String branch) {
-    assertAlike(branch, place.site.graph(branch), plain.graph(place.twins.get(branch)));
-  }
-
-  /** What the collector has left, garbage too, is just as the twin has it. */
-  private void assertAlike(String branch, Graph graph, Graph twin) {
-    collected.addAll(Sets.difference(twin.entities().keySet(), graph.entities().keySet()));
     assertThat(graph.live()).as(branch).isEqualTo(twin.live());
     assertThat(graph).as(branch).isEqualTo(twin.only(graph.entities()::containsKey));
   }
@@ -400,8 +380,8 @@ final class Twins {
                       edits.add(edit);
                     }
                   };
-              for (int left = world.random().nextInt(1, 4); left > 0; left--) {
-                if (varied && world.chance(0.25)) {
+              for (int left = choices.random().nextInt(1, 4); left > 0; left--) {
+                if (varied && choices.chance(0.25)) {
                   putOnce(place, branch, graph, twin, editor);
                 } else {
                   editOnce(graph, editor);
@@ -423,10 +403,10 @@ final class Twins {
    */
   private void putOnce(Place place, String branch, Graph graph, Graph twin, Edits editor) {
     String id =
-        world.chance(0.7)
-            ? branch + "-" + world.random().nextInt(POOL)
-            : world.pick(List.copyOf(graph.entities().keySet()));
-    int value = world.random().nextInt(3);
+        choices.chance(0.7)
+            ? branch + "-" + choices.random().nextInt(POOL)
+            : choices.pick(List.copyOf(graph.entities().keySet()));
+    int value = choices.random().nextInt(3);
     if (!id.equals("root")
         && (graph.entities().containsKey(id) || twin.arcsAt(id, false, "to").isEmpty())) {
       if (!graph.entities().containsKey(id)
@@ -435,7 +415,7 @@ final class Twins {
         madeAgain.add(id);
       }
       editor.put(id, "Type" + value, Map.of("flow", value), ByteString.copyFromUtf8("#" + value));
-      editor.link(world.pick(List.copyOf(graph.entities().keySet())), "to", id);
+      editor.link(choices.pick(List.copyOf(graph.entities().keySet())), "to", id);
     }
   }
 
@@ -443,9 +423,9 @@ final class Twins {
   private void editOnce(Graph graph, Edits editor) {
     List<String> ids = List.copyOf(graph.entities().keySet());
     List<Arc> arcs = List.copyOf(graph.links().keySet());
-    String id = world.pick(ids);
-    int value = world.random().nextInt(3);
-    int dice = world.random().nextInt(100);
+    String id = choices.pick(ids);
+    int value = choices.random().nextInt(3);
+    int dice = choices.random().nextInt(100);
     if (arcs.isEmpty() || dice < 22) {
       String child = "e" + names++;
       editor.put(child, "Reach", Map.of("flow", value), ByteString.copyFromUtf8("#".repeat(value)));
@@ -453,9 +433,9 @@ final class Twins {
     } else if (dice < 32) {
       editor.link("root", "to", id);
     } else if (dice < 44) {
-      editor.link(id, "to", world.pick(ids));
+      editor.link(id, "to", choices.pick(ids));
     } else if (dice < 72) {
-      Arc arc = world.pick(arcs);
+      Arc arc = choices.pick(arcs);
       editor.unlink(arc.source(), "to", arc.target());
     } else if (dice < 82) {
       editor.set(id, Map.of("flow", value));
