@@ -218,7 +218,7 @@ public final class Uncollected {
       }
       return !ignored.contains(key)
           && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))
-          && !Rebirth.isFormerHeader(key);
+          && !Rebirth.isFormerHeader(key) && !Rebirth.isDeletion(key);
     }
 
     Version uncollected(Version record) {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ import org.branchgraph.core.graph.Version;
  * @param withContent adds its content to the remains of one
  */
 record BranchReset(
-    MergeSide source, UnaryOperator<Version> withContent, UndoneDeletions undone, Edits edits) {
+    MergeSide source, UnaryOperator<Version> withContent, UndoneDeletions undone, Incarnations incarnations, Edits edits) {
   /** Takes the pages of the difference from the target to the source, with remains. */
   void write(Iterator<ChangePage> pages) {
     ByteString lastBody = ByteString.EMPTY;
@@ -39,8 +40,9 @@ record BranchReset(
     while (pages.hasNext()) {
       List<Span> contents = new ArrayList<>();
       List<Version> collected = new ArrayList<>();
-      List<RecordChange> changes = pages.next().list();
-      Set<ByteString> unlinked = unlinked(changes);
+      List<RecordChange> changes = withoutLastingDeletions(pages.next().list());
+markIncarnations(changes);
+Set<ByteString> unlinked = unlinked(changes);
       for (RecordChange change : changes) {
         ByteString key = change.key();
         if (revives(change)) {
@@ -71,7 +73,22 @@ record BranchReset(
     }
   }
 
-  /**
+  /** The mark of a deletion goes only if its entity comes back. */
+private List<RecordChange> withoutLastingDeletions(List<RecordChange> changes) {
+Set<String> absent = Set.copyOf(source.missing(changes.stream().map(RecordChange::key).filter(Rebirth::isDeletion).map(Keys::entity).toList()));
+return changes.stream().filter(each -> !Rebirth.isDeletion(each.key()) || !absent.contains(Keys.entity(each.key()))).toList();
+}
+
+private void markIncarnations(List<RecordChange> changes) {
+incarnations.deleted(entities(changes, each -> each.after() == null && each.remainsAfter().isEmpty()));
+incarnations.returned(entities(changes, each -> each.before() == null && !each.hasRemains()), true);
+}
+
+private static List<String> entities(List<RecordChange> changes, Predicate<RecordChange> header) {
+return changes.stream().filter(each -> each.part() == Part.HEADER && header.test(each)).map(each -> Keys.entity(each.key())).toList();
+}
+
+/**
    * The links that live entities lose. A merge would not take a namesake's remains for a removal.
    */
   private Set<ByteString> unlinked(List<RecordChange> changes) {

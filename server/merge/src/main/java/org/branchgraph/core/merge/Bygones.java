@@ -87,8 +87,7 @@ final class Bygones {
             .toList();
     Set<String> remade = madeAgainOnBothSides(ids(old));
     Set<ByteString> bygone =
-        prunedAnywhere(
-            old.stream().filter(each -> each.getStamp() <= partedAt).map(Version::getKey).toList());
+        prunedAnywhere(old.stream().filter(each -> each.getStamp() <= partedAt).map(Version::getKey).toList());
     old.stream()
         .map(Version::getKey)
         .filter(key -> remade.contains(Keys.entity(key)))
@@ -106,7 +105,7 @@ final class Bygones {
   private Set<ByteString> prunedAnywhere(List<ByteString> keys) {
     Set<ByteString> pruned = new HashSet<>();
     for (Party party : Iterables.concat(bases, List.of(source, target))) {
-      pruned.addAll(Sets.difference(Set.copyOf(keys), party.stored().newest(keys).keySet()));
+      pruned.addAll(Sets.difference(Set.copyOf(keys), party.records(keys).keySet()));
     }
     return pruned;
   }
@@ -298,7 +297,7 @@ final class Bygones {
 
   private static Function<String, Version> stored(
       Party side, Set<String> ids, Function<String, ByteString> key) {
-    Map<ByteString, Version> found = side.stored().newest(ids.stream().sorted().map(key).toList());
+    Map<ByteString, Version> found = side.records(ids.stream().sorted().map(key).toList());
     return id -> found.getOrDefault(key.apply(id), Version.getDefaultInstance());
   }
 }

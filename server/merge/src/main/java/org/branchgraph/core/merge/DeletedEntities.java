@@ -60,7 +60,11 @@ final class DeletedEntities {
       @Nullable EntityState base,
       @Nullable EntityState source,
       @Nullable EntityState target) {
-    boolean isDeletedByOne() {
+    boolean isNewToTarget() {
+return base == null && source != null && target == null;
+}
+
+boolean isDeletedByOne() {
       return base != null && (source == null) != (target == null);
     }
   }

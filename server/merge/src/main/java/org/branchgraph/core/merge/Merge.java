@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
 import com.google.common.base.Suppliers;
@@ -249,8 +250,7 @@ final class Merge {
         new BranchReset(
             MergeSide.of(reader, source, deadline),
             remains -> uncollected.withContent(source, remains, deadline.get()),
-            undoneDeletions(),
-            edits);
+            undoneDeletions(), incarnations(source, edits), edits);
     reset.write(reads.changes(targetRead.get(), source, Part::isOwned));
     if (Figure.REVIVALS.in(catalog.view()) > 0) {
       reset.mendIncoming(
@@ -259,7 +259,11 @@ final class Merge {
     return edits;
   }
 
-  private UndoneDeletions undoneDeletions() {
+  private Incarnations incarnations(View source, Edits edits) {
+return new Incarnations(reads.past(() -> source), reads.past(targetRead), request.hasRevert(), ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()), edits);
+}
+
+private UndoneDeletions undoneDeletions() {
     return new UndoneDeletions(
         stored(targetRead),
         Suppliers.memoize(
@@ -352,7 +356,7 @@ final class Merge {
       JunctionRoutes junctions = junctionRoutes(source, views, sides, edits, memory);
       ThreeWay threeWay =
           new ThreeWay(
-              sides, picks, conflicts, edits, memory, junctions, bringsOldImports(source, views));
+              sides, picks, conflicts, edits, memory, junctions, incarnations(source, edits), bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
       forEachChange(

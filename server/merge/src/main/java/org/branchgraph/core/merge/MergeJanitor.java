@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.catalog.Figure;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ public final class MergeJanitor {
   private final Clock clock;
   private final Router router;
   private final MergeFactory factory;
+private long purgesSeen;
 
   public MergeJanitor(Catalog catalog, Clock clock, Router router, MergeFactory factory) {
     this.catalog = catalog;
@@ -38,7 +40,8 @@ public final class MergeJanitor {
   public void register(Duties duties) {
     duties.every(WATCH_MILLIS, this::watch);
     duties.every(WATCH_MILLIS, this::releaseStrayHolds);
-    duties.every(SWEEP_MILLIS, this::sweep);
+    duties.every(WATCH_MILLIS, this::releasePurgedBases);
+duties.every(SWEEP_MILLIS, this::sweep);
   }
 
   private void watch() {
@@ -95,6 +98,19 @@ public final class MergeJanitor {
               .forEach(key -> update.remove(Landing.ENDINGS, key));
         });
     factory.settleAbandonedPins(lane.deadline(SWEEP_MILLIS));
+releaseBases();
+}
+
+/** A purge promises its space at once, and a merge base would keep it until the next sweep. */
+private void releasePurgedBases() {
+long purges = Figure.PURGES.in(catalog.view());
+if (purges != purgesSeen) {
+releaseBases();
+purgesSeen = purges;
+}
+}
+
+private void releaseBases() {
     long now = clock.now();
     CatalogView catalogView = catalog.refresh(lane.deadline(SWEEP_MILLIS));
     PinSweep pins = lane.offload(() -> new PinSweep(catalogView, now)).await();

@@ -1,5 +1,11 @@
 package org.branchgraph.core.merge;
 
+import java.util.HashMap;
+import org.branchgraph.core.graph.Rebirth;
+import java.util.Map;
+import com.google.protobuf.ByteString;
+import org.branchgraph.core.view.Layer;
+import org.branchgraph.core.shard.ScanSpec;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.Iterator;
@@ -26,22 +32,32 @@ record StoredReader(Router router, ViewReader reader, Supplier<Deadline> deadlin
         reader.readStored(view.get(), spans, limit, content, deadline.get());
   }
 
-  /** The stamp of the entity's last deletion whose tombstone is still stored, or 0. */
+  /** The stamp of the entity's last deletion that has left a mark or a tombstone, or 0. */
   long lastDeletion(View view, String id) {
-    return view.layers().stream()
-        .map(
-            layer ->
-                ViewDiff.history(
-                    router,
-                    reader,
-                    layer.spec(0, false),
-                    Spans.of(Keys.header(id)),
-                    deadline.get()))
-        .flatMap(page -> Pages.versions(page).stream())
-        .filter(header -> !header.hasValue() && !Remains.areIn(header))
-        .mapToLong(Version::getStamp)
-        .max()
-        .orElse(0);
+    ByteString key = Rebirth.deletion(id);
+    if (side(() -> view).newest(List.of(key)).get(key) instanceof Version mark) {
+      return Remains.areIn(mark) ? mark.getStamp() : 0;
+    }
+    return lastHeaders(view, List.of(id), header -> !header.hasValue() && !Remains.areIn(header))
+        .getOrDefault(id, 0L);
+  }
+
+  Incarnations.Past past(Supplier<View> view) {
+    return new Incarnations.Past(side(view), ids -> lastHeaders(view.get(), ids, Remains::areIn));
+  }
+
+  /** For each entity with such a version of its header, the stamp of the last. */
+  private Map<String, Long> lastHeaders(View view, List<String> ids, Predicate<Version> which) {
+    Map<String, Long> stamps = new HashMap<>();
+    for (Layer layer : view.layers()) {
+      ScanSpec spec = layer.spec(0, false).setHistory(true).build();
+      MergeSide history = (spans, _, _) -> reader.layers().scan(spec, spans, deadline.get());
+      history.forEach(
+          Lists.transform(ids, id -> Spans.of(Keys.header(id))),
+          false,
+          headers -> headers.stream().filter(which).forEach(each -> stamps.merge(Keys.entity(each.getKey()), each.getStamp(), Math::max)));
+    }
+    return stamps;
   }
 
   /** Since each of the bases in turn. They are read anew in each iteration. */

@@ -54,6 +54,7 @@ final class ThreeWay {
   private final ValueMerger fields;
   private final DeletedEntities fates;
   private final Reroutes reroutes;
+private final Incarnations incarnations;
   private final WalkMemory memory;
 
   /** Revived entities of which the target cannot say who removed them. */
@@ -70,9 +71,10 @@ final class ThreeWay {
       Conflicts conflicts,
       Edits edits,
       WalkMemory memory,
-      JunctionRoutes junctions,
+      JunctionRoutes junctions, Incarnations incarnations,
       boolean keepsAll) {
-    this.memory = memory;
+    this.incarnations = incarnations;
+this.memory = memory;
     this.keepsAll = keepsAll;
     this.sides = sides;
     this.conflicts = conflicts;
@@ -118,7 +120,7 @@ final class ThreeWay {
 
   private void mergeEntities(List<EntityChange> changes, List<Bodies> bodies) {
     Map<String, Verdict> verdicts = fates.judge(bodies);
-    List<Span> deleted = new ArrayList<>();
+    List<String> deleted = new ArrayList<>();
     List<String> withContent = new ArrayList<>();
     List<String> overruled = new ArrayList<>();
     List<String> revived = new ArrayList<>();
@@ -145,7 +147,7 @@ final class ThreeWay {
 
         case DELETED -> {
           edits.count(1, 0);
-          deleted.add(Entities.body(id));
+          deleted.add(id);
           if (verdict.link() != null) {
             overruled.add(id);
           }
@@ -154,15 +156,15 @@ final class ThreeWay {
     }
     sides
         .target()
-        .forEach(
-            deleted,
-            false,
+        .forEach(Lists.transform(deleted, Entities::body), false,
             records ->
                 records.forEach(
                     record -> edits.write(Records.detached(Records.tombstone(record.getKey())))));
     edits.copy(sides.source(), Lists.transform(withContent, id -> Spans.of(Keys.content(id))));
 
-    removeNewLinks(overruled);
+    incarnations.deleted(deleted);
+incarnations.returned(bodies.stream().filter(Bodies::isNewToTarget).map(Bodies::id).toList(), false);
+removeNewLinks(overruled);
     revive(revived);
   }
 
@@ -403,6 +405,7 @@ final class ThreeWay {
   /** Nor are the links that it has left alone. */
   private void revive(List<String> ids) {
     edits.copyEntities(sides.source(), ids);
+incarnations.returned(ids, true);
     ids.forEach(this::keepImport);
     forEachLinkOnce(
         sides.source(),

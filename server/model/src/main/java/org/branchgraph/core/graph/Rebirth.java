@@ -21,8 +21,9 @@ public final class Rebirth {
   private static final String FORMER_HEADER = "\0header before put";
 
   private static final String REVIVAL = "\0revived by a merge";
+private static final String DELETION = "\0deleted";
 
-  private Rebirth() {}
+private Rebirth() {}
 
   /** The keys of the header, the mark and the former header, whose versions the others take. */
   public static List<ByteString> keys(String id) {
@@ -40,6 +41,24 @@ public final class Rebirth {
 
   public static boolean isRevival(ByteString key) {
     return key.equals(revival(Keys.entity(key)));
+  }
+
+  /**
+   * A prop that is only ever remains, and says that the entity was deleted after it, or a link to
+   * it, had been collected. Unlike a tombstone, it is copied and kept for as long as those remains
+   * would be.
+   */
+  public static ByteString deletion(String id) {
+    return Keys.prop(id, DELETION);
+  }
+
+  /** The record under {@link #deletion}. */
+  public static Version deleted(String id) {
+    return Remains.of(Records.of(deletion(id), ByteString.EMPTY), 0);
+  }
+
+  public static boolean isDeletion(ByteString key) {
+    return Keys.part(key) == Part.PROP && key.equals(deletion(Keys.entity(key)));
   }
 
   public static boolean isFormerHeader(ByteString key) {

@@ -21,19 +21,16 @@ import org.junit.jupiter.api.Test;
 /** A purge erases a branch at once, with every copy that rebases have made of it. */
 class PurgeAfterRebaseTest {
   @Test
-  @KnownIssue(cause = "bases are released once a minute", failsWith = "the bytes left")
-void theReplacedBranchGoes() {
+  void theReplacedBranchGoes() {
     purgeAfter(2, names -> names.rebase("wet"));
   }
 
   @Test
-  @KnownIssue(cause = "bases are released once a minute", failsWith = "the bytes left")
-void soDoesABranchThatWasMerged() {
+  void soDoesABranchThatWasMerged() {
 purgeAfter(1, names -> new Merges(names.site()).merge("wet", "main"));
 }
 
 @Test
-@KnownIssue(cause = "bases are released once a minute", failsWith = "the bytes left")
 void soDoesADraftThatWasDropped() {
     purgeAfter(
         3,

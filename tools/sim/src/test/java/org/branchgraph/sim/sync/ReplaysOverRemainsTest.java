@@ -158,15 +158,11 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "pruning has removed the deletion's tombstone",
-      failsWith = "expected: ..link")
   void norDoesOneWhoseFarEndWasMadeAnewLongAgo() {
     play(site -> assertLinkToANewRiverIsAConflict(site, "keeper", "main", Side.TARGET, true));
   }
 
   @Test
-@KnownIssue(cause = "a backup leaves out the deletion's tombstone", failsWith = "expected: ..link")
 void norDoesItAfterARestore() {
 play(site -> {
 makeRiverAnew(site);
@@ -175,7 +171,6 @@ assertLinkIsAConflict(site.restoredAs("heir"), "keeper", "main", Side.TARGET);
 }
 
 @Test
-@KnownIssue(cause = "the deletion's tombstone is still there", failsWith = "Expecting empty")
 void linkComesBackIfTheDeletionOfItsFarEndWasUndone() {
 play(site -> {
 long before = site.branch("main").latestStamp();

@@ -37,7 +37,6 @@ class ReturnsAfterDeletionTest {
   }
 
   @Test
-  @KnownIssue(cause = "it passes for a new entity", failsWith = "the dam")
   void deletionMergesIntoABranchThatAResetGaveTheEntityBack() {
     play(
         past -> {
@@ -50,7 +49,6 @@ class ReturnsAfterDeletionTest {
   }
 
   @Test
-  @KnownIssue(cause = "it passes for a new entity", failsWith = "the dam")
   void soItDoesAfterAPick() {
     play(
         past -> {

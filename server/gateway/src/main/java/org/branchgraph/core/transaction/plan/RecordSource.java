@@ -34,7 +34,12 @@ public interface RecordSource {
     return Collections.nCopies(keys.size(), Version.getDefaultInstance());
   }
 
-  /** Told when so many bytes of one entity's records are held together. */
+  /** Those of the entities to which collected links may lead. A source may know of none. */
+default List<String> linkedByRemains(List<String> ids) {
+return List.of();
+}
+
+/** Told when so many bytes of one entity's records are held together. */
   default void hold(long bytes) {}
 
   /** The same source, for a request that pays for the entities which it puts together. */

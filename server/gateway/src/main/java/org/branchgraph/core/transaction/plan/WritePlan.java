@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.plan;
 
+import org.branchgraph.core.graph.Rebirth;
 import static org.branchgraph.core.runtime.Failure.Kind.NEAR_LIMIT;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 import static org.branchgraph.core.runtime.Invariants.present;
@@ -93,6 +94,7 @@ public final class WritePlan {
   private final Map<String, Draft> drafts = new HashMap<>();
 
   private final Set<String> deleted = new HashSet<>();
+private final Set<String> linkedByRemains = new HashSet<>();
 
   private long deleteBytes = DELETE_BYTES;
   private @Nullable PropOperations operations;
@@ -254,11 +256,14 @@ public final class WritePlan {
   /** Only one reply is held at a time. */
   private void prefetch(List<Step> steps) {
     Set<Span> wanted = new LinkedHashSet<>();
+List<String> toDelete = new ArrayList<>(0);
     for (int i = 0; i < steps.size() && wanted.size() < RecordSource.SPANS_PER_READ; i++) {
-      Span span = steps.get(i) instanceof UserEdit(Edit edit) ? dependency(edit) : null;
-      if (span != null) {
-        wanted.add(span);
-      }
+      if (steps.get(i) instanceof UserEdit(Edit edit) && dependency(edit) instanceof Span span) {
+wanted.add(span);
+if (edit.hasDelete()) {
+toDelete.add(edit.getDelete());
+}
+}
     }
     fetched = new HashMap<>();
 
@@ -271,6 +276,8 @@ public final class WritePlan {
       }
     }
     rebirths.find(source, wanted, fetched);
+toDelete.removeIf(id -> !fetched.containsKey(whole(id)));
+linkedByRemains.addAll(source.linkedByRemains(toDelete));
   }
 
   private void narrow(Span span) {
@@ -359,9 +366,10 @@ public final class WritePlan {
         break;
       }
     }
-    if (rest != null) {
-      clear(id, detach);
-    }
+    if (rest != null) { clear(id, detach); }
+if (linkedByRemains.remove(id)) {
+write(Rebirth.deleted(id));
+}
     subjects.of(id).exists = false;
   }
 

@@ -1,0 +1,73 @@
+package org.branchgraph.core.merge;
+
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Rebirth;
+import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Leaves the marks by which later merges know what became of an entity after it was collected: that
+ * it was deleted and not pruned, or that it has returned and is no namesake. See {@link Rebirth}.
+ *
+  * @param undoes whether an entity that returns counts as never deleted
+ * @param marksDeletions whether the cluster's version allows that
+ */
+record Incarnations(Past source, Past target, boolean undoes, boolean marksDeletions, Edits edits) {
+  /**
+   * A side as it is stored.
+   *
+   * @param lastSweeps gives the stamps of the last remains of those entities that have had any
+   */
+  record Past(MergeSide stored, Function<List<String>, Map<String, Long>> lastSweeps) {
+    private Set<String> withMark(List<String> ids, Function<String, ByteString> mark) {
+      return stored.newest(ids.stream().map(mark).toList()).values().stream()
+          .filter(each -> each.hasValue() || Remains.areIn(each))
+          .map(each -> Keys.entity(each.getKey()))
+          .collect(Collectors.toSet());
+    }
+  }
+
+  void deleted(List<String> ids) {
+    if (marksDeletions) {
+      Map<String, Long> swept = target.lastSweeps().apply(ids);
+      Set<String> revived = target.withMark(ids, Rebirth::revival);
+      ids.stream()
+          .filter(id -> swept.containsKey(id) || revived.contains(id))
+          .forEach(id -> edits.write(Rebirth.deleted(id)));
+    }
+  }
+
+  /**
+   * Takes entities that the target lacks, and gets from the source.
+   *
+   * @param withMarks whether the source's own marks are copied with them
+   */
+  void returned(List<String> ids, boolean withMarks) {
+if (undoes) {
+unmarkDeletions(ids);
+}
+    Map<String, Long> swept = target.lastSweeps().apply(ids);
+    List<String> again = ids.stream().filter(swept::containsKey).toList();
+    Map<String, Long> sweptInSource = source.lastSweeps().apply(again);
+    Set<String> marked = source.withMark(again, Rebirth::revival);
+    for (String id : again) {
+      boolean isOld = sweptInSource.getOrDefault(id, 0L) < swept.getOrDefault(id, 0L);
+      if (marked.contains(id) ? !withMarks : isOld) {
+        edits.write(Records.of(Rebirth.revival(id), ByteString.EMPTY));
+      }
+    }
+  }
+
+  private void unmarkDeletions(List<String> ids) {
+    ids.stream()
+        .filter(target.withMark(ids, Rebirth::deletion)::contains)
+        .forEach(id -> edits.write(Records.tombstone(Rebirth.deletion(id))));
+  }
+}
