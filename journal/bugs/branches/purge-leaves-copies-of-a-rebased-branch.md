@@ -8,8 +8,10 @@
 
 **Fix.** A draft joins the line when it is dropped. Releasing a merge base on a purged branch calls for another burial, whether a rebase or an ordinary merge had pinned it.
 
-**Cost.** That part of the space is freed up to a minute after the purge, when bases are next released. A dropped draft now has `rebased_from`, which is no new field. Drafts that release 0.4.0 dropped still stay for a retention.
+That still took up to 90 s, since bases were released only once a minute. Each purge now has them released within a second. The stricter test then showed a third cause: a purge counted only once the horizon had passed it, and a new cluster has none in its first seconds.
+
+**Cost.** One pass over the catalog's pins after a purge, at most once a second. A dropped draft now has `rebased_from`, which is no new field. Drafts that release 0.4.0 dropped still stay for a retention.
 
 **Other ways.** A draft could join the line when it is made. A purge could then erase it under a rebase that still runs.
 
-**Test.** `PurgeAfterRebaseTest`. It first waited 70 s, and failed with the fix: a node releases bases for the first time up to 90 s after its start.
+**Test.** `PurgeAfterRebaseTest`. It allows 10 s.

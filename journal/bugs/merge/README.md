@@ -63,3 +63,6 @@
 | [twins-excuse-too-much](twins-excuse-too-much.md) | The twin histories excused too many missing conflicts |
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
 | [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |
+| [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | A merge missed the deletion of an entity that a reset had brought back |
+| [deleted-remains-pass-for-pruned](deleted-remains-pass-for-pruned.md) | The deletion of a collected entity passed for the pruning of its remains |
+| [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |

@@ -1,9 +1,17 @@
-# After a reset, a merge can miss the deletion of an unreachable entity
+# A merge missed the deletion of an entity that a reset had brought back
 
-**Found by** `MergeTwinsTest.withResets`, with seeds 4 and 8 on different commits. It is open.
+**Found by** `MergeTwinsTest.withResets`, with seeds 4 and 8 on different commits. Seed 8 was traced.
 
-**How it showed.** After a merge the target had an unreachable entity without links, which the twin that never collects lacked. Both histories had resets, collections and a restore.
+**How it showed.** A branch collected an entity, and a fork deleted its remains by a reset. The branch deleted them too, and was then reset to a time when it had the entity. Merging the fork left the entity there.
 
-**Cause.** Not traced, so its age is not known either. A guess is that a reset removes an entity that is already collected, and pruning then leaves no sign of a deletion. No fix was tried.
+**Cause.** A live header that is newer than the base's remains is a user's new entity, unless it has the mark of a revival. A reset wrote that mark only over remains, and not over their tombstone. The code of 0.4.0 is the same.
 
-**Test.** No staged one yet. After a merge in a history with a reset, `Twins` deletes such an entity if it was once collected, and then demands equal graphs.
+**Fix.** `Incarnations` marks whatever a reset, revert, pick or merge brings back to a branch that once collected it. It leaves the mark off if the source made its entity after that sweep.
+
+**Wrong guess.** That pruning had removed the sign of the deletion. That is [another bug](deleted-remains-pass-for-pruned.md), which fresh seeds then found.
+
+**How it was traced.** Any added read gave the seed another history. So I recorded the history's choices, replayed them, and printed the entity's stored records in every branch after each step.
+
+**Cost.** One read of the target's headers, with their versions, for each page of new or deleted entities.
+
+**Test.** `ReturnsAfterDeletionTest`. `Twins` no longer deletes the survivors of a merge.

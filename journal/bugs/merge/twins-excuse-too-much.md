@@ -4,12 +4,12 @@
 
 **How it showed.** After any rebase, pick, revert or reset, `Twins` let pass every conflict that only the twin had, on an entity that was once collected and that neither side reached.
 
-**What it hid.** Without the excuse, seeds 15 and 17 of `withResets` fail, and no others. In both, the twin's further conflict is between bases that differ in garbage. In seed 15 a pick had made an id again after its garbage had gone. Seed 17 was not traced further.
+**What it hid.** Without any excuse, 12 of 800 fresh histories with resets had such a conflict. Of the five that were traced, three showed [a real bug](deleted-remains-pass-for-pruned.md).
+In the other two, garbage was pruned before any other branch saw it, while the twin's copy went from branch to branch until its bases differed in it. That is as documented.
 
-**Fix.** The excuse now covers only `(bases differ)` conflicts, as it does in the varied histories, and only if a side lacks the entity. `MergeIdentitiesTest` compares unreachable entities too.
+**Fix.** Only that case is excused: the bases differ, neither twin reaches the entity, and neither side stores any record of it, not even a tombstone.
 
-**Seen on the way, and not traced.** In the commit "Distrust merges that a revival left in part, and late copies of requests", one more call in each merge draws other histories, and two of `withResets` fail.
-Seed 16 has a conflict that says [`deleted or collected`](deleted-or-collected.md). In seed 4 a merge leaves an unreachable entity that the twin deletes. The next commit saves that call and so no longer meets them, but fixes neither.
+**Seeds that vanished.** Histories were drawn from the simulation's one random source, so one more message anywhere gave each seed another history. Several failures came and went that way without a trace. They now have a source of their own, `Choices`, and a seed keeps its history.
 
 **Cost.** None.
 

@@ -1,16 +1,16 @@
 package org.branchgraph.core.transaction;
 
-import java.util.stream.IntStream;
-import org.branchgraph.core.graph.Remains;
-import org.branchgraph.core.catalog.ClusterVersion;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
@@ -54,23 +54,29 @@ final class Basis implements RecordSource {
 
   @Override
   public List<Version> stored(List<ByteString> keys) {
-return withTombstones().readAll(Lists.transform(keys, Spans::of), Part.OUT).stream()
-.map(page -> Iterables.getFirst(Pages.versions(page), Version.getDefaultInstance())).toList();
-}
+    return withTombstones().readAll(Lists.transform(keys, Spans::of), Part.OUT).stream()
+        .map(page -> Iterables.getFirst(Pages.versions(page), Version.getDefaultInstance()))
+        .toList();
+  }
 
-@Override
-public List<String> linkedByRemains(List<String> ids) {
-if (ids.isEmpty() || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, layers.catalog().view())) {
-return List.of();
-}
-// One page of each, so a hub counts as linked.
-List<Page> incoming = withTombstones().readAll(Lists.transform(ids, id -> Spans.links(id, true, null)), Part.IN);
-return IntStream.range(0, ids.size()).filter(i -> !incoming.get(i).isLast() || Remains.anyIn(incoming.get(i))).mapToObj(ids::get).toList();
-}
+  @Override
+  public List<String> linkedByRemains(List<String> ids) {
+    if (ids.isEmpty()
+        || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, layers.catalog().view())) {
+      return List.of();
+    }
+    // One page of each, so a hub counts as linked.
+    List<Page> incoming =
+        withTombstones().readAll(Lists.transform(ids, id -> Spans.links(id, true, null)), Part.IN);
+    return IntStream.range(0, ids.size())
+        .filter(i -> !incoming.get(i).isLast() || Remains.anyIn(incoming.get(i)))
+        .mapToObj(ids::get)
+        .toList();
+  }
 
-private RecordSource withTombstones() {
+  private RecordSource withTombstones() {
     View view = View.of(layers.catalog().view(), layers.branch(), stamp());
-return spans -> layers.reader().readStored(view, spans, 0, false, work.deadline());
+    return spans -> layers.reader().readStored(view, spans, 0, false, work.deadline());
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -50,7 +51,7 @@ public final class Uncollected {
 
   private final ViewReader reader;
   private Function<List<Version>, Set<ByteString>> ignored = remains -> Set.of();
-  private boolean removesFormerLinks;
+  private Function<List<ByteString>, Set<ByteString>> removedLinks = links -> Set.of();
   private boolean metRemains;
   private boolean metReturn;
 
@@ -63,9 +64,9 @@ public final class Uncollected {
     ignored = which;
   }
 
-  /** From now on, a live link that has become a former one counts as removed. */
-  public void removeFormerLinks() {
-    removesFormerLinks = true;
+  /** The function is given live links that have become former ones, and names the removed. */
+  public void removeFormerLinks(Function<List<ByteString>, Set<ByteString>> which) {
+    removedLinks = which;
   }
 
   /** Whether anything that was read so far had been collected. */
@@ -119,15 +120,19 @@ public final class Uncollected {
                 .map(key -> Keys.header(Keys.entity(key)))
                 .toList(),
             deadline);
+    Predicate<RecordChange> isFormer =
+        link ->
+            !link.remainsAfter().isEmpty()
+                && !after.contains(link.key())
+                && sources.contains(Keys.header(Keys.entity(link.key())));
+    Set<ByteString> removed =
+        removedLinks.apply(keys(links, isFormer.and(link -> link.before() != null)));
     Links result = new Links(new ArrayList<>(links.size()), new ArrayList<>(0));
     for (RecordChange link : links) {
       ByteString key = link.key();
       metRemains |= link.hasRemains();
       metReturn |= !link.remainsBefore().isEmpty() && link.after() != null;
-      if (link.remainsAfter().isEmpty()
-          || (removesFormerLinks && link.before() != null)
-          || after.contains(key)
-          || !sources.contains(Keys.header(Keys.entity(key)))) {
+      if (!isFormer.test(link) || removed.contains(key)) {
         result.changes.add(
             new RecordChange(
                 key,
@@ -214,11 +219,16 @@ public final class Uncollected {
       ByteString key = remains.getKey();
       if (!isOfBody(remains)) {
         Version source = requireNonNull(sourceHeaders.get(Keys.link(key).getSource()));
-        return Remains.areIn(source) && Remains.writtenAt(source) < remains.getStamp();
+        return Remains.areIn(source)
+            && Remains.writtenAt(source)
+                < (Remains.sweep(remains) instanceof GlobalSnapshot first
+                    ? first.getStamp()
+                    : remains.getStamp());
       }
       return !ignored.contains(key)
           && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))
-          && !Rebirth.isFormerHeader(key) && !Rebirth.isDeletion(key);
+          && !Rebirth.isFormerHeader(key)
+          && !Rebirth.isDeletion(key);
     }
 
     Version uncollected(Version record) {

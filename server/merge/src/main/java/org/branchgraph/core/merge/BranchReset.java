@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.branchgraph.core.compare.ChangePage;
@@ -32,7 +32,11 @@ import org.branchgraph.core.graph.Version;
  * @param withContent adds its content to the remains of one
  */
 record BranchReset(
-    MergeSide source, UnaryOperator<Version> withContent, UndoneDeletions undone, Incarnations incarnations, Edits edits) {
+    MergeSide source,
+    UnaryOperator<Version> withContent,
+    UndoneDeletions undone,
+    Incarnations incarnations,
+    Edits edits) {
   /** Takes the pages of the difference from the target to the source, with remains. */
   void write(Iterator<ChangePage> pages) {
     ByteString lastBody = ByteString.EMPTY;
@@ -41,11 +45,17 @@ record BranchReset(
       List<Span> contents = new ArrayList<>();
       List<Version> collected = new ArrayList<>();
       List<RecordChange> changes = withoutLastingDeletions(pages.next().list());
-markIncarnations(changes);
-Set<ByteString> unlinked = unlinked(changes);
+      markIncarnations(changes);
+      Set<ByteString> unlinked = unlinked(changes);
+      Set<String> namesakes =
+          incarnations.onceSweptInSource(
+              entities(
+                  changes,
+                  each ->
+                      revives(each) && Namesakes.isMadeAfter(each.stamp(), remainsBefore(each))));
       for (RecordChange change : changes) {
         ByteString key = change.key();
-        if (revives(change)) {
+        if (revives(change) && !namesakes.contains(Keys.entity(key))) {
           edits.write(Records.of(Rebirth.revival(Keys.entity(key)), ByteString.EMPTY));
         } else if (change.part() == Part.HEADER) {
           lastReplaced = key;
@@ -65,7 +75,11 @@ Set<ByteString> unlinked = unlinked(changes);
         } else if (change.part() == Part.HEADER && !change.remainsAfter().isEmpty()) {
           collected.add(inSource(change));
         } else {
-          edits.writeAtBothEnds(unlinked.contains(key) ? Records.tombstone(key) : inSource(change));
+          edits.writeAtBothEnds(
+              unlinked.contains(key)
+                  ? FormerLinks.undone(
+                      inSource(change).toBuilder().setStamp(change.stamp()).build())
+                  : inSource(change));
         }
       }
       undone.rename(collected).forEach(edits::writeAtBothEnds);
@@ -74,30 +88,45 @@ Set<ByteString> unlinked = unlinked(changes);
   }
 
   /** The mark of a deletion goes only if its entity comes back. */
-private List<RecordChange> withoutLastingDeletions(List<RecordChange> changes) {
-Set<String> absent = Set.copyOf(source.missing(changes.stream().map(RecordChange::key).filter(Rebirth::isDeletion).map(Keys::entity).toList()));
-return changes.stream().filter(each -> !Rebirth.isDeletion(each.key()) || !absent.contains(Keys.entity(each.key()))).toList();
-}
+  private List<RecordChange> withoutLastingDeletions(List<RecordChange> changes) {
+    Set<String> absent =
+        Set.copyOf(
+            source.missing(
+                changes.stream()
+                    .map(RecordChange::key)
+                    .filter(Rebirth::isDeletion)
+                    .map(Keys::entity)
+                    .toList()));
+    return changes.stream()
+        .filter(
+            each -> !Rebirth.isDeletion(each.key()) || !absent.contains(Keys.entity(each.key())))
+        .toList();
+  }
 
-private void markIncarnations(List<RecordChange> changes) {
-incarnations.deleted(entities(changes, each -> each.after() == null && each.remainsAfter().isEmpty()));
-incarnations.returned(entities(changes, each -> each.before() == null && !each.hasRemains()), true);
-}
+  private void markIncarnations(List<RecordChange> changes) {
+    incarnations.deleted(
+        entities(changes, each -> each.after() == null && each.remainsAfter().isEmpty()));
+    incarnations.hidden(
+        entities(changes, each -> each.before() != null && !each.remainsAfter().isEmpty()));
+    incarnations.returned(
+        entities(changes, each -> each.before() == null && !each.hasRemains()), true);
+  }
 
-private static List<String> entities(List<RecordChange> changes, Predicate<RecordChange> header) {
-return changes.stream().filter(each -> each.part() == Part.HEADER && header.test(each)).map(each -> Keys.entity(each.key())).toList();
-}
+  private static List<String> entities(List<RecordChange> changes, Predicate<RecordChange> header) {
+    return changes.stream()
+        .filter(each -> each.part() == Part.HEADER && header.test(each))
+        .map(each -> Keys.entity(each.key()))
+        .toList();
+  }
 
-/**
-   * The links that live entities lose. A merge would not take a namesake's remains for a removal.
-   */
+  /** The links of live entities that become {@link FormerLinks} again. */
   private Set<ByteString> unlinked(List<RecordChange> changes) {
     Set<ByteString> links =
         changes.stream()
             .filter(
                 each ->
                     each.part() == Part.OUT
-                        && each.before() != null
+                        && (each.before() != null || Remains.sweep(remainsBefore(each)) != null)
                         && !each.remainsAfter().isEmpty())
             .map(RecordChange::key)
             .collect(Collectors.toCollection(LinkedHashSet::new));
@@ -125,6 +154,10 @@ return changes.stream().filter(each -> each.part() == Part.HEADER && header.test
     return change.part() == Part.HEADER
         && change.after() != null
         && !change.remainsBefore().isEmpty();
+  }
+
+  private static Version remainsBefore(RecordChange change) {
+    return Version.newBuilder().setRemains(change.remainsBefore()).build();
   }
 
   private Version inSource(RecordChange change) {

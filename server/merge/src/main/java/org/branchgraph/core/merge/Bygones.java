@@ -87,7 +87,8 @@ final class Bygones {
             .toList();
     Set<String> remade = madeAgainOnBothSides(ids(old));
     Set<ByteString> bygone =
-        prunedAnywhere(old.stream().filter(each -> each.getStamp() <= partedAt).map(Version::getKey).toList());
+        prunedAnywhere(
+            old.stream().filter(each -> each.getStamp() <= partedAt).map(Version::getKey).toList());
     old.stream()
         .map(Version::getKey)
         .filter(key -> remade.contains(Keys.entity(key)))

@@ -61,10 +61,10 @@ final class DeletedEntities {
       @Nullable EntityState source,
       @Nullable EntityState target) {
     boolean isNewToTarget() {
-return base == null && source != null && target == null;
-}
+      return base == null && source != null && target == null;
+    }
 
-boolean isDeletedByOne() {
+    boolean isDeletedByOne() {
       return base != null && (source == null) != (target == null);
     }
   }

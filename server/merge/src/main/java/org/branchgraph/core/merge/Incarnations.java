@@ -1,22 +1,21 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Remains;
-import org.branchgraph.core.graph.Rebirth;
 import com.google.protobuf.ByteString;
-import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Remains;
 
 /**
  * Leaves the marks by which later merges know what became of an entity after it was collected: that
  * it was deleted and not pruned, or that it has returned and is no namesake. See {@link Rebirth}.
  *
-  * @param undoes whether an entity that returns counts as never deleted
+ * @param undoes whether an entity that returns counts as never deleted
  * @param marksDeletions whether the cluster's version allows that
  */
 record Incarnations(Past source, Past target, boolean undoes, boolean marksDeletions, Edits edits) {
@@ -44,15 +43,28 @@ record Incarnations(Past source, Past target, boolean undoes, boolean marksDelet
     }
   }
 
+  /** Takes live entities that give way to remains. That deletes those which are namesakes. */
+  void hidden(List<String> ids) {
+    Set<String> revived = target.withMark(ids, Rebirth::revival);
+    deleted(ids.stream().filter(id -> !revived.contains(id)).toList());
+  }
+
+  /** Takes entities whose sweep the target comes to hold, though it stays without their remains. */
+  void passedOver(List<String> ids) {
+    if (marksDeletions) {
+      ids.forEach(id -> edits.write(Rebirth.deleted(id)));
+    }
+  }
+
   /**
    * Takes entities that the target lacks, and gets from the source.
    *
    * @param withMarks whether the source's own marks are copied with them
    */
   void returned(List<String> ids, boolean withMarks) {
-if (undoes) {
-unmarkDeletions(ids);
-}
+    if (undoes) {
+      unmarkDeletions(ids);
+    }
     Map<String, Long> swept = target.lastSweeps().apply(ids);
     List<String> again = ids.stream().filter(swept::containsKey).toList();
     Map<String, Long> sweptInSource = source.lastSweeps().apply(again);
@@ -63,6 +75,10 @@ unmarkDeletions(ids);
         edits.write(Records.of(Rebirth.revival(id), ByteString.EMPTY));
       }
     }
+  }
+
+  Set<String> onceSweptInSource(List<String> ids) {
+    return source.lastSweeps().apply(ids).keySet();
   }
 
   private void unmarkDeletions(List<String> ids) {

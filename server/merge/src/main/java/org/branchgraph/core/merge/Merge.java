@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 
 import com.google.common.base.Suppliers;
@@ -24,6 +23,7 @@ import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Difference;
@@ -250,7 +250,9 @@ final class Merge {
         new BranchReset(
             MergeSide.of(reader, source, deadline),
             remains -> uncollected.withContent(source, remains, deadline.get()),
-            undoneDeletions(), incarnations(source, edits), edits);
+            undoneDeletions(),
+            incarnations(source, edits),
+            edits);
     reset.write(reads.changes(targetRead.get(), source, Part::isOwned));
     if (Figure.REVIVALS.in(catalog.view()) > 0) {
       reset.mendIncoming(
@@ -260,10 +262,15 @@ final class Merge {
   }
 
   private Incarnations incarnations(View source, Edits edits) {
-return new Incarnations(reads.past(() -> source), reads.past(targetRead), request.hasRevert(), ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()), edits);
-}
+    return new Incarnations(
+        reads.past(() -> source),
+        reads.past(targetRead),
+        request.hasRevert(),
+        ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()),
+        edits);
+  }
 
-private UndoneDeletions undoneDeletions() {
+  private UndoneDeletions undoneDeletions() {
     return new UndoneDeletions(
         stored(targetRead),
         Suppliers.memoize(
@@ -353,10 +360,19 @@ private UndoneDeletions undoneDeletions() {
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (WalkMemory memory = new WalkMemory(heap)) {
+      FormerLinks undone = new FormerLinks(kind(), stored, memory);
+      uncollected.removeFormerLinks(undone::removedAmong);
       JunctionRoutes junctions = junctionRoutes(source, views, sides, edits, memory);
       ThreeWay threeWay =
           new ThreeWay(
-              sides, picks, conflicts, edits, memory, junctions, incarnations(source, edits), bringsOldImports(source, views));
+              sides,
+              picks,
+              conflicts,
+              edits,
+              memory,
+              junctions,
+              incarnations(source, edits),
+              bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
       forEachChange(
@@ -392,37 +408,48 @@ private UndoneDeletions undoneDeletions() {
       boolean filled = sides.sourceAbsences().hasFilled() || sides.targetAbsences().hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
-        UnaryOperator<List<Version>> naming =
-            replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
-        Resurrection revival =
-            new Resurrection(sides, live, stored.source(), target, naming, edits, memory);
-        Visibility visibility =
-            new Visibility(
-                kind(),
-                sides,
-                stored,
-                reads.changes(views, () -> source, Part::isOwned),
-                revival,
-                outcome);
+        Visibility visibility = visibility(source, views, sides, stored, outcome, edits, memory);
         // A selection of props takes no new entity.
         if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
           visibility.expectArrivals(picks);
         }
         visibility.revive(severances(source, sides, stored, edits), !isPartial());
-        revival.handOn(isPartial() ? List.of() : formerLinks, outcome.written());
+        visibility.revival().handOn(isPartial() ? List.of() : formerLinks, outcome.written());
         if (kind() != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);
+        }
+        undone.markUndone(outcome.written(), edits);
+        if (!isPartial()) {
+          visibility.markPassedOver(incarnations(source, edits));
         }
       }
     }
     return edits;
   }
 
+  private Visibility visibility(
+      View source,
+      List<View> bases,
+      Sides sides,
+      StoredSides stored,
+      Outcome outcome,
+      Edits edits,
+      WalkMemory memory) {
+    UnaryOperator<List<Version>> naming =
+        replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
+    MergeSide live = MergeSide.of(reader, source, deadline);
+    return new Visibility(
+        kind(),
+        sides,
+        stored,
+        reads.changes(bases, () -> source, Part::isOwned),
+        new Resurrection(sides, live, stored.source(), target, naming, edits, memory),
+        outcome);
+  }
+
   private Sides sides(View source, List<View> views, StoredSides stored, Bygones bygones) {
     uncollected.ignore(new Namesakes(kind(), stored, bygones)::among);
-    if (kind() == MergeKind.REVERT || kind() == MergeKind.REBASE) {
-      uncollected.removeFormerLinks();
-    }
+
     MissingRecords inSource = absences(side(() -> source), () -> source, views);
     MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);
     boolean lackMarks =

@@ -1,12 +1,12 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.catalog.Figure;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Optional;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.StrayHolds;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.runtime.Clock;
@@ -27,7 +27,7 @@ public final class MergeJanitor {
   private final Clock clock;
   private final Router router;
   private final MergeFactory factory;
-private long purgesSeen;
+  private long purgesSeen;
 
   public MergeJanitor(Catalog catalog, Clock clock, Router router, MergeFactory factory) {
     this.catalog = catalog;
@@ -41,7 +41,7 @@ private long purgesSeen;
     duties.every(WATCH_MILLIS, this::watch);
     duties.every(WATCH_MILLIS, this::releaseStrayHolds);
     duties.every(WATCH_MILLIS, this::releasePurgedBases);
-duties.every(SWEEP_MILLIS, this::sweep);
+    duties.every(SWEEP_MILLIS, this::sweep);
   }
 
   private void watch() {
@@ -98,19 +98,19 @@ duties.every(SWEEP_MILLIS, this::sweep);
               .forEach(key -> update.remove(Landing.ENDINGS, key));
         });
     factory.settleAbandonedPins(lane.deadline(SWEEP_MILLIS));
-releaseBases();
-}
+    releaseBases();
+  }
 
-/** A purge promises its space at once, and a merge base would keep it until the next sweep. */
-private void releasePurgedBases() {
-long purges = Figure.PURGES.in(catalog.view());
-if (purges != purgesSeen) {
-releaseBases();
-purgesSeen = purges;
-}
-}
+  /** A purge promises its space at once, and a merge base would keep it until the next sweep. */
+  private void releasePurgedBases() {
+    long purges = Figure.PURGES.in(catalog.view());
+    if (purges != purgesSeen) {
+      releaseBases();
+      purgesSeen = purges;
+    }
+  }
 
-private void releaseBases() {
+  private void releaseBases() {
     long now = clock.now();
     CatalogView catalogView = catalog.refresh(lane.deadline(SWEEP_MILLIS));
     PinSweep pins = lane.offload(() -> new PinSweep(catalogView, now)).await();

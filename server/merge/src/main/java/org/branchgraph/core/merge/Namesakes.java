@@ -3,11 +3,14 @@ package org.branchgraph.core.merge;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
@@ -21,9 +24,48 @@ import org.branchgraph.core.merge.StoredSides.Headers;
 record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
   /** Takes remains of bodies, and names the bygones among the others too. */
   Set<ByteString> among(List<Version> remains) {
-    Set<ByteString> own = ofNamesakes(remains);
+    Set<ByteString> own = Sets.union(ofNamesakes(remains), underUndoneCreations(remains));
     return Sets.union(
         own, bygones.among(remains.stream().filter(each -> !own.contains(each.getKey())).toList()));
+  }
+
+  /** The source has put these back in place of an entity that a base has, and so deleted that. */
+  private Set<ByteString> underUndoneCreations(List<Version> remains) {
+    Map<ByteString, Version> marks =
+        stored
+            .source()
+            .newest(Lists.transform(remains, each -> Rebirth.deletion(Keys.entity(each.getKey()))));
+    marks.values().removeIf(mark -> !Remains.areIn(mark));
+    List<String> ids = marks.keySet().stream().map(Keys::entity).toList();
+    Set<String> old = new HashSet<>();
+    for (MergeSide base : stored.bases()) {
+      old.addAll(withMark(base, ids, Rebirth::revival));
+      // A merge takes a put for an update.
+      old.addAll(withMark(base, kind == MergeKind.MERGE ? ids : List.of(), Rebirth::mark));
+    }
+    return ofEntities(
+        remains,
+        stored.where(
+            ids,
+            each ->
+                !old.contains(each.id())
+                    && marks.get(Rebirth.deletion(each.id())) instanceof Version mark
+                    && mark.getStamp() >= each.source().getStamp()
+                    && isMadeAgainInABase(each)));
+  }
+
+  private static boolean isMadeAgainInABase(Headers headers) {
+    return Remains.sweep(headers.source()) instanceof GlobalSnapshot sweep
+        && headers.bases().stream()
+            .anyMatch(base -> base.hasValue() && base.getStamp() > sweep.getStamp());
+  }
+
+  private static Set<ByteString> ofEntities(List<Version> remains, List<String> ids) {
+    Set<String> wanted = Set.copyOf(ids);
+    return remains.stream()
+        .map(Version::getKey)
+        .filter(key -> wanted.contains(Keys.entity(key)))
+        .collect(Collectors.toSet());
   }
 
   private Set<ByteString> ofNamesakes(List<Version> remains) {
@@ -31,26 +73,44 @@ record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
       return Set.of();
     }
     List<String> ids = remains.stream().map(each -> Keys.entity(each.getKey())).distinct().toList();
-    MergeSide later = kind == MergeKind.REVERT ? stored.bases().getFirst() : stored.source();
-    Function<ByteString, Version> marks =
-        StoredSides.lookUp(later, Lists.transform(ids, Rebirth::revival));
-    Set<String> made =
-        Set.copyOf(
-            stored.where(
-                ids, each -> isNew(each, marks.apply(Rebirth.revival(each.id())).hasValue())));
-    return remains.stream()
-        .map(Version::getKey)
-        .filter(key -> made.contains(Keys.entity(key)))
+    // What a merge has revived is the old entity, and no namesake.
+    Set<String> revivedInSource = withMark(stored.source(), ids, Rebirth::revival);
+    Set<String> revivedInBase =
+        withMark(
+            stored.bases().getFirst(),
+            kind == MergeKind.REVERT ? ids : List.of(),
+            Rebirth::revival);
+    return ofEntities(
+        remains,
+        stored.where(
+            ids,
+            each ->
+                kind == MergeKind.REVERT && each.isLiveInABase()
+                    ? wasNew(each, revivedInBase.contains(each.id()))
+                    : isNew(each, revivedInSource.contains(each.id()))));
+  }
+
+  /** Whether a header of this stamp is of a later entity than the one whose remains these are. */
+  static boolean isMadeAfter(long stamp, Version remains) {
+    long writtenAt = Remains.writtenAt(remains);
+    return writtenAt == 0
+        ? Remains.sweep(remains) instanceof GlobalSnapshot sweep && sweep.getStamp() < stamp
+        : writtenAt < stamp;
+  }
+
+  private static Set<String> withMark(
+      MergeSide side, List<String> ids, Function<String, ByteString> mark) {
+    return side.shown().newest(ids.stream().map(mark).toList()).keySet().stream()
+        .map(Keys::entity)
         .collect(Collectors.toSet());
   }
 
-  /** What a merge has revived is the old entity, and no namesake. */
+  private static boolean wasNew(Headers headers, boolean revived) {
+    return Remains.areIn(headers.source()) ? !revived : !Remains.areIn(headers.target());
+  }
+
   private boolean isNew(Headers headers, boolean revived) {
     Version source = headers.source();
-    if (kind == MergeKind.REVERT) {
-      return headers.isLiveInABase()
-          && (Remains.areIn(source) ? !revived : !Remains.areIn(headers.target()));
-    }
     // Other remains in the target hold values that the source has never seen, and may conflict.
     ByteString inTarget = headers.target().getRemains();
     if (!inTarget.isEmpty()
@@ -61,7 +121,11 @@ record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
     Predicate<Version> isEarlierSweep =
         base ->
             Remains.areIn(base)
-                && (kind == MergeKind.PICK || base.getStamp() <= bygones.partedAt());
+                && switch (kind) {
+                  case PICK -> true;
+                  case REVERT -> isMadeAfter(source.getStamp(), base);
+                  case MERGE, REBASE -> base.getStamp() <= bygones.partedAt();
+                };
     return source.hasValue() && !revived && headers.bases().stream().allMatch(isEarlierSweep);
   }
 }

@@ -1,20 +1,20 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
-import com.google.common.collect.Lists;
-import java.util.function.Function;
 import org.branchgraph.core.graph.Version;
-import com.google.protobuf.ByteString;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
-import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.view.View;
 
@@ -49,24 +49,25 @@ final class Party {
   }
 
   /** Its records under these keys, with the tombstones that only a deletion's mark still shows. */
-Map<ByteString, Version> records(List<ByteString> keys) {
-Map<ByteString, Version> found = stored.newest(keys);
-List<ByteString> lacking = keys.stream().filter(key -> !found.containsKey(key)).toList();
-Function<ByteString, Version> marks = StoredSides.lookUp(stored, Lists.transform(lacking, Party::deletionOf));
-for (ByteString key : lacking) {
-Version mark = marks.apply(deletionOf(key));
-if (Remains.areIn(mark)) {
-found.put(key, Records.tombstone(key).toBuilder().setStamp(mark.getStamp()).build());
-}
-}
-return found;
-}
+  Map<ByteString, Version> records(List<ByteString> keys) {
+    Map<ByteString, Version> found = stored.newest(keys);
+    List<ByteString> lacking = keys.stream().filter(key -> !found.containsKey(key)).toList();
+    Function<ByteString, Version> marks =
+        StoredSides.lookUp(stored, Lists.transform(lacking, Party::deletionOf));
+    for (ByteString key : lacking) {
+      Version mark = marks.apply(deletionOf(key));
+      if (Remains.areIn(mark)) {
+        found.put(key, Records.tombstone(key).toBuilder().setStamp(mark.getStamp()).build());
+      }
+    }
+    return found;
+  }
 
-private static ByteString deletionOf(ByteString key) {
-return Rebirth.deletion(Keys.entity(key));
-}
+  private static ByteString deletionOf(ByteString key) {
+    return Rebirth.deletion(Keys.entity(key));
+  }
 
-/** Through forks, syncs and restores alone, which all pass on the very records of the sweep. */
+  /** Through forks, syncs and restores alone, which all pass on the very records of the sweep. */
   boolean descendsFrom(GlobalSnapshot sweep) {
     return sweep.getStamp() <= line.getOrDefault(GlobalBranch.of(sweep), 0L);
   }

@@ -268,7 +268,6 @@ final class PinSweep {
   /** Deleted, and past restoring. */
   private boolean isGone(int id) {
     Branch branch = catalog.branch(id);
-    return branch == null
-        || (branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon());
+    return branch == null || Purges.isPastRestoring(branch, catalog);
   }
 }

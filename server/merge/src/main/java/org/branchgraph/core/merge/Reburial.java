@@ -2,11 +2,13 @@ package org.branchgraph.core.merge;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -75,9 +77,9 @@ final class Reburial {
     candidates.forEach(ids -> hide(departures.among(ids)));
     for (ChangePage page : changes) {
       copyPuts(entities(page, change -> change.part().isBody()));
-      if (kind == MergeKind.REVERT) {
-        restoreNamesakes(collected(page));
-      } else if (kind == MergeKind.REBASE) {
+      restoreUnderPuts(page);
+      restoreNamesakes(collected(page));
+      if (kind == MergeKind.REBASE) {
         copyLinks(
             removed(
                 page.list().stream()
@@ -145,6 +147,25 @@ final class Reburial {
     copyBodies(List.copyOf(leftAlone));
   }
 
+  /** A removal there would also take the old entity's value, from the branches that have that. */
+  private void restoreUnderPuts(ChangePage page) {
+    Map<ByteString, Version> removals =
+        written.newest(
+            page.list().stream()
+                .filter(each -> each.part() == Part.PROP || each.part() == Part.CONTENT)
+                .filter(each -> each.before() != null && !each.remainsAfter().isEmpty())
+                .map(RecordChange::key)
+                .toList());
+    removals.values().removeIf(each -> Remains.areIn(each) || !each.getValue().isEmpty());
+    List<String> ids = removals.keySet().stream().map(Keys::entity).toList();
+    Set<String> puts = Sets.intersection(puts(stored.source(), ids), puts(result, ids));
+    stored
+        .source()
+        .newest(removals.keySet().stream().filter(key -> puts.contains(Keys.entity(key))).toList())
+        .values()
+        .forEach(this::copy);
+  }
+
   private static Set<String> puts(MergeSide stored, List<String> ids) {
     return stored.shown().newest(Lists.transform(ids, Rebirth::mark)).keySet().stream()
         .map(Keys::entity)
@@ -170,7 +191,7 @@ final class Reburial {
               records.stream().filter(Reburial::holdsValue).map(Version::getKey).toList();
           Function<ByteString, Version> inSource = StoredSides.lookUp(stored.source(), keys);
           keys.stream()
-              .filter(key -> !holdsValue(inSource.apply(key)))
+              .filter(key -> !holdsValue(inSource.apply(key)) && !Rebirth.isDeletion(key))
               .forEach(key -> edits.writeAtBothEnds(Records.tombstone(key)));
         });
     stored

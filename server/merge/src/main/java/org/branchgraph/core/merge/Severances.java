@@ -1,11 +1,8 @@
 package org.branchgraph.core.merge;
 
-import java.util.LinkedHashMap;
-import org.branchgraph.core.graph.Spans;
-import org.branchgraph.core.graph.Rebirth;
-import org.branchgraph.core.graph.Remains;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +14,9 @@ import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ record Severances(
 
   /** Takes a page of the source's changes. */
   void inSource(ChangePage changes, MergeSide written) {
-handOn(changes, written);
+    handOn(changes, written);
     List<ByteString> collected =
         changes.list().stream()
             .filter(
@@ -73,26 +73,42 @@ handOn(changes, written);
   }
 
   /** Where the target has only remains of such a link too, nobody objects, and they go. */
-private void handOn(ChangePage changes, MergeSide written) {
-Map<String, Long> deletedAt = new LinkedHashMap<>();
-changes.list().stream().filter(each -> Rebirth.isDeletion(each.key()) && !each.remainsAfter().isEmpty()).forEach(each -> deletedAt.put(Keys.entity(each.key()), each.stamp()));
-stored.source().shown().missing(deletedAt.keySet()).forEach(deletedAt::remove);
-stored.source().forEach(deletedAt.keySet().stream().map(id -> Spans.links(id, true, null)).toList(), false,
-links -> removeRemains(links.stream().filter(link -> Remains.areIn(link) && link.getStamp() < deletedAt.getOrDefault(Keys.entity(link.getKey()), 0L)).map(link -> Keys.mirrorOf(link.getKey())).toList(), written));
-}
+  private void handOn(ChangePage changes, MergeSide written) {
+    Map<String, Long> deletedAt = new LinkedHashMap<>();
+    changes.list().stream()
+        .filter(each -> Rebirth.isDeletion(each.key()) && !each.remainsAfter().isEmpty())
+        .forEach(each -> deletedAt.put(Keys.entity(each.key()), each.stamp()));
+    stored.source().shown().missing(deletedAt.keySet()).forEach(deletedAt::remove);
+    stored
+        .source()
+        .forEach(
+            deletedAt.keySet().stream().map(id -> Spans.links(id, true, null)).toList(),
+            false,
+            links ->
+                removeRemains(
+                    links.stream()
+                        .filter(
+                            link ->
+                                Remains.areIn(link)
+                                    && link.getStamp()
+                                        < deletedAt.getOrDefault(Keys.entity(link.getKey()), 0L))
+                        .map(link -> Keys.mirrorOf(link.getKey()))
+                        .toList(),
+                    written));
+  }
 
-private void removeRemains(List<ByteString> links, MergeSide written) {
-Function<ByteString, Version> inTarget = StoredSides.lookUp(stored.target(), links);
-Set<ByteString> decided = written.newest(links).keySet();
-Iterator<@Nullable ByteString> inBase = sides.base().links(links).iterator();
-for (ByteString link : links) {
-if (inBase.next() != null && Remains.areIn(inTarget.apply(link)) && !decided.contains(link)) {
-edits.link(link, null);
-}
-}
-}
+  private void removeRemains(List<ByteString> links, MergeSide written) {
+    Function<ByteString, Version> inTarget = StoredSides.lookUp(stored.target(), links);
+    Set<ByteString> decided = written.newest(links).keySet();
+    Iterator<@Nullable ByteString> inBase = sides.base().links(links).iterator();
+    for (ByteString link : links) {
+      if (inBase.next() != null && Remains.areIn(inTarget.apply(link)) && !decided.contains(link)) {
+        edits.link(link, null);
+      }
+    }
+  }
 
-/** With the other side's records. One that a base lacks was added there, to whatever is now. */
+  /** With the other side's records. One that a base lacks was added there, to whatever is now. */
   private Map<ByteString, Version> severed(
       MergeSide side,
       MergeSide other,

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -18,7 +19,7 @@ import org.branchgraph.core.graph.Version;
 /**
  * Finds the collected links whose far end may have been deleted and made again since. A deletion
  * removes every record of its entity, so one that is older than the sweep proves that there was
- * none.
+ * none, unless it has left its mark.
  *
  * @param stored a side with its tombstones
  */
@@ -31,14 +32,19 @@ record SeveredLinks(MergeSide stored) {
     collected.values().removeIf(link -> !Remains.areIn(link));
     Map<ByteString, Version> headers =
         stored.newest(collected.keySet().stream().map(key -> Keys.header(farEnd(key))).toList());
+    Function<ByteString, Version> marks =
+        StoredSides.lookUp(
+            stored, collected.keySet().stream().map(key -> Rebirth.deletion(farEnd(key))).toList());
     Set<ByteString> severed = new LinkedHashSet<>();
     collected.forEach(
         (key, link) -> {
           String id = farEnd(key);
           Version header = headers.getOrDefault(Keys.header(id), Version.getDefaultInstance());
+          Version mark = marks.apply(Rebirth.deletion(id));
+          boolean marked = Remains.areIn(mark) && mark.getStamp() > link.getStamp();
           if (header.hasValue()
-              && header.getStamp() > link.getStamp()
-              && !isSameAsAt(id, link.getStamp())) {
+              && (marked
+                  || (header.getStamp() > link.getStamp() && !isSameAsAt(id, link.getStamp())))) {
             severed.add(key);
           }
         });

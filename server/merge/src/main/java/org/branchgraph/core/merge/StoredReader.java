@@ -1,27 +1,27 @@
 package org.branchgraph.core.merge;
 
-import java.util.HashMap;
-import org.branchgraph.core.graph.Rebirth;
-import java.util.Map;
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.view.Layer;
-import org.branchgraph.core.shard.ScanSpec;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.ScanSpec;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 
@@ -55,9 +55,20 @@ record StoredReader(Router router, ViewReader reader, Supplier<Deadline> deadlin
       history.forEach(
           Lists.transform(ids, id -> Spans.of(Keys.header(id))),
           false,
-          headers -> headers.stream().filter(which).forEach(each -> stamps.merge(Keys.entity(each.getKey()), each.getStamp(), Math::max)));
+          headers ->
+              headers.stream()
+                  .filter(which)
+                  .forEach(
+                      each -> stamps.merge(Keys.entity(each.getKey()), stampOf(each), Math::max)));
     }
     return stamps;
+  }
+
+  /** Remains that are written again still date from their sweep. */
+  private static long stampOf(Version header) {
+    return Remains.sweep(header) instanceof GlobalSnapshot sweep
+        ? sweep.getStamp()
+        : header.getStamp();
   }
 
   /** Since each of the bases in turn. They are read anew in each iteration. */

@@ -54,7 +54,7 @@ final class ThreeWay {
   private final ValueMerger fields;
   private final DeletedEntities fates;
   private final Reroutes reroutes;
-private final Incarnations incarnations;
+  private final Incarnations incarnations;
   private final WalkMemory memory;
 
   /** Revived entities of which the target cannot say who removed them. */
@@ -71,10 +71,11 @@ private final Incarnations incarnations;
       Conflicts conflicts,
       Edits edits,
       WalkMemory memory,
-      JunctionRoutes junctions, Incarnations incarnations,
+      JunctionRoutes junctions,
+      Incarnations incarnations,
       boolean keepsAll) {
     this.incarnations = incarnations;
-this.memory = memory;
+    this.memory = memory;
     this.keepsAll = keepsAll;
     this.sides = sides;
     this.conflicts = conflicts;
@@ -156,15 +157,18 @@ this.memory = memory;
     }
     sides
         .target()
-        .forEach(Lists.transform(deleted, Entities::body), false,
+        .forEach(
+            Lists.transform(deleted, Entities::body),
+            false,
             records ->
                 records.forEach(
                     record -> edits.write(Records.detached(Records.tombstone(record.getKey())))));
     edits.copy(sides.source(), Lists.transform(withContent, id -> Spans.of(Keys.content(id))));
 
     incarnations.deleted(deleted);
-incarnations.returned(bodies.stream().filter(Bodies::isNewToTarget).map(Bodies::id).toList(), false);
-removeNewLinks(overruled);
+    incarnations.returned(
+        bodies.stream().filter(Bodies::isNewToTarget).map(Bodies::id).toList(), false);
+    removeNewLinks(overruled);
     revive(revived);
   }
 
@@ -405,7 +409,7 @@ removeNewLinks(overruled);
   /** Nor are the links that it has left alone. */
   private void revive(List<String> ids) {
     edits.copyEntities(sides.source(), ids);
-incarnations.returned(ids, true);
+    incarnations.returned(ids, true);
     ids.forEach(this::keepImport);
     forEachLinkOnce(
         sides.source(),

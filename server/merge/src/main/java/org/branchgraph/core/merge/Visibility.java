@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Uncollected;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.view.View;
 
@@ -35,6 +37,25 @@ record Visibility(
       changes.forEach(page -> severances.inSource(page, written));
     }
     revival.settle(outcome, severances);
+  }
+
+  /** Notes what the source has collected, and the target has deleted. */
+  void markPassedOver(Incarnations incarnations) {
+    MergeSide merged = sides.target().under(outcome.written());
+    for (ChangePage page : changes) {
+      List<String> absent =
+          merged.missing(
+              page.list().stream()
+                  .filter(
+                      each ->
+                          each.part() == Part.HEADER
+                              && each.before() != null
+                              && !each.remainsAfter().isEmpty())
+                  .map(each -> Keys.entity(each.key()))
+                  .toList());
+      absent.removeAll(sides.targetAbsences().unexplainedEntities(absent));
+      incarnations.passedOver(absent);
+    }
   }
 
   void rebury(StoredReader reads, View source, Edits edits, WalkMemory memory) {

@@ -21,9 +21,9 @@ public final class Rebirth {
   private static final String FORMER_HEADER = "\0header before put";
 
   private static final String REVIVAL = "\0revived by a merge";
-private static final String DELETION = "\0deleted";
+  private static final String DELETION = "\0deleted";
 
-private Rebirth() {}
+  private Rebirth() {}
 
   /** The keys of the header, the mark and the former header, whose versions the others take. */
   public static List<ByteString> keys(String id) {

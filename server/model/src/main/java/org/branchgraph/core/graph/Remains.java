@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * No snapshot before the stamp {@code since} has the record's entity, or one that leads to it. The
  * top bit of that field says that the name of the sweep follows. Headers have one since data format
  * 5, and it stays the same wherever a merge, sync or backup carries them. Only undoing their
- * deletion gives them another.
+ * deletion gives them another. A link's have only the stamp, and only if it was made again and that
+ * was undone.
  */
 public final class Remains {
   public static final int HEAD_BYTES = 2 * Long.BYTES;

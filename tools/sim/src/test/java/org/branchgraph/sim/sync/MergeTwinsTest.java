@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Collection, syncs and restores have no bearing on what a history merges to. */
 class MergeTwinsTest {
@@ -38,6 +41,12 @@ class MergeTwinsTest {
     play(true, false, true, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1133, 2047, 2075, 2089, 8186})
+  void historiesThatOnceDiffered(long seed) {
+    World.run(seed, world -> play(new Twins(world, true, false), true, true));
+  }
+
   private static void play(boolean withPartner, boolean varied) {
     play(withPartner, varied, false, false);
   }
@@ -49,23 +58,26 @@ class MergeTwinsTest {
         24,
         world -> {
           Twins twins = new Twins(world, withPartner, varied);
-          try {
-            for (int step = 0; step < 100; step++) {
-              if (replays && world.chance(0.3)) {
-                twins.takeRandomReplay(resets);
-              } else {
-                twins.takeRandomStep();
-              }
-            }
-            twins.assertAlike();
-            merges.add(twins.merges());
-            compared.add(twins.mergesCompared());
-          } catch (AssertionError | RuntimeException failure) {
-            throw new AssertionError(
-                failure + "\nafter\n" + String.join("\n", twins.steps()), failure);
-          }
+          play(twins, replays, resets);
+          merges.add(twins.merges());
+          compared.add(twins.mergesCompared());
         });
 
     assertThat(compared.sum()).as("merges compared").isGreaterThan(merges.sum() * 97 / 100);
+  }
+
+  private static void play(Twins twins, boolean replays, boolean resets) {
+    try {
+      for (int step = 0; step < 100; step++) {
+        if (replays && twins.choices().chance(0.3)) {
+          twins.takeRandomReplay(resets);
+        } else {
+          twins.takeRandomStep();
+        }
+      }
+      twins.assertAlike();
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError(failure + "\nafter\n" + String.join("\n", twins.steps()), failure);
+    }
   }
 }

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -27,11 +26,11 @@ class PurgeAfterRebaseTest {
 
   @Test
   void soDoesABranchThatWasMerged() {
-purgeAfter(1, names -> new Merges(names.site()).merge("wet", "main"));
-}
+    purgeAfter(1, names -> new Merges(names.site()).merge("wet", "main"));
+  }
 
-@Test
-void soDoesADraftThatWasDropped() {
+  @Test
+  void soDoesADraftThatWasDropped() {
     purgeAfter(
         3,
         names -> {

@@ -1,13 +1,13 @@
 package org.branchgraph.sim.sync;
 
-import com.google.common.collect.Sets;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -199,21 +199,26 @@ class RebaseTwinsTest {
       Multiset<String> ids = HashMultiset.create(site.graph("main").entities().keySet());
       before.values().forEach(graph -> ids.addAll(graph.entities().keySet()));
       Map<String, Long> stamps = new HashMap<>();
-      suffixes.forEach(suffix -> both(name -> stamps.put(name + suffix, site.branch(name + suffix).latestStamp())));
+      suffixes.forEach(
+          suffix ->
+              both(name -> stamps.put(name + suffix, site.branch(name + suffix).latestStamp())));
       String tag = "tag" + serial++;
       stamps.forEach((name, stamp) -> site.tag(name, tag, stamp));
       site.age();
       moments.clear();
-      before.forEach((suffix, whole) -> {
-        both(name -> assertLostOnlyGarbage(site.graph(name + suffix), whole));
-        same("its own entities", name -> site.graph(name + suffix).only(id -> ids.count(id) == 1).entities());
-        if (!site.graph(PLAIN + suffix).equals(site.graph(REBASED + suffix))) {
-          both(name -> new Commits(site).reset(name + suffix, stamps.get(name + suffix)));
-        }
-        Graph left = site.graph(PLAIN + suffix);
-        Set<String> garbage = Sets.difference(left.entities().keySet(), left.live());
-        both(name -> site.branch(name + suffix).write(tx -> garbage.forEach(tx::keep)));
-      });
+      before.forEach(
+          (suffix, whole) -> {
+            both(name -> assertLostOnlyGarbage(site.graph(name + suffix), whole));
+            same(
+                "its own entities",
+                name -> site.graph(name + suffix).only(id -> ids.count(id) == 1).entities());
+            if (!site.graph(PLAIN + suffix).equals(site.graph(REBASED + suffix))) {
+              both(name -> new Commits(site).reset(name + suffix, stamps.get(name + suffix)));
+            }
+            Graph left = site.graph(PLAIN + suffix);
+            Set<String> garbage = Sets.difference(left.entities().keySet(), left.live());
+            both(name -> site.branch(name + suffix).write(tx -> garbage.forEach(tx::keep)));
+          });
     }
 
     private static void assertLostOnlyGarbage(Graph left, Graph whole) {

@@ -12,7 +12,6 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** What a user has committed counts as a change, whatever remains lie under it. */
@@ -163,47 +162,56 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-void norDoesItAfterARestore() {
-play(site -> {
-makeRiverAnew(site);
-assertLinkIsAConflict(site.restoredAs("heir"), "keeper", "main", Side.TARGET);
-});
-}
+  void norDoesItAfterARestore() {
+    play(
+        site -> {
+          makeRiverAnew(site);
+          assertLinkIsAConflict(site.restoredAs("heir"), "keeper", "main", Side.TARGET);
+        });
+  }
 
-@Test
-void linkComesBackIfTheDeletionOfItsFarEndWasUndone() {
-play(site -> {
-long before = site.branch("main").latestStamp();
-long deleted = site.branch("main").write(tx -> {
-tx.unlink("root", "to", "river");
-tx.delete("river");
-});
-if (site.world.seed() % 2 == 0) {
-new Commits(site).reset("main", before);
-} else {
-new Commits(site).revert("main", deleted, Side.NEITHER);
-}
-assertThat(new Merges(site).merge("keeper", "main").getConflictsList()).isEmpty();
-assertThat(site.graph("main")).isEqualTo(site.graph("keeper"));
-});
-}
+  @Test
+  void linkComesBackIfTheDeletionOfItsFarEndWasUndone() {
+    play(
+        site -> {
+          long before = site.branch("main").latestStamp();
+          long deleted =
+              site.branch("main")
+                  .write(
+                      tx -> {
+                        tx.unlink("root", "to", "river");
+                        tx.delete("river");
+                      });
+          if (site.world.seed() % 2 == 0) {
+            new Commits(site).reset("main", before);
+          } else {
+            new Commits(site).revert("main", deleted, Side.NEITHER);
+          }
+          assertThat(new Merges(site).merge("keeper", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main")).isEqualTo(site.graph("keeper"));
+        });
+  }
 
-private static void assertLinkToANewRiverIsAConflict( Site site, String source, String target, Side main, boolean longAgo) {
-makeRiverAnew(site);
-if (longAgo) { site.age(); }
-assertLinkIsAConflict(site, source, target, main);
-}
+  private static void assertLinkToANewRiverIsAConflict(
+      Site site, String source, String target, Side main, boolean longAgo) {
+    makeRiverAnew(site);
+    if (longAgo) {
+      site.age();
+    }
+    assertLinkIsAConflict(site, source, target, main);
+  }
 
-private static void makeRiverAnew(Site site) {
-Merges merges = new Merges(site);
+  private static void makeRiverAnew(Site site) {
+    Merges merges = new Merges(site);
     merges.cut("main", "root", "river");
     site.branch("main").write(tx -> tx.delete("river"));
     site.branch("main").write(tx -> tx.create("river", "Canal", Map.of()));
     merges.draw("main", "root>river");
-}
+  }
 
-private static void assertLinkIsAConflict(Site site, String source, String target, Side main) {
-Merges merges = new Merges(site);
+  private static void assertLinkIsAConflict(Site site, String source, String target, Side main) {
+
+    Merges merges = new Merges(site);
     assertThat(merges.merge(source, target).getConflictsList())
         .extracting(MergeConflict::getKind)
         .isEqualTo(List.of("link"));

@@ -1,14 +1,13 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.api.MergeRequest.Side;
-import org.branchgraph.api.CommitRange;
-import org.branchgraph.testing.KnownIssue;
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.Seeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.api.CommitRange;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
 import org.junit.jupiter.api.Test;
 
 /** An entity that was collected, deleted and brought back is still the same one to a merge. */

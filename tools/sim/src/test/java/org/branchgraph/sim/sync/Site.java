@@ -1,6 +1,5 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.core.graph.Page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +26,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -206,15 +206,15 @@ final class Site {
   }
 
   boolean hasRemainsOf(String name, String id) {
-return Remains.anyIn(storedHeader(name, id));
-}
+    return Remains.anyIn(storedHeader(name, id));
+  }
 
-/** Whether the branch stores the entity, its remains or its tombstone. */
-boolean hasRecordOf(String name, String id) {
-return storedHeader(name, id).getCount() > 0;
-}
+  /** Whether the branch stores the entity, its remains or its tombstone. */
+  boolean hasRecordOf(String name, String id) {
+    return storedHeader(name, id).getCount() > 0;
+  }
 
-private Page storedHeader(String name, String id) {
+  private Page storedHeader(String name, String id) {
     Gateway gateway = cluster.node(0).gateway();
     View view =
         Snapshots.view(
@@ -226,9 +226,10 @@ private Page storedHeader(String name, String id) {
             gateway.lane(),
             () ->
                 gateway
-                        .reader()
-                        .readStored(view, header, 0, false, gateway.lane().deadline(5000))
-                        .getFirst()).await();
+                    .reader()
+                    .readStored(view, header, 0, false, gateway.lane().deadline(5000))
+                    .getFirst())
+        .await();
   }
 
   void assertSound() {

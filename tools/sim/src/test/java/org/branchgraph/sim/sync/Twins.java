@@ -44,7 +44,7 @@ final class Twins {
   private static final int POOL = 2;
 
   private final World world;
-private final Choices choices;
+  private final Choices choices;
   private final boolean varied;
   private final Site plain;
   private final List<Place> places;
@@ -53,11 +53,8 @@ private final Choices choices;
   /** Ids that were used again after their remains were pruned. For the twin that was an update. */
   private final Set<String> madeAgain = new HashSet<>();
 
-  
-
   private int names;
-  
-  
+
   private int merges;
   private int compared;
 
@@ -87,7 +84,7 @@ private final Choices choices;
   /** A varied history also uses ids again, changes types, tags, and forks the past. */
   Twins(World world, boolean withPartner, boolean varied) {
     this.world = world;
-choices = new Choices(world.seed());
+    choices = new Choices(world.seed());
     this.varied = varied;
     plain = new Site(world, SimSpec.of(1).named("plain"));
     Place home = new Place(collecting());
@@ -104,6 +101,10 @@ choices = new Choices(world.seed());
 
   List<String> steps() {
     return steps;
+  }
+
+  Choices choices() {
+    return choices;
   }
 
   int merges() {
@@ -143,7 +144,7 @@ choices = new Choices(world.seed());
 
   /** Rebases a branch, or makes a commit that is later reverted, picked or undone by a reset. */
   void takeRandomReplay(boolean resets) {
-    
+
     Place place = choices.pick(places);
     String branch = choices.pick(place.writable());
     Side prefer = choices.pick(List.of(Side.NEITHER, Side.SOURCE, Side.TARGET));
@@ -169,7 +170,7 @@ choices = new Choices(world.seed());
       Made made = choices.pick(place.commits);
       steps.add(
           "reset %s to before commit %s".formatted(made.branch(), place.commits.indexOf(made)));
-      
+
       new Commits(place.site).reset(made.branch(), made.range().getAfter());
       new Commits(plain).reset(made.branch(), made.twin().getAfter());
       assertAlike(place, made.branch());
@@ -316,9 +317,9 @@ choices = new Choices(world.seed());
           continue;
         }
         if (isGoneWithoutTrace(place, List.of(source, target), extra)) {
-continue;
-}
-boolean inSource = extra.getSource().equals("linked");
+          continue;
+        }
+        boolean inSource = extra.getSource().equals("linked");
         assertLinkedByGarbage(place, inSource ? source : target, extra);
       }
     }
@@ -331,7 +332,11 @@ boolean inSource = extra.getSource().equals("linked");
   private boolean isGoneWithoutTrace(Place place, List<String> sides, MergeConflict conflict) {
     String id = conflict.getId();
     return conflict.getBase().equals("(bases differ)")
-        && sides.stream().noneMatch(side -> place.site.hasRecordOf(side, id) || plain.graph(place.twins.get(side)).live().contains(id));
+        && sides.stream()
+            .noneMatch(
+                side ->
+                    place.site.hasRecordOf(side, id)
+                        || plain.graph(place.twins.get(side)).live().contains(id));
   }
 
   private static Set<MergeConflict> tryOut(Site site, String source, String target, Kind kind) {

@@ -1,18 +1,18 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
-import org.branchgraph.sim.client.SimTransaction;
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.Seeds;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.MergeConflict;
-import org.branchgraph.api.MergeRequest.Side;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.api.MergeConflict;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
 
 /** What is undone under a collected id has no bearing on later merges. */
@@ -24,23 +24,22 @@ class UndoneEditsOverRemainsTest {
           tx -> tx.link("dam", "to", "turbine"));
 
   @Test
-  @KnownIssue(cause = "the undoing leaves a tombstone", failsWith = "the target")
   void undoneEditErasesNothingInTheTarget() {
     play(site -> assertSlipsLeaveNoTrace(site, false));
   }
 
   @Test
-  @KnownIssue(cause = "the undoing leaves a tombstone", failsWith = "the target")
   void norDoesOneThatWasMergedInBetween() {
     play(site -> assertSlipsLeaveNoTrace(site, true));
   }
 
   @Test
-  @KnownIssue(cause = "it passes for the old entity", failsWith = "the conflicts")
   void namesakeThatIsUndoneAndRedoneStillConflictsWithAnother() {
     play(
         site -> {
-          site.branch("study").fork("other").write(tx -> tx.create("dam", "", Map.of("height", 10)));
+          site.branch("study")
+              .fork("other")
+              .write(tx -> tx.create("dam", "", Map.of("height", 10)));
           long made = site.branch("study").write(tx -> tx.create("dam", "", Map.of("height", 20)));
           undo(site, "study", undo(site, "study", made));
 
@@ -49,6 +48,47 @@ class UndoneEditsOverRemainsTest {
               .as("the conflicts")
               .containsExactly("height");
         });
+  }
+
+  @Test
+  void undoneCreationIsADeletionOfTheNewEntity() {
+    play(
+        site -> {
+          for (String how : List.of("merge", "pick", "rebase")) {
+            assertUndoneCreationDeletes(site, how, true);
+            assertUndoneCreationDeletes(site, how, false);
+          }
+        });
+  }
+
+  private static void assertUndoneCreationDeletes(Site site, String how, boolean adopted) {
+    Merges merges = new Merges(site);
+    String target = how + adopted;
+    String source = target + "-fork";
+    long made =
+        site.branch("study")
+            .fork(target)
+            .fork(source)
+            .write(tx -> tx.create("dam", "New", Map.of()));
+    merges.merge(source, target);
+    if (adopted) {
+      site.branch(target).write(tx -> tx.link("root", "to", "dam", "adopted", Map.of()));
+    }
+    Graph wanted = site.graph(adopted ? target : "study");
+    long undone = undo(site, source, made);
+
+    MergeResult result =
+        switch (how) {
+          case "merge" -> merges.merge(source, target);
+          case "pick" -> new Commits(site).pick(source, undone, target, Side.NEITHER);
+          default -> new Commits(site).rebase(source, Side.NEITHER);
+        };
+
+    assertThat(result.getConflictsList())
+        .extracting(MergeConflict::getKind)
+        .as("the conflicts of a " + how)
+        .isEqualTo(adopted ? List.of("entity") : List.of());
+    assertThat(site.graph(how.equals("rebase") && !adopted ? source : target)).isEqualTo(wanted);
   }
 
   private static void assertSlipsLeaveNoTrace(Site site, boolean mergesSlip) {
@@ -86,7 +126,9 @@ class UndoneEditsOverRemainsTest {
           Merges merges = new Merges(site);
           site.branch("main").fork("study");
           merges.draw("study", "root>dam>turbine", "root>turbine");
-          site.branch("study").write(tx -> tx.put("dam", "", Map.of("height", 10), ByteString.copyFromUtf8("plan")));
+          site.branch("study")
+              .write(
+                  tx -> tx.put("dam", "", Map.of("height", 10), ByteString.copyFromUtf8("plan")));
           merges.merge("study", "main");
           site.branch("main").write(tx -> tx.keep("dam"));
           merges.cut("study", "root", "dam");

@@ -119,13 +119,9 @@ public final class Burials {
   }
 
   private static boolean isUnneeded(Branch branch, CatalogView catalog, long givenUp) {
-    return isPast(branch, catalog)
+    return Purges.isPastRestoring(branch, catalog)
         && (Purges.covers(branch) || !PlanPins.hold(catalog, branch.getId(), givenUp))
         && catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty();
-  }
-
-  private static boolean isPast(Branch branch, CatalogView catalog) {
-    return branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon();
   }
 
   private static List<Integer> erasedBefore(CatalogView catalog, long stamp) {
@@ -156,7 +152,7 @@ public final class Burials {
   /** False if another coordinator has finished the job meanwhile. */
   private static boolean isBuried(CatalogView catalog, int layer) {
     Branch branch = catalog.branch(layer);
-    return branch != null && isPast(branch, catalog);
+    return branch != null && Purges.isPastRestoring(branch, catalog);
   }
 
   private void tellShards(int layer, LayerState.Life life) {

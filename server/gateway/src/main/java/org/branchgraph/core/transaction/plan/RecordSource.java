@@ -35,11 +35,11 @@ public interface RecordSource {
   }
 
   /** Those of the entities to which collected links may lead. A source may know of none. */
-default List<String> linkedByRemains(List<String> ids) {
-return List.of();
-}
+  default List<String> linkedByRemains(List<String> ids) {
+    return List.of();
+  }
 
-/** Told when so many bytes of one entity's records are held together. */
+  /** Told when so many bytes of one entity's records are held together. */
   default void hold(long bytes) {}
 
   /** The same source, for a request that pays for the entities which it puts together. */

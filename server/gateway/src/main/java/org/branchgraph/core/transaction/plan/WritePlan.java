@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction.plan;
 
-import org.branchgraph.core.graph.Rebirth;
 import static org.branchgraph.core.runtime.Failure.Kind.NEAR_LIMIT;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 import static org.branchgraph.core.runtime.Invariants.present;
@@ -30,6 +29,7 @@ import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
@@ -94,7 +94,7 @@ public final class WritePlan {
   private final Map<String, Draft> drafts = new HashMap<>();
 
   private final Set<String> deleted = new HashSet<>();
-private final Set<String> linkedByRemains = new HashSet<>();
+  private final Set<String> linkedByRemains = new HashSet<>();
 
   private long deleteBytes = DELETE_BYTES;
   private @Nullable PropOperations operations;
@@ -256,14 +256,14 @@ private final Set<String> linkedByRemains = new HashSet<>();
   /** Only one reply is held at a time. */
   private void prefetch(List<Step> steps) {
     Set<Span> wanted = new LinkedHashSet<>();
-List<String> toDelete = new ArrayList<>(0);
+    List<String> toDelete = new ArrayList<>(0);
     for (int i = 0; i < steps.size() && wanted.size() < RecordSource.SPANS_PER_READ; i++) {
       if (steps.get(i) instanceof UserEdit(Edit edit) && dependency(edit) instanceof Span span) {
-wanted.add(span);
-if (edit.hasDelete()) {
-toDelete.add(edit.getDelete());
-}
-}
+        wanted.add(span);
+        if (edit.hasDelete()) {
+          toDelete.add(edit.getDelete());
+        }
+      }
     }
     fetched = new HashMap<>();
 
@@ -276,8 +276,8 @@ toDelete.add(edit.getDelete());
       }
     }
     rebirths.find(source, wanted, fetched);
-toDelete.removeIf(id -> !fetched.containsKey(whole(id)));
-linkedByRemains.addAll(source.linkedByRemains(toDelete));
+    toDelete.removeIf(id -> !fetched.containsKey(whole(id)));
+    linkedByRemains.addAll(source.linkedByRemains(toDelete));
   }
 
   private void narrow(Span span) {
@@ -366,10 +366,12 @@ linkedByRemains.addAll(source.linkedByRemains(toDelete));
         break;
       }
     }
-    if (rest != null) { clear(id, detach); }
-if (linkedByRemains.remove(id)) {
-write(Rebirth.deleted(id));
-}
+    if (rest != null) {
+      clear(id, detach);
+    }
+    if (linkedByRemains.remove(id)) {
+      write(Rebirth.deleted(id));
+    }
     subjects.of(id).exists = false;
   }
 

@@ -1,0 +1,83 @@
+package org.branchgraph.core.merge;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Version;
+
+/**
+ * Decides about the links that a base has, while the source has only their remains under an id that
+ * was used again. Either the collector took such a link, and it stays in the target. Or it was made
+ * again and that was undone, which removes it wherever it has arrived since, and nowhere else.
+ *
+ * <p>So a revert or reset leaves no tombstone there, but <em>undone</em> remains. These name the
+ * stamp of the earlier remains, in the place where a header's name their sweep.
+ */
+final class FormerLinks {
+  private final MergeKind kind;
+  private final StoredSides stored;
+  private final WalkMemory memory;
+  private final Set<ByteString> removed = new LinkedHashSet<>();
+
+  FormerLinks(MergeKind kind, StoredSides stored, WalkMemory memory) {
+    this.kind = kind;
+    this.stored = stored;
+    this.memory = memory;
+  }
+
+  /** Takes a link's remains, with their stamp. */
+  static Version undone(Version link) {
+    return Remains.sweep(link) == null
+        ? Remains.withSweep(link, GlobalSnapshot.newBuilder().setStamp(link.getStamp()).build())
+        : link.toBuilder().clearStamp().build();
+  }
+
+  /** Those of the links that the source counts as having removed. */
+  Set<ByteString> removedAmong(List<ByteString> links) {
+    Map<ByteString, Version> found = stored.source().newest(links);
+    if (kind == MergeKind.MERGE || kind == MergeKind.PICK) {
+      found.values().removeIf(link -> Remains.sweep(link) == null);
+    }
+    if (kind == MergeKind.MERGE) {
+      for (MergeSide side : Iterables.concat(stored.bases(), List.of(stored.target()))) {
+        Map<ByteString, Version> live = side.shown().newest(List.copyOf(found.keySet()));
+        found
+            .values()
+            .removeIf(
+                link -> live.get(link.getKey()) instanceof Version theirs && isOlder(theirs, link));
+      }
+    }
+    // A rebase copies all of its source's remains as they are.
+    if (kind != MergeKind.REBASE) {
+      found.values().stream()
+          .map(link -> Records.detached(link).getKey())
+          .filter(removed::add)
+          .forEach(link -> memory.take(link.size()));
+    }
+    return found.keySet();
+  }
+
+  private static boolean isOlder(Version link, Version undone) {
+    return Remains.sweep(undone) instanceof GlobalSnapshot sweep
+        && link.getStamp() <= sweep.getStamp();
+  }
+
+  /** Puts undone remains in the place of the tombstones that those links have been given. */
+  void markUndone(MergeSide written, Edits edits) {
+    for (List<ByteString> some : Iterables.partition(removed, MergeSide.SPANS_PER_READ)) {
+      Map<ByteString, Version> gone = written.newest(some);
+      gone.values().removeIf(link -> link.hasValue() || Remains.areIn(link));
+      stored
+          .source()
+          .newest(List.copyOf(gone.keySet()))
+          .values()
+          .forEach(link -> edits.writeAtBothEnds(undone(link)));
+    }
+  }
+}
