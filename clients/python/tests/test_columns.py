@@ -199,9 +199,37 @@ def test_a_branchs_rows_of_a_table_are_written_back_unchanged(
         assert each.digest().digest == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pandas drops attrs in a join")
 def test_integers_among_doubles_survive_a_join(branch: Branch) -> None:
     branch.run(lambda tx: tx.set("b", {"flow": 2.5}))
     read = branch.run(lambda tx: tx.entities_frame(ids=["a", "b"]))
     branch.write_frame(read.join(pd.DataFrame({"peak": [3.5, 4.5]}, index=["a", "b"])))
     assert type(props(branch)["flow"]) is int
+
+
+@pytest.mark.parametrize(
+    "combine",
+    [
+        lambda read, new: new.join(read),
+        lambda read, new: pd.concat([read, new], axis=1),
+        lambda read, new: read.reset_index().merge(new.reset_index()).set_index("id"),
+        lambda read, new: read.join(new).loc[["a"]],
+    ],
+)
+def test_so_do_they_in_any_frame_that_has_lost_its_note(branch: Branch, combine: Any) -> None:
+    new = pd.DataFrame({"peak": [3.0, 4.5, 0.0]}, pd.Index(["a", "b", "root"], name="id"))
+    with branch.transaction() as tx:
+        tx.set("a", {"width": 7})
+        tx.set("b", {"flow": 2.0, "width": 0.5})
+        tx.set("root", {"flow": 0, "width": -0.0})
+        tx.set_frame(combine(tx.entities_frame(), new))
+    branch.write_frame(combine(branch.run(lambda tx: tx.entities_frame(props=["flow"])), new))
+    kept = [(props(branch, id)["flow"], props(branch, id)["width"]) for id in new.index]
+    assert repr(kept) == "[(1, 7), (2.0, 0.5), (0, -0.0)]"
+    assert repr(props(branch)["peak"]) == "3.0"
+
+
+def test_integers_can_be_made_doubles_on_purpose(branch: Branch) -> None:
+    branch.run(lambda tx: tx.set("b", {"flow": 2}))
+    branch.write_frame(branch.run(lambda tx: tx.entities_frame(ids=["a"])).astype(float))
+    branch.write_frame(pd.DataFrame({"flow": [2.0]}, ["b"], dtype=object))
+    assert stored(branch, IDS) == "[[('flow', 1.0)], [('flow', 2.0)]]"

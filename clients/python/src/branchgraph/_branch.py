@@ -208,7 +208,10 @@ class Branch:
             transaction._set_pieces([piece])
             return transaction
 
-        return _bulk.commit_all(map(holding, _frames.pieces(frame)))
+        return _bulk.commit_all(map(holding, _frames.pieces(frame, self._stored)))
+
+    def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
+        return self.run(lambda tx: tx._stored(ids, props), "weak")
 
     def fork(
         self, name: str, at: When | None = None, *, ttl: float | timedelta | None = None

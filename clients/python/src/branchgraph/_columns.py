@@ -18,12 +18,16 @@ from branchgraph._errors import InvalidArgument
 Run = tuple[Any, Any]
 # Whether a prop that none of the rows has may be asked for.
 Exists = Callable[[str], bool]
+# Given ids and props' names: the ids that exist, and the values that they have.
+Stored = Callable[[list[str], list[str]], tuple[Any, dict[str, list[Run]]]]
 
 _DTYPES = {bool: "?", int: "<i8", float: "<f8"}
 _EXACT_INTEGER_MAX = 2**53
 # In DataFrame.attrs, for each column of doubles: the ids whose values are integers, with those.
 # They are JSON text, which pandas hands on without a copy, and saves with Parquet.
 _INTEGERS = "branchgraph.integers"
+# Also there, as JSON text: the columns of numbers that were read, and so need no other note.
+_NUMBERS = "branchgraph.numbers"
 
 
 class StoredNaN(float):
@@ -69,7 +73,13 @@ def table(props: Mapping[str, list[Run]], index: Any, ids: list[Any]) -> Any:
     frame = pd.DataFrame(columns, index, copy=False)
     if notes:
         frame.attrs[_INTEGERS] = notes
+    if numbers := [name for name, runs in props.items() if runs and _holds_numbers(columns[name])]:
+        frame.attrs[_NUMBERS] = json.dumps(numbers)
     return frame
+
+
+def _holds_numbers(column: Any) -> bool:
+    return column.dtype.kind in "if"
 
 
 def _cells(runs: list[Run], kind: str, ids: list[Any]) -> list[tuple[str, Any]]:
@@ -122,8 +132,31 @@ def name_of(label: object) -> str:
     return _values.text("a column's name", _plain(label))
 
 
-def take_apart(frame: Any, position: int) -> list[Run]:
-    """The values in a column of a DataFrame that is indexed by id. The other rows are gaps."""
+def take_apart(frame: Any, stored: Stored) -> list[list[Run]]:
+    """The values in each column of a DataFrame that is indexed by id. The other rows are gaps.
+
+    pandas drops the notes in a join, among other steps. Only the store then knows which whole
+    doubles stand for integers.
+    """
+    columns = [_take_column(frame, position) for position in range(len(frame.columns))]
+    noted = {*json.loads(frame.attrs.get(_NUMBERS, "[]")), *frame.attrs.get(_INTEGERS, ())}
+    doubtful: dict[str, int] = {}
+    wanted = np.zeros(len(frame), bool)
+    for position, name in enumerate(map(name_of, frame.columns)):
+        rows, values = columns[position][0]
+        if name not in noted and values.dtype.kind == "f":
+            whole = (values == np.trunc(values)) & (np.abs(values) <= _EXACT_INTEGER_MAX)
+            if whole.any():
+                doubtful[name], wanted[rows[whole]] = position, True
+    if doubtful:
+        ids, found = stored(frame.index[wanted].tolist(), list(doubtful))
+        for name, position in doubtful.items():
+            integers = set(_cells(found.get(name, []), "i", [ids]))
+            columns[position] = _restore(columns[position][0], frame.index, integers)
+    return columns
+
+
+def _take_column(frame: Any, position: int) -> list[Run]:
     name, series = name_of(frame.columns[position]), frame.iloc[:, position]
     present = ~series.isna().to_numpy(bool)
     if series.dtype == object:
@@ -134,9 +167,16 @@ def take_apart(frame: Any, position: int) -> list[Run]:
     noted = frame.attrs.get(_INTEGERS, {}).get(name)
     if noted is None or values.dtype.kind != "f":
         return [(rows, values)]
-    read = set(zip(*json.loads(noted), strict=True))
-    cells = zip(frame.index[rows], values.tolist(), strict=True)
-    same = np.fromiter((cell in read for cell in cells), bool, len(rows))
+    return _restore((rows, values), frame.index, set(zip(*json.loads(noted), strict=True)))
+
+
+def _restore(doubles: Run, index: Any, integers: set[Any]) -> list[Run]:
+    """Makes integers of the doubles that equal one of these pairs of id and value."""
+    if not integers:
+        return [doubles]
+    rows, values = doubles
+    cells = zip(index[rows], values.tolist(), strict=True)
+    same = np.fromiter((cell in integers for cell in cells), bool, len(rows))
     same &= (values != 0) | ~np.signbit(values)
     return [(rows[same], values[same].astype(_DTYPES[int])), (rows[~same], values[~same])]
 

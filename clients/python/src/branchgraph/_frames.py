@@ -1,6 +1,6 @@
 """Between pandas DataFrames and the API's frames. Only the calls that need pandas import this."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from itertools import pairwise
 from sys import getsizeof
@@ -173,6 +173,10 @@ def of_rows(rows: list[Row], props: list[str], exists: Exists) -> Any:
 
 def of_result(labels: list[str], rows: list[tuple[Any, ...]]) -> Any:
     """A query's rows. Any column of texts or entities may be made the index for writing it back."""
+    if labels and labels[0] in labels[1:]:  # The query may have a column `branch` of its own.
+        frame = of_result(labels[1:], [row[1:] for row in rows])
+        frame.insert(0, labels[0], [row[0] for row in rows], allow_duplicates=True)
+        return frame
     cells = {label: [row[place] for row in rows] for place, label in enumerate(labels)}
     ids = [
         np.array([_as_id(each) for each in column], object)
@@ -253,8 +257,18 @@ class _Prop:
                 frame.columns.add(name=self.name, rows=packed, **{field: content})
 
 
-def pieces(table: Any) -> Iterator[tuple[Frame, int]]:
-    """Frames that each suit one commit, with about their bytes as edits. It checks all first."""
+def pieces(
+    table: Any, read: Callable[[list[str], list[str]], list[Frame]]
+) -> Iterator[tuple[Frame, int]]:
+    """Frames that each suit one commit, with about their bytes as edits. It checks all first.
+
+    `read` fetches what is stored for some ids and props.
+    """
+
+    def stored(ids: list[str], props: list[str]) -> tuple[Any, dict[str, list[Run]]]:
+        pages = read(ids, props)
+        return _joined(pages, "ids"), _runs(pages)
+
     if isinstance(table, pd.Series):
         if table.name is None:
             raise InvalidArgument("the Series needs its prop's name; give one with rename()")
@@ -268,7 +282,8 @@ def pieces(table: Any) -> Iterator[tuple[Frame, int]]:
     if table.index.has_duplicates:  # The last wins, which commits side by side would not ensure.
         table = table[~table.index.duplicated(keep="last")]
         ids = table.index.tolist()
-    props = [_Prop(name, _columns.take_apart(table, i), len(ids)) for i, name in enumerate(labels)]
+    columns = zip(labels, _columns.take_apart(table, stored), strict=True)
+    props = [_Prop(name, runs, len(ids)) for name, runs in columns]
     row_bytes = np.fromiter(map(len, ids), np.intp, len(ids)) + sum(prop.bytes for prop in props)
     return _cut(ids, props, row_bytes)
 

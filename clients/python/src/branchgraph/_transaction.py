@@ -57,6 +57,7 @@ class Transaction:
         self._branch = branch  # It keeps the database, which closes once nothing refers to it.
         self._lock = threading.Lock()
         self._edit_count = 0
+        self._has_framed_edits = False
         self._edit_bytes = 0
         self._state: Literal["open", "committing", "rolled back"] = "open"
         self._outcome: Future[int] | None = None
@@ -167,6 +168,7 @@ class Transaction:
         names = None if props is None else _frames.names(props)
         request = _frame_request(type, names, self._edit_count, links=False)
         exists = self._exists(missing_ok, links=False)
+        self._has_framed_edits = self._edit_count > 0
         if ids is None:
             return self._rows(request).entities(names, exists)
         wanted = _values.texts("the ids", ids)
@@ -298,7 +300,13 @@ class Transaction:
         """
         from branchgraph import _frames
 
-        self._set_pieces(list(_frames.pieces(frame)))
+        # A read of its own invites conflicts, but no other would see its edits.
+        read = self._stored if self._has_framed_edits else self._branch._stored
+        self._set_pieces(list(_frames.pieces(frame, read)))
+
+    def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
+        request = _frame_request(None, props, self._edit_count, links=False)
+        return list(self._frames_of(ids, request))
 
     def _set_pieces(self, pieces: list[tuple[Frame, int]]) -> None:
         rows = sum(len(frame.ids) for frame, _ in pieces)
