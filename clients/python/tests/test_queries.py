@@ -193,3 +193,17 @@ def test_a_query_that_has_used_its_timeout_is_not_run_again(
     with pytest.raises(Unavailable):
         branch.query("RETURN 1", timeout=0.1)
     assert len(runs) == 1
+
+
+@pytest.mark.parametrize("timeout", [1e7, 9e11])
+def test_a_timeout_may_be_far_longer_than_any_query(branch: Branch, timeout: float) -> None:
+    assert list(branch.query("CREATE (g {n: 1}) RETURN g.n", timeout=timeout)) == [(1,)]
+    branch.query("DROP INDEX absent IF EXISTS", timeout=timeout)
+
+
+def test_a_frame_of_many_branches_keeps_their_names_beside_a_column_named_branch(
+    db: Database, branch: Branch
+) -> None:
+    frame = db.query([branch.name], "RETURN 'left' AS branch").frame()
+    assert list(frame.columns) == ["branch", "branch"]
+    assert frame.to_numpy().tolist() == [[branch.name, "left"]]

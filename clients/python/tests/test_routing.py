@@ -152,3 +152,8 @@ def test_the_time_is_shared_among_nodes_that_have_not_failed(stubs: list[Stub]) 
         shares.append(round((attempts.attempt_deadline() - time.monotonic()) / 10_000, 2))
         attempts.failed(node)
     assert (len(asked), shares) == (3, [0.25, 0.5, 1])
+
+
+def test_a_timeout_that_is_too_short_for_two_attempts_goes_whole_to_one(stubs: list[Stub]) -> None:
+    attempts = Attempts(led_by_first(stubs)._nodes, timeout=0.08)
+    assert attempts.attempt_deadline() == attempts.deadline

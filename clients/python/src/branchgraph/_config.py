@@ -13,7 +13,7 @@ from branchgraph._errors import InvalidArgument
 
 _ADDRESS = re.compile(r"([\w.-]+|\[[\w:.%]+]):\d{1,5}", re.ASCII)
 _TOKEN = re.compile(r"[!-~]{0,4096}")
-_TIMEOUT_MAX = 24 * 86_400
+TIMEOUT_MAX = 24 * 86_400
 
 
 @dataclass(frozen=True)
@@ -50,7 +50,7 @@ def load(
         token=secret,
         ca=_values.text("ca", saved.get("ca") or ""),
         pinned=nodes is not None,
-        timeout=min(_values.seconds("timeout", timeout), _TIMEOUT_MAX),
+        timeout=min(_values.seconds("timeout", timeout), TIMEOUT_MAX),
     )
 
 

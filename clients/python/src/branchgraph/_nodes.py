@@ -16,7 +16,7 @@ from google.protobuf import descriptor_pool
 from google.protobuf.descriptor_pb2 import MethodOptions
 from google.protobuf.message import Message
 
-from branchgraph._config import Config
+from branchgraph._config import TIMEOUT_MAX, Config
 from branchgraph._errors import Error, InvalidArgument, NodeLost, OutcomeUnknown, Unavailable
 from branchgraph._pace import RetryBudget
 from branchgraph._pipeline import Pipeline
@@ -287,7 +287,7 @@ class Attempts:
     def __init__(self, nodes: Nodes, timeout: float | None = None) -> None:
         self.nodes = nodes
         self._started_at = monotonic()
-        self.deadline = self._started_at + (timeout or nodes.config.timeout)
+        self.deadline = self._started_at + min(timeout or nodes.config.timeout, TIMEOUT_MAX)
         self.unanswered = False
         """A call that is not idempotent was sent, and may have acted or may still."""
         self._failed_nodes: list[Node] = []
@@ -392,7 +392,8 @@ class Attempts:
         others = self._stale_node is None and len(self.nodes) > len(self._failed_nodes) + 1
         if not others or self._failures > 1:
             return self.deadline
-        return self.share(1 / 2 if self._failures else 1 / 4)
+        early = self.share(1 / 2 if self._failures else 1 / 4)
+        return early if self.deadline - early > _RESERVE else self.deadline
 
     def share(self, fraction: float) -> float:
         """The moment at which this share of the remaining time is over."""

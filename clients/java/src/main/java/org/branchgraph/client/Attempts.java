@@ -97,7 +97,8 @@ final class Attempts {
     if (search != null || nodes.count() <= failedNodes.size() + 1) {
       return deadline;
     }
-    return failures == 0 ? share(1, 4) : failures == 1 ? share(1, 2) : deadline;
+    long early = failures == 0 ? share(1, 4) : failures == 1 ? share(1, 2) : deadline;
+    return deadline - early > RESERVE ? early : deadline;
   }
 
   /** Whether a node besides the one just chosen might have a fresh snapshot. */

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * A Cypher query with its parameters. Immutable, so it can be run many times and by many threads.
  */
 public final class Query {
+  /** The protocol counts milliseconds in 32 bits. */
+  private static final Duration TIMEOUT_MAX = Duration.ofDays(24);
+
   final org.branchgraph.api.Query request;
   final @Nullable Isolation isolation;
   final @Nullable String when;
@@ -59,7 +63,7 @@ public final class Query {
     if (each.isNegative() || each.isZero()) {
       throw new InvalidArgumentException("the timeout is " + each + "; give more than zero");
     }
-    return new Query(request, isolation, when, each);
+    return new Query(request, isolation, when, Comparators.min(each, TIMEOUT_MAX));
   }
 
   /** Has the query refused if it has a clause that writes. */
