@@ -28,7 +28,7 @@ Three things were worse than in 0.3.2, with `SIGALRM` in a loop of calls to one 
 | Waits for `commit_async()` | `OutcomeUnknown`, 4 of 4 | The interrupted thread was still named as the reader | The stream's own reader takes over from one that is overdue, within about a second |
 | Joins a thread that commits | 3 of 4 failed or hung | The same, or the interrupted thread held the socket's lock | The main thread keeps off a socket on which another thread has made a blocking call |
 
-A thread whose first call on a session comes during the handler can still meet that lock, and waits until the handler returns.
+A thread whose first call on a session comes during the handler can still meet that lock, and then [ends the connection](../bugs/clients/handler-waits-for-a-first-call.md).
 
 ## What it gained
 

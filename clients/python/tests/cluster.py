@@ -13,20 +13,31 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+import pytest
+
 import branchgraph
 
 T = TypeVar("T")
 
 LAUNCHER = Path(__file__).parents[3] / "branchgraph"
 NODES = 3
+STAMPS_PER_MILLISECOND = 250 << 14
 
 
 class Cluster:
-    def __init__(self, folder: Path, *options: str) -> None:
+    def __init__(self, folder: Path, *options: str, size: int = NODES) -> None:
         self.folder = folder
         self.config = folder / "client.json"
         self.nodes: list[dict[str, Any]] = []
-        self.up("--port", str(free_ports()), *options)
+        self.up("--nodes", str(size), "--port", str(free_ports(size)), *options)
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.down()
+        shutil.rmtree(Path("/dev/shm", (self.folder / "run/memory").read_text()))
+        shutil.rmtree(self.folder)
 
     def up(self, *options: str) -> None:
         self.nodes = self._command("up", "--dir", str(self.folder), *options)["nodes"]
@@ -45,6 +56,27 @@ class Cluster:
 
         eventually(has_ended, AssertionError)
 
+    def status(self) -> Any:
+        """Waits until the cluster is healthy."""
+        return eventually(lambda: self.ask("status", "--all"), subprocess.CalledProcessError)
+
+    def shard_of(self, fork: branchgraph.Branch) -> Any:
+        position = fork._route.branch << 32
+        return next(s for s in self.status()["shards"] if s["from"] <= position < s["to"])
+
+    def index_of(self, name: str) -> int:
+        return [node["name"] for node in self.nodes].index(name)
+
+    def await_replicas(self, stamp: int) -> None:
+        """Waits until every replica could serve that stamp by itself."""
+
+        def have_passed() -> None:
+            began = self.status()["now"]
+            lag = max(shard["lag_millis"] for shard in self.status()["shards"])
+            assert began - lag * STAMPS_PER_MILLISECOND > stamp
+
+        eventually(have_passed, AssertionError)
+
     def connect(self, node: int | None = None, timeout: float = 30) -> branchgraph.Database:
         only = None if node is None else [self.nodes[node]["address"]]
         return branchgraph.connect(self.config, nodes=only, timeout=timeout)
@@ -60,14 +92,15 @@ class Cluster:
 
 
 @contextmanager
-def cut_off(cluster: Cluster, node: int) -> Iterator[None]:
-    """Parts a node from its peers. Clients, which connect from 127.0.0.1, still reach it."""
+def cut_off(cluster: Cluster, *nodes: int) -> Iterator[None]:
+    """Parts nodes from their peers. Clients, which connect from 127.0.0.1, still reach them."""
     hosts, ports = zip(*(each["address"].split(":") for each in cluster.nodes), strict=True)
-    others = "{" + ",".join(host for host in hosts if host != hosts[node]) + "}"
+    parted = {hosts[node] for node in nodes}
+    these, others = ("{" + ",".join(side) + "}" for side in (parted, set(hosts) - parted))
     table = f"inet branchgraph_test_{ports[0]}"
     rules = "".join(
         f"ip saddr {source} ip daddr {target} tcp {end} {ports[0]}-{int(ports[-1]) + 9} drop\n"
-        for source, target in ((hosts[node], others), (others, hosts[node]))
+        for source, target in ((these, others), (others, these))
         for end in ("sport", "dport")
     )
     script = f"table {table} {{\nchain cut {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
@@ -78,9 +111,11 @@ def cut_off(cluster: Cluster, node: int) -> Iterator[None]:
         subprocess.run(["nft", "delete", "table", *table.split()], check=True)
 
 
-def may_filter_packets() -> bool:
-    listing = ["nft", "list", "tables"]
-    return bool(shutil.which("nft")) and not subprocess.run(listing, capture_output=True).returncode
+needs_nft = pytest.mark.skipif(
+    not shutil.which("nft")
+    or subprocess.run(["nft", "list", "tables"], capture_output=True).returncode != 0,
+    reason="needs the right to use nft",
+)
 
 
 def eventually(attempt: Callable[[], T], *passing: type[Exception]) -> T:
@@ -93,12 +128,12 @@ def eventually(attempt: Callable[[], T], *passing: type[Exception]) -> T:
     return attempt()
 
 
-def free_ports() -> int:
+def free_ports(nodes: int = NODES) -> int:
     """Reserves each node's last port, which it does not use, as the Java tests do."""
     lowest, highest = map(int, os.environ.get("BRANCHGRAPH_PORTS", "10000-19999").split("-"))
     while True:
-        first = 10 * random.randrange(-(-lowest // 10), (highest + 1) // 10 - NODES + 1)
-        ports = range(first, first + 10 * NODES)
+        first = 10 * random.randrange(-(-lowest // 10), (highest + 1) // 10 - nodes + 1)
+        ports = range(first, first + 10 * nodes)
         with suppress(OSError), ExitStack() as reserved:
             for port in ports[9::10]:
                 reserved.enter_context(socket.create_server(("127.0.0.1", port)))

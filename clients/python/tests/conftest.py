@@ -1,7 +1,5 @@
-import shutil
 import uuid
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 from cluster import Cluster
@@ -11,11 +9,8 @@ from branchgraph import Branch, Database
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    started = Cluster(tmp_path_factory.mktemp("nodes") / "cluster")
-    yield started
-    started.down()
-    shutil.rmtree(Path("/dev/shm", (started.folder / "run/memory").read_text()))
-    shutil.rmtree(started.folder)
+    with Cluster(tmp_path_factory.mktemp("nodes") / "cluster") as started:
+        yield started
 
 
 @pytest.fixture

@@ -59,7 +59,7 @@ def test_a_node_that_hangs_up_unasked_may_be_of_an_old_release() -> None:
 
     with socket.create_server(("127.0.0.1", 0)) as server:
         threading.Thread(target=hang_up, args=[server], daemon=True).start()
-        frames = FrameSocket(f"127.0.0.1:{server.getsockname()[1]}", ca="")
+        frames = FrameSocket(f"127.0.0.1:{server.getsockname()[1]}", ca="", is_wanted=lambda: False)
         assert frames.await_readable(60)
         with pytest.raises(ConnectionResetError, match=r"before release 0\.4\.0"):
             frames.read()

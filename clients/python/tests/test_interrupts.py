@@ -165,6 +165,20 @@ def test_a_signals_handler_can_wait_for_a_pipelined_commit(
     assert props(branch, "b") == {"saved": True}
 
 
+def test_a_signals_handler_can_wait_for_another_threads_first_call(
+    cluster: Cluster, branch: Branch
+) -> None:
+    with cluster.connect(node=0) as db, ThreadPoolExecutor(1) as worker:
+        own = db.branch(branch.name)
+        own._route.lane_at = lambda node: 0  # type: ignore[method-assign]
+
+        def save() -> None:
+            worker.submit(own.run, lambda tx: tx.add("b", {"saves": 1}), "weak").result(60)
+
+        read_until_handled(own, "_enter", save)  # There the main thread holds the socket's lock.
+    assert props(branch, "b") == {"saves": 1}
+
+
 def test_the_main_thread_keeps_off_a_socket_that_other_threads_use(
     cluster: Cluster, branch: Branch
 ) -> None:

@@ -9,7 +9,7 @@ from functools import partial
 from typing import Literal
 
 import pytest
-from cluster import Cluster, cut_off, eventually, may_filter_packets
+from cluster import Cluster, cut_off, eventually, needs_nft
 from reading import props, set_flow
 
 from branchgraph import (
@@ -153,7 +153,7 @@ def test_strong_transactions_that_link_to_one_hub_never_conflict(anywhere: Branc
     assert sorted(anywhere.run(lambda tx: tx.traverse(hub, "in"))) == sorted(spokes)
 
 
-@pytest.mark.skipif(not may_filter_packets(), reason="needs nft, and the right to use it")
+@needs_nft
 def test_a_cut_off_node_serves_weak_reads_only_and_holds_nobody_up(cluster: Cluster) -> None:
     majority = cluster.connect(node=1).branch("main")
     alone = cluster.connect(node=0, timeout=4).branch("main")
@@ -179,7 +179,7 @@ def test_a_cut_off_node_serves_weak_reads_only_and_holds_nobody_up(cluster: Clus
     assert healed == {"flow": 2}
 
 
-@pytest.mark.skipif(not may_filter_packets(), reason="needs nft, and the right to use it")
+@needs_nft
 def test_a_stale_snapshot_is_only_for_a_client_that_reaches_no_fresh_node(cluster: Cluster) -> None:
     alone = cluster.connect(node=0).branch("main")
     clients = [cluster.connect().branch("main") for _ in range(9)]

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import ssl
 import statistics
 import sys
@@ -12,6 +13,8 @@ import pytest
 from cluster import Cluster
 
 import branchgraph
+from branchgraph._socket import FrameSocket
+from branchgraph.v1.sessions_pb2 import OpenSession
 
 
 def turns_risked(monkeypatch: pytest.MonkeyPatch) -> list[float]:
@@ -31,7 +34,7 @@ def turns_risked(monkeypatch: pytest.MonkeyPatch) -> list[float]:
 def test_large_messages_pass_and_a_node_of_another_authority_is_refused(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    cluster = Cluster(tmp_path / "cluster", "--nodes", "1", "--node-option=--tls")
+    cluster = Cluster(tmp_path / "cluster", "--node-option=--tls", size=1)
     try:
         content = os.urandom(12 << 20)
         main = cluster.connect().branch("main")
@@ -52,3 +55,25 @@ def test_large_messages_pass_and_a_node_of_another_authority_is_refused(
     finally:
         cluster.down()
         shutil.rmtree(Path("/dev/shm", (cluster.folder / "run/memory").read_text()))
+
+
+def test_a_connection_that_breaks_takes_no_other_with_it(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster", "--node-option=--tls") as cluster:
+        ca = json.loads(cluster.config.read_text())["ca"]
+        token = OpenSession(token=json.loads(cluster.config.read_text())["token"])
+        doomed, sound = (
+            FrameSocket(node["address"], ca, lambda: False) for node in cluster.nodes[:2]
+        )
+        for each in (doomed, sound):
+            each.write(token.SerializeToString())
+            while not each.read():
+                each.await_readable(1)
+        cluster.signal(signal.SIGKILL, 0)
+        cluster.await_exit(0)
+        with pytest.raises(OSError):
+            for _ in range(100_000):
+                doomed.write(b"")
+        for _ in range(100):  # Only a read that finds nothing looks at OpenSSL's errors.
+            sound.read()
+        for each in (doomed, sound):
+            each.close()

@@ -332,6 +332,11 @@ class Session:
     def expects_replies(self) -> bool:
         return bool(self._waiters) or self._pinged_at is not None
 
+    def serves_others(self) -> bool:
+        """Whether more depends on it than a call that the main thread sees to itself."""
+        waiters = list(self._waiters.values())
+        return self._serves_other_threads or not all(waiter.listens for waiter in waiters)
+
     def on_idle(self, held_up: bool) -> None:
         # If the sender was held up, so was the reader, which may have an answer waiting.
         if not held_up:

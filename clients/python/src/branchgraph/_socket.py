@@ -10,8 +10,8 @@ import sys
 import threading
 import weakref
 from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from traceback import walk_tb
 
 _PREFACE = b"BGS1"
@@ -21,7 +21,10 @@ _FRAME_BYTES_MAX = 128 << 20
 _READ_BYTES = 64 << 10
 _LARGE_BYTES = 128 << 10
 _SHORT_TURN = 50e-6
-_OURS = ("branchgraph", "selectors", "socket", "ssl")
+# In slices, so that a pause of the whole process counts as one.
+_WAIT_SLICE = 0.1
+_SLICES_FOR_MAIN_THREAD = 10
+_OURS = ("branchgraph", "contextlib", "selectors", "socket", "ssl")
 _NOT_NOW = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 _all: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
@@ -33,13 +36,27 @@ def is_from_socket(failure: BaseException) -> bool:
     return isinstance(failure, OSError) and all(name.split(".")[0] in _OURS for name in modules)
 
 
+def forget_tls_errors() -> None:
+    """Python's `ssl` leaves a failed write's error with OpenSSL, and then blames this thread's
+    other connections for it (CPython's issue 148594). Starting a handshake clears it.
+    """
+    with suppress(ssl.SSLWantReadError):
+        unconnected = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        unconnected.wrap_bio(
+            ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname="none"
+        ).do_handshake()
+
+
 class FrameSocket:
     """Any thread may call it. Reads and writes do not block; the waits hold no lock.
 
     Every method raises an OSError once the socket is broken or closed.
     """
 
-    def __init__(self, address: str, ca: str) -> None:
+    def __init__(self, address: str, ca: str, is_wanted: Callable[[], bool]) -> None:
+        """`is_wanted` says whether a call depends on the thread that asks."""
+        self._is_wanted = is_wanted
+        self._held_by_side_thread = False
         self._socket = _connect(address, ca)
         self._lock = threading.RLock()
         self._busy = False
@@ -51,7 +68,7 @@ class FrameSocket:
 
     def write(self, message: bytes | None) -> bool:
         """Queues a frame, if one is given, and sends what it can. Says whether all has gone."""
-        with self._lock:
+        with self._turn():
             self._enter()
             unsent = self._unsent
             if message is not None:
@@ -64,12 +81,15 @@ class FrameSocket:
                         unsent.appendleft(memoryview(first)[sent:])
             except _NOT_NOW:
                 pass
+            except OSError:
+                forget_tls_errors()
+                raise
             self._busy = False
             return not unsent
 
     def read(self) -> list[bytes]:
         """Takes some of what has arrived, and returns the messages that this completes."""
-        with self._lock:
+        with self._turn():
             self._enter()
             received = self._received
             try:
@@ -78,6 +98,9 @@ class FrameSocket:
                     _without_long_turns(self._receive_rest, missing)
             except _NOT_NOW:
                 pass
+            except OSError:
+                forget_tls_errors()
+                raise
             messages = []
             while len(received) >= (end := _frame_end(received)):
                 messages.append(bytes(received[4:end]))
@@ -103,12 +126,36 @@ class FrameSocket:
             writable.register(self._socket, selectors.EVENT_WRITE)
             writable.select(seconds)
 
+    def hang_up(self) -> None:
+        """Wakes those who wait. Unlike `close` it takes no lock, and so must leave TLS alone."""
+        with suppress(OSError):
+            socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
     def close(self) -> None:
+        self.hang_up()
         with self._lock:
-            with suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)  # This wakes those who wait.
             self._socket.close()
             self._readable.close()
+
+    def _turn(self) -> AbstractContextManager[object]:
+        """Only the lock's own `with` is safe from the main thread's interrupts."""
+        in_main = threading.current_thread() is threading.main_thread()
+        return self._lock if in_main else self._side_turn()
+
+    @contextmanager
+    def _side_turn(self) -> Iterator[None]:
+        """A signal's handler may hold the lock, and be waiting for this very call."""
+        slices = 0
+        while not self._lock.acquire(timeout=_WAIT_SLICE):
+            slices = 0 if self._held_by_side_thread else slices + 1
+            if slices > _SLICES_FOR_MAIN_THREAD and self._is_wanted():
+                raise OSError(errno.EDEADLK, "a signal's handler held up the connection")
+        try:
+            self._held_by_side_thread = True
+            yield
+        finally:
+            self._held_by_side_thread = False
+            self._lock.release()
 
     def _receive_rest(self) -> None:
         while len(self._received) < _frame_end(self._received) <= _FRAME_BYTES_MAX:

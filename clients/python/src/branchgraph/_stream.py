@@ -33,6 +33,8 @@ class Owner(Protocol):
 
     def expects_replies(self) -> bool: ...
 
+    def serves_others(self) -> bool: ...
+
     def on_replies(self, replies: Replies) -> None: ...
 
     def on_idle(self, held_up: bool) -> None: ...
@@ -61,12 +63,14 @@ class Stream:
         self._listener_due = 0.0
         self._reader_calls: SimpleQueue[None] = SimpleQueue()
         self._sender = threading.Thread(target=self._send_all, name="branchgraph-send", daemon=True)
+        self._reader: threading.Thread | None = None
 
     def open(self, ca: str, opening: bytes) -> None:
         self._sender.start()
-        threading.Thread(
+        self._reader = threading.Thread(
             target=self._read_all, args=(ca, opening), name="branchgraph-read", daemon=True
-        ).start()
+        )
+        self._reader.start()
 
     def abort(self, cause: Error) -> None:
         self.end = self.end or cause
@@ -137,7 +141,7 @@ class Stream:
 
     def _stop_listening(self, thread: int) -> None:
         if self._listener.get(None) == thread:
-            del self._listener[None]
+            self._listener.pop(None, None)  # The reader may have just cleared it.
         self.call_reader()
 
     def _read(self, socket: FrameSocket) -> None:
@@ -174,6 +178,10 @@ class Stream:
                 return True
             raise
 
+    def _is_wanted(self) -> bool:
+        is_caller = threading.current_thread() not in (self._sender, self._reader)
+        return is_caller or self._owner.serves_others()
+
     def _fail(self, failure: BaseException) -> None:
         reason = getattr(failure, "strerror", None) or str(failure) or "a call was interrupted"
         self.abort(NodeLost.at(self._address, reason))
@@ -183,7 +191,7 @@ class Stream:
             return not self._owner.expects_replies()
 
         try:
-            socket = self._socket = FrameSocket(self._address, ca)
+            socket = self._socket = FrameSocket(self._address, ca, self._is_wanted)
             if self.end is not None:
                 socket.close()
             socket.write(opening)
@@ -208,9 +216,11 @@ class Stream:
         except Exception as failure:
             self._fail(failure)
         if self._socket is not None:
-            self._socket.close()
+            self._socket.hang_up()
         self._reader_calls.put(None)
         self._owner.on_end(self.end or NodeLost.at(self._address, "the connection was closed"))
+        if self._socket is not None:
+            self._socket.close()
 
     def _send_next(self) -> None:
         # In this order, whoever adds a request meanwhile is either seen or wakes this thread.

@@ -1,0 +1,15 @@
+# Under TLS, a dead node's error broke a Python program's other connections
+
+**Found by** CI.
+
+**How it showed.** `test_tls_and_the_loss_of_a_node` failed once in CI. After one node was killed, Neo4j's driver reported a broken pipe on both live nodes, and had no router left. Of 24 drivers that were started at once on one cluster, 8 failed so.
+
+**Cause.** The nodes closed nothing. The driver's log showed each error within a millisecond of the request, and only on connections that it had opened earlier. Python's `ssl` leaves a failed write's error in OpenSSL's queue for that thread, and the next read that has to wait, on any connection, raises it ([CPython issue 148594](https://github.com/python/cpython/issues/148594)). A handshake clears the queue. So the test failed only when a slow first query had left the driver with a connection to every node. Our own client uses `ssl` too, and lost healthy sessions in the same way.
+
+**Fix.** After any error on its socket, our client starts a handshake in memory, which clears the queue. A node cannot do that for a driver. The manual gives the driver's setting `liveness_check_timeout=0`, with which it replaces such a connection and keeps the node.
+
+**What did not work.** The first guesses were all in the node: a sign-in refused during the election, a token that a lagging node lacked, and the keep-alives. The log's plain address, where a new router would have had a resolved one, showed that the connections were old. Two ways for a node to help were weighed. Another spelling of a router's address would force a handshake, but fails the check of its certificate. Another port for routers would need new firewall rules everywhere.
+
+**Cost.** None while no connection fails.
+
+**Test.** `test_tls.py`, `test_a_connection_that_breaks_takes_no_other_with_it`. `test_tls_and_the_loss_of_a_node` now connects to every node first, which made it fail at once. It has one driver with that setting, and one with defaults whose queue is cleared when it closes a socket. Nothing else changed between its failing and its passing.
