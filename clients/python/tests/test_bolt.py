@@ -17,10 +17,11 @@ from typing import Any
 
 import neo4j
 import pytest
-from cluster import Cluster
+from cluster import Cluster, eventually
 from neo4j import exceptions
 
 from branchgraph import Branch
+from branchgraph._socket import forget_tls_errors
 
 HANDSHAKE = bytes.fromhex("6060b017 00000405 00000000 00000000 00000000")
 SUCCESS, IGNORED, FAILURE = 0x70, 0x7E, 0x7F
@@ -33,8 +34,8 @@ def config(cluster: Cluster) -> Any:
     return json.loads((cluster.folder / "client.json").read_text())
 
 
-def address(cluster: Cluster) -> tuple[str, int]:
-    host, port = config(cluster)["nodes"][0].split(":")
+def address(cluster: Cluster, node: int = 0) -> tuple[str, int]:
+    host, port = config(cluster)["nodes"][node].split(":")
     return host, int(port) + 3
 
 
@@ -43,11 +44,13 @@ def tls(cluster: Cluster) -> ssl.SSLContext | None:
     return ssl.create_default_context(cadata=ca) if ca else None
 
 
-def connect(cluster: Cluster, auth: Any = None, scheme: str = "neo4j") -> neo4j.Driver:
-    host, port = address(cluster)
+def connect(
+    cluster: Cluster, auth: Any = None, scheme: str = "neo4j", node: int = 0, **options: Any
+) -> neo4j.Driver:
+    host, port = address(cluster, node)
     auth = auth or neo4j.bearer_auth(config(cluster)["token"])
     return neo4j.GraphDatabase.driver(
-        f"{scheme}://{host}:{port}", auth=auth, ssl_context=tls(cluster)
+        f"{scheme}://{host}:{port}", auth=auth, ssl_context=tls(cluster), **options
     )
 
 
@@ -94,19 +97,46 @@ def test_a_token_signs_in_as_bearer_or_password(cluster: Cluster, driver: neo4j.
         stranger.verify_connectivity()
 
 
-def test_tls_and_the_loss_of_a_node(tmp_path: Path) -> None:
-    secure = Cluster(tmp_path / "secure", "--node-option=--tls")
-    try:
+def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Python's `ssl` can report one connection's error on the thread's others, as the manual says.
+
+    One driver has the manual's setting against that, and the other an `ssl` that is mended.
+    """
+    close = ssl.SSLSocket.close
+
+    def close_without_trace(broken: ssl.SSLSocket) -> None:
+        close(broken)
+        forget_tls_errors()
+
+    def count_dams(driver: neo4j.Driver) -> list[int]:
+        text = "MATCH (d:Dam) RETURN d"
+        return [len(driver.execute_query(text, database_="main").records) for _ in range(5)]
+
+    with (
+        Cluster(tmp_path / "secure", "--node-option=--tls") as secure,
+        connect(secure, liveness_check_timeout=0) as checking,
+        connect(secure) as plain,
+    ):
         assert tls(secure)
-        with connect(secure) as driver:
-            driver.execute_query("CREATE (:Dam)", database_="main")
-            secure.signal(signal.SIGKILL, 0)
-            secure.await_exit(0)
-            for _ in range(5):
-                dams = driver.execute_query("MATCH (d:Dam) RETURN d", database_="main")
-                assert len(dams.records) == 1
-    finally:
-        secure.down()
+        plain.execute_query("CREATE (:Dam)", database_="main")
+        for driver in (checking, plain):
+            use_every_node(secure, driver)
+        secure.signal(signal.SIGKILL, 0)
+        secure.await_exit(0)
+        with monkeypatch.context() as mended:
+            mended.setattr(ssl.SSLSocket, "close", close_without_trace)
+            assert count_dams(plain) == [1] * 5
+        assert count_dams(checking) == [1] * 5
+
+
+def use_every_node(cluster: Cluster, driver: neo4j.Driver) -> None:
+    used = set()
+
+    def use_another() -> None:
+        used.add(driver.execute_query("RETURN 1", database_="main").summary.server.address)
+        assert len(used) == len(cluster.nodes)
+
+    eventually(use_another, AssertionError)
 
 
 def test_values_come_back_as_they_were_sent(session: neo4j.Session) -> None:
@@ -224,6 +254,39 @@ def test_an_index_serves_drivers_and_forks(session: neo4j.Session, branch: Branc
     assert list(fork.query(search)) == [(15,)]
     assert session.run("EXPLAIN " + search).value("step")[0] == "IndexSeek"
     session.run("DROP INDEX by_gauge").consume()
+
+
+def index_names(branch: Branch) -> list[str]:
+    return [row[0] for row in branch.query("SHOW INDEXES")]
+
+
+def test_an_index_command_whose_reply_is_lost_may_be_repeated(
+    session: neo4j.Session, branch: Branch
+) -> None:
+    def lose_first_reply(tx: neo4j.ManagedTransaction, command: str, losses: list[int]) -> None:
+        tx.run(command).consume()
+        if losses and losses.pop():
+            raise exceptions.SessionExpired("the connection broke")
+
+    session.execute_write(lose_first_reply, "CREATE INDEX lost FOR (r:Lost) ON (r.code)", [1])
+    assert "lost" in index_names(branch)
+    session.execute_write(lose_first_reply, "DROP INDEX lost", [1])
+    assert "lost" not in index_names(branch)
+    with pytest.raises(exceptions.ClientError, match="no index"):
+        session.execute_write(lose_first_reply, "DROP INDEX lost", [])
+
+
+def test_a_conflict_after_an_index_command_has_acted_is_not_repeated(
+    session: neo4j.Session, branch: Branch
+) -> None:
+    tx = session.begin_transaction()
+    tx.run("CREATE INDEX mixed FOR (r:Mixed) ON (r.code)")
+    tx.run("MATCH (r:Reach) SET r.flow = r.flow * 2").consume()
+    branch.query("MATCH (r:Reach) SET r.flow = 5")
+    with pytest.raises(exceptions.DatabaseError, match="index commands have acted"):
+        tx.commit()
+    assert flow(branch) == 5
+    branch.query("DROP INDEX mixed")
 
 
 class Bare:

@@ -1,36 +1,35 @@
 """What our own clients do for freshness, renewal and failover, the node does for a driver."""
 
-import shutil
 import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
 
+import grpc
 import neo4j
 import pytest
-from cluster import Cluster, cut_off, eventually, may_filter_packets
+from cluster import Cluster, cut_off, eventually, needs_nft
+from interfaces import Python
 from neo4j import exceptions
-from test_bolt import ENDLESS, SUCCESS, Bare, config, connect, packed, run, value
+from relay import Relay
+from test_bolt import SUCCESS, Bare, config, connect, packed, run, value
 
-from branchgraph import Branch, Unavailable
+from branchgraph import Branch, OutcomeUnknown, Unavailable
+from branchgraph.v1.branches_pb2 import BranchName
 
 WEAK = {"isolation": "weak"}
 LEVEL = "OPTIONAL MATCH (g {`~id`: 'gauge'}) RETURN g.level"
-needs_nft = pytest.mark.skipif(not may_filter_packets(), reason="needs the right to use nft")
 
 
 @pytest.fixture
 def own(tmp_path: Path) -> Iterator[Cluster]:
     """A cluster to break, with one gauge."""
-    started = Cluster(tmp_path / "cluster", "--own-addresses", "--jvm-option=-Xmx512m")
-    set_level(started, 1)
-    yield started
-    started.down()
-    shutil.rmtree(Path("/dev/shm", (started.folder / "run/memory").read_text()))
-    shutil.rmtree(started.folder)
+    with Cluster(tmp_path / "cluster", "--own-addresses", "--jvm-option=-Xmx512m") as started:
+        started.await_replicas(set_level(started, 1))
+        yield started
 
 
 def set_level(cluster: Cluster, level: int) -> Any:
@@ -41,18 +40,18 @@ def set_level(cluster: Cluster, level: int) -> Any:
         )
 
 
-def read_weakly(driver: neo4j.Driver) -> tuple[Any, Any]:
+def read_weakly(driver: neo4j.Driver, branch: str = "main", mode: Any = "r") -> tuple[Any, Any]:
     """The level, and the snapshot's age if it is stale."""
     query = neo4j.Query(LEVEL, metadata=WEAK)
-    result = driver.execute_query(query, database_="main", routing_="r", bookmark_manager_=None)
+    result = driver.execute_query(query, database_=branch, routing_=mode, bookmark_manager_=None)
     return result.records[0][0], result.summary.metadata.get("snapshot_age_millis")
 
 
-def await_staleness(cluster: Cluster) -> Any:
+def await_staleness(cluster: Cluster, node: int = 0, branch: str = "main") -> Any:
     """The level in the first node's snapshot, once that is old."""
 
     def stale_level() -> Any:
-        with cluster.connect(node=0) as db, db.branch("main").transaction("weak") as tx:
+        with cluster.connect(node) as db, db.branch(branch).transaction("weak") as tx:
             ((level,),) = tx.query(LEVEL)
             assert tx.snapshot_age > 10
             return level
@@ -77,6 +76,21 @@ def test_a_bookmark_hands_on_those_of_other_branches(cluster: Cluster, branch: B
     assert len(last.split(",")) == 2
 
 
+def test_a_strong_read_hands_on_a_bookmark_that_is_ahead_of_its_snapshot(
+    cluster: Cluster, branch: Branch
+) -> None:
+    """A commit on a shard whose clock is ahead gives such a bookmark."""
+    with connect(cluster) as driver:
+        with driver.session(database=branch.name) as session:
+            session.run("CREATE ()").consume()
+            (written,) = session.last_bookmarks().raw_values
+        name, _, stamp = written.rpartition(":")
+        ahead = neo4j.Bookmarks.from_raw_values([f"{name}:{int(stamp) + 2**45}"])
+        with driver.session(database=branch.name, bookmarks=ahead) as session:
+            assert value(session, "MATCH (r:Reach) RETURN r.flow") == 1
+            assert session.last_bookmarks().raw_values == ahead.raw_values
+
+
 @needs_nft
 def test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node(own: Cluster) -> None:
     with connect(own) as routing, connect(own, scheme="bolt") as direct:
@@ -87,8 +101,50 @@ def test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node(own: Clust
             with connect(own) as new:
                 assert {read_weakly(each) for each in [routing, new] * 20} == {(2, None)}
             level, age = read_weakly(direct)
-            assert level in (None, 1)  # An old snapshot may lack the gauge.
+            assert level == 1
             assert age > 5000
+
+
+@needs_nft
+def test_nodes_that_hear_the_catalog_send_a_driver_to_a_shards_majority(tmp_path: Path) -> None:
+    patient: Any = {"max_transaction_retry_time": 300, "retry_delay_multiplier": 1}
+    with Cluster(tmp_path / "five", "--own-addresses", "--jvm-option=-Xmx512m", size=5) as five:
+        set_level(five, 1)
+        name, pair = fork_apart_from_the_catalog(five)
+        first = min(set(range(5)) - set(pair))
+        with five.connect(pair[0]) as db, connect(five, node=first, **patient) as driver:
+            fork = db.branch(name)
+
+            def set_in_fork(level: int) -> Any:
+                with fork.transaction("weak") as tx:
+                    tx.set("gauge", {"level": level})
+                return tx.stamp
+
+            five.await_replicas(set_in_fork(2))
+            with cut_off(five, *pair):
+                eventually(lambda: set_in_fork(3), Unavailable, OutcomeUnknown)
+                assert await_staleness(five, first, name) == 2
+                began = time.monotonic()
+                while time.monotonic() - began < 15:  # Staleness is always refused at first.
+                    assert {read_weakly(driver, name, mode) for mode in "rw"} == {(3, None)}
+                    time.sleep(0.2)
+                five.signal(signal.SIGKILL, *pair)
+                for node in pair:
+                    five.await_exit(node)
+                level, age = read_weakly(driver, name)
+                assert level == 2 and age > 5000
+
+
+def fork_apart_from_the_catalog(cluster: Cluster) -> tuple[str, list[int]]:
+    """A fork's name, and two nodes that are a majority of its shard and not of the catalog."""
+    catalog = cluster.status()["shards"][0]
+    with cluster.connect() as db:
+        for fork in db.branch("main").fork_many([f"fork-{i}" for i in range(20)]):
+            shard = cluster.shard_of(fork)
+            pair = sorted(shard["replicas"], key=catalog["replicas"].count)[:2]
+            if pair[0] not in catalog["replicas"]:
+                return fork.name, [cluster.index_of(node) for node in pair]
+    raise LookupError("all shards have the catalog's nodes")
 
 
 @needs_nft
@@ -106,11 +162,13 @@ def test_a_transaction_whose_node_is_cut_off_may_be_repeated(own: Cluster) -> No
 
 def test_a_routing_driver_reads_weakly_without_a_majority(own: Cluster) -> None:
     own.signal(signal.SIGKILL, 1, 2)
+    own.await_exit(1)
+    own.await_exit(2)
     await_staleness(own)
     with connect(own) as driver:
         for _ in range(3):
             level, age = read_weakly(driver)
-            assert level in (None, 1)  # An old snapshot may lack the gauge.
+            assert level == 1
             assert age > 5000
 
 
@@ -145,27 +203,22 @@ def test_a_node_that_is_stopping_begins_no_transaction_of_a_routing_driver(own: 
         earlier.commit()
 
 
-def test_long_queries_and_slow_readers_outlast_the_lease(cluster: Cluster, branch: Branch) -> None:
-    seconds, rows = 75, 100_000
-
-    def read_slowly(session: neo4j.Session) -> Any:
-        result, end = (
-            session.run(f"UNWIND range(1, {rows}) AS i RETURN i"),
-            time.monotonic() + seconds,
-        )
-        while time.monotonic() < end:
-            result.fetch(1)
-            time.sleep(1)
-        return list(result)[-1][0]
-
+def test_a_message_that_stops_arriving_is_given_up_over_grpc_as_over_bolt(cluster: Cluster) -> None:
+    """Otherwise it would keep its memory for good. One test waits the minute for both."""
     stalled = Bare(cluster)
     assert stalled.ask(logon(cluster)) == SUCCESS
-    stalled.socket.sendall(b"\0\2\xb3\x10")  # A message that never ends must not keep its memory.
-    with connect(cluster) as driver, ThreadPoolExecutor() as pool:
-        slow = pool.submit(read_slowly, driver.session(database=branch.name, fetch_size=1))
-        with pytest.raises(exceptions.ClientError, match="ran out of time"):
-            value(driver.session(database=branch.name), neo4j.Query(ENDLESS, timeout=seconds))
-        assert slow.result() == rows
+    stalled.socket.sendall(b"\0\2\xb3\x10")
+    with closing(Relay(Python.address(cluster, 0), upload_bytes_max=1 << 20)) as relay:
+        target = "{}:{}".format(*relay.address)
+        with (
+            grpc.insecure_channel(target) as channel,
+            pytest.raises(grpc.RpcError, match="stopped arriving"),
+        ):
+            channel.unary_unary("/branchgraph.v1.Branches/GetBranch")(
+                BranchName(name="x" * (2 << 20)).SerializeToString(),
+                metadata=[("authorization", "Bearer " + config(cluster)["token"])],
+                timeout=600,
+            )
     with stalled.socket, stalled.stream:
         assert stalled.stream.read() == b""
 

@@ -8,12 +8,14 @@
 | [bolt-bookmarks-of-two-branches](bolt-bookmarks-of-two-branches.md) | A Bolt query on one branch erased another's bookmark |
 | [bolt-counts-absent-props](bolt-counts-absent-props.md) | Bolt's counters counted props that never existed |
 | [bolt-cut-in-a-transaction](bolt-cut-in-a-transaction.md) | A Bolt transaction whose node was cut off was not repeated |
+| [bolt-expired-is-final](bolt-expired-is-final.md) | Drivers did not repeat a transaction whose snapshot had expired |
 | [bolt-frozen-node](bolt-frozen-node.md) | A driver waited for ever at a frozen node |
 | [bolt-large-query-after-sign-in](bolt-large-query-after-sign-in.md) | Bolt refused a query over 16 KiB after a change of user |
 | [bolt-long-query](bolt-long-query.md) | Over Bolt a query was stopped after a minute |
 | [bolt-orderly-stop](bolt-orderly-stop.md) | An orderly stop broke Bolt transactions off |
 | [bolt-pool-at-once](bolt-pool-at-once.md) | A node dropped all but 256 connections that opened at once |
 | [bolt-routes-without-a-majority](bolt-routes-without-a-majority.md) | Without a majority, weak reads by neo4j:// stopped |
+| [bolt-stale-shard](bolt-stale-shard.md) | Over Bolt, a node that lacked only a shard's majority served an old snapshot |
 | [bolt-stale-though-fresh-nodes-answer](bolt-stale-though-fresh-nodes-answer.md) | Weak reads over Bolt gave a cut-off node's old snapshot |
 | [bolt-steady-reader](bolt-steady-reader.md) | Bolt ended a steady reader after a minute |
 | [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
@@ -25,11 +27,14 @@
 | [ctrl-c-drops-edits](ctrl-c-drops-edits.md) | Ctrl-C dropped a transaction's edits, and the rest committed |
 | [ctrl-c-hangs-exit](ctrl-c-hangs-exit.md) | Ctrl-C in `commit_async` hung the exit |
 | [dead-node-hides-refusal](dead-node-hides-refusal.md) | A dead node's "connection refused" hid a live node's reason |
+| [extreme-timeouts](extreme-timeouts.md) | Very long and very short timeouts failed |
 | [fork-after-two-nodes-hang](fork-after-two-nodes-hang.md) | A fork's outcome was unknown after two nodes hung and restarted |
 | [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
-| [frame-after-a-join](frame-after-a-join.md) | Open: a joined frame turns integers among doubles into doubles |
+| [frame-after-a-join](frame-after-a-join.md) | A joined frame turned integers among doubles into doubles |
 | [frame-judges-props-by-another-snapshot](frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |
+| [frame-loses-branch-names](frame-loses-branch-names.md) | The frame of a query on many branches could lose their names |
 | [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
+| [handler-waits-for-a-first-call](handler-waits-for-a-first-call.md) | A signal handler that waited for another thread's first call hung |
 | [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
 | [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
 | [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
@@ -59,6 +64,7 @@
 | [streams-learn-no-nodes](streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |
 | [table-of-absent-prop](table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |
 | [table-written-back-retypes](table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
+| [tls-error-spreads](tls-error-spreads.md) | Under TLS, a dead node's error broke a Python program's other connections |
 | [worker-loses-commits-after-thread](worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
 | [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
 | [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |

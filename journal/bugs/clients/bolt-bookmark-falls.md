@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** No test of its own; the script that showed it needs faked clocks.
+**Test.** `test_bolt_faults.py`, `test_a_strong_read_hands_on_a_bookmark_that_is_ahead_of_its_snapshot`.

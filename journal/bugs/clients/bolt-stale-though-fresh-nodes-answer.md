@@ -10,6 +10,6 @@
 
 **What did not work.** `DatabaseUnavailable` would take the node out of the tables at once. By the Python driver's source it takes it out as a router too, so a driver whose first address is dead would never return. The first version refused only once the node knew that it was cut off, and its test then met a snapshot of unknown age in the first seconds. So a connection's first 10 s of staleness are refused too.
 
-**Cost.** Tables last 5 s in place of 30. A driver on the minority's side must try the others first, and again now and then: a second if they are dead, but its connection timeout for each if packets are dropped. A node that hears the catalog and only lacks a shard still serves the old snapshot, with its age.
+**Cost.** Tables last 5 s in place of 30. A driver on the minority's side must try the others first, and again now and then: a second if they are dead, but its connection timeout for each if packets are dropped. A node that lacked only a shard was [mended later](bolt-stale-shard.md).
 
 **Test.** `test_bolt_faults.py`, `test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node`.

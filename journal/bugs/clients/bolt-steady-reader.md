@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_bolt_faults.py`, `test_long_queries_and_slow_readers_outlast_the_lease`.
+**Test.** `test_scenarios.py`, `test_long_queries_and_slow_readers_outlast_the_lease`.

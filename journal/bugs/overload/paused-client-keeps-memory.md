@@ -10,4 +10,4 @@
 
 **Cost.** Such a client loses its connection, as it had lost its transactions already.
 
-**Test.** `SessionSocketTest.aFrameThatStopsArrivingGivesItsMemoryBackAfterAMinute`, which waits that minute. No test stalls a gRPC call.
+**Test.** `SessionSocketTest.aFrameThatStopsArrivingGivesItsMemoryBackAfterAMinute`, which waits that minute. `test_a_message_that_stops_arriving_is_given_up_over_grpc_as_over_bolt` does the same for the other two protocols.

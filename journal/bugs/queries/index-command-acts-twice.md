@@ -6,7 +6,7 @@
 
 **Cause.** Clients send a query again if it has no answer, since nothing is committed before the commit. This command acted at once.
 
-**Fix.** The node now hands the change back to our clients, and they send it as any other change to the catalog: with an id and a ticket, and `OutcomeUnknown` if nobody can tell. Bolt and earlier clients get the former way, through the same code.
+**Fix.** The node now hands the change back to our clients, and they send it as any other change to the catalog: with an id and a ticket, and `OutcomeUnknown` if nobody can tell. Earlier clients, and [at first Bolt](bolt-repeats-an-index-command.md), get the former way, through the same code.
 
 **What did not work.** An id on every query would make repeats act once. But if all of them are lost, the client cannot know that its text was a change, and would still say `Unavailable`.
 

@@ -126,7 +126,7 @@ final class EchoNode {
     }
 
     @Override
-    public Surroundings surroundings() {
+    public Surroundings surroundings(int branch) {
       throw new UnsupportedOperationException();
     }
 

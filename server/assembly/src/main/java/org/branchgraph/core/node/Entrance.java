@@ -87,8 +87,8 @@ final class Entrance implements Frontend {
     }
 
     @Override
-    public Surroundings surroundings() {
-      return sessions.surroundings();
+    public Surroundings surroundings(int branch) {
+      return sessions.surroundings(branch);
     }
 
     @Override

@@ -50,7 +50,8 @@ public interface Frontend {
     /** The client has given another sign of life than a batch. */
     void renew();
 
-    Surroundings surroundings();
+    /** The branch is 0 if none matters. For any other it may wait a moment, in a fiber. */
+    Surroundings surroundings(int branch);
 
     void close();
   }

@@ -15,6 +15,7 @@ final class BoltFailure extends RuntimeException {
   static final String ARGUMENT = "Neo.ClientError.Statement.ArgumentError";
   static final String TIMED_OUT = "Neo.ClientError.Transaction.TransactionTimedOut";
   static final String CONFLICT = "Neo.TransientError.Transaction.Outdated";
+  static final String OUTRUN = "Neo.TransientError.Transaction.LeaseExpired";
   static final String UNAVAILABLE = "Neo.TransientError.General.DatabaseUnavailable";
 
   /** Unlike that, it leaves the node in the driver's tables, where it may be the last router. */

@@ -7,15 +7,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import org.branchgraph.core.node.Frontend;
@@ -40,14 +37,9 @@ public final class BoltServer {
    *
    * @param agent the server's name and version
    * @param tls null to serve in the clear
-   * @param stranded see {@link Routing}
    */
   record Setting(
-      Address address,
-      String agent,
-      @Nullable SSLContext tls,
-      HeapBudget heap,
-      Map<InetAddress, Long> stranded) {
+      Address address, String agent, @Nullable SSLContext tls, HeapBudget heap, Searches searches) {
     Socket secure(Socket accepted) throws IOException {
       return tls == null
           ? accepted
@@ -81,7 +73,7 @@ public final class BoltServer {
             "Branchgraph/" + release,
             identity == null ? null : tls(identity),
             heap,
-            new ConcurrentHashMap<>());
+            new Searches());
     InetSocketAddress address = node.boltSocket();
     ServerSocket listener = new ServerSocket();
     try {

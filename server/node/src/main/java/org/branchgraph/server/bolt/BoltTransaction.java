@@ -1,6 +1,8 @@
 package org.branchgraph.server.bolt;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.branchgraph.api.Begin;
@@ -10,6 +12,9 @@ import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.IndexChange;
+import org.branchgraph.api.IndexesGrpc;
+import org.branchgraph.api.Problem;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.QueryProblem;
@@ -20,6 +25,7 @@ import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.transaction.session.Surroundings;
 
 /** The client's part of one transaction. */
 final class BoltTransaction {
@@ -27,6 +33,7 @@ final class BoltTransaction {
   private static final long REQUEST_MILLIS_MAX = TimeUnit.HOURS.toMillis(24);
   private static final int RESOLVE_MILLIS = 10_000;
   private static final int RESOLVE_TRIES = 3;
+  private static final int EXPIRIES_MAX = 3;
   private static final long FRESH_MILLIS = 5000;
 
   final Terms terms;
@@ -39,9 +46,13 @@ final class BoltTransaction {
 
   private final long beganNanos = System.nanoTime();
   private final Begin.Builder begin;
+  private final List<IndexChange> indexChanges = new ArrayList<>();
   private volatile long number;
   private volatile boolean rolledBack;
   private boolean begun;
+
+  /** It is weak and began before any cut, so it might wait in vain for a replica beyond one. */
+  private boolean unawareOfCut;
 
   /** Empty until a query has written. */
   private String anchor = "";
@@ -58,12 +69,14 @@ final class BoltTransaction {
     number = session.nextTransaction();
   }
 
+  /** An index command waits for the commit, since a driver repeats all that came before that. */
   Result run(Query.Builder query) throws IOException {
-    return run(query, false);
+    return run(query.setSendsIndexChanges(true), false);
   }
 
   /** Runs it as the whole transaction, and again after a conflict. What it writes is committed. */
   Result runAlone(Query.Builder query) throws IOException {
+    int expiries = 0;
     for (int retries = 0; ; retries++) {
       // A reader at a steady stamp meets no conflict. A writer that has met one must move on.
       begin.setRetries(retries).setSteady(retries == 0);
@@ -71,7 +84,10 @@ final class BoltTransaction {
         return runAndCommit(query);
       } catch (BoltFailure refusal) {
         boolean givesUp = terms.timeoutMillis().isEmpty() && millisSpent() > REQUEST_MILLIS_DEFAULT;
-        if (!refusal.code.equals(BoltFailure.CONFLICT) || givesUp) {
+        boolean passing =
+            refusal.code.equals(BoltFailure.CONFLICT)
+                || (refusal.code.equals(BoltFailure.OUTRUN) && ++expiries <= EXPIRIES_MAX);
+        if (!passing || givesUp) {
           throw refusal;
         }
       }
@@ -108,11 +124,44 @@ final class BoltTransaction {
           problem.getWhileRunning() ? BoltFailure.ARGUMENT : BoltFailure.SYNTAX,
           problem.getMessage());
     }
+    if (page.hasIndexChange()) {
+      indexChanges.add(page.getIndexChange());
+    }
     anchor = anchor.isEmpty() ? page.getAnchor() : anchor;
     return page;
   }
 
   void commit() throws IOException {
+    boolean repeatable = true;
+    try {
+      for (IndexChange change : indexChanges) {
+        make(change);
+        repeatable &= change.getLenient();
+      }
+      commitEdits();
+    } catch (BoltFailure refusal) {
+      if (repeatable) {
+        throw refusal;
+      }
+      throw new BoltFailure(
+          BoltFailure.OUTCOME_UNKNOWN,
+          "index commands have acted, but the rest of the transaction failed: "
+              + refusal.getMessage());
+    }
+  }
+
+  private void make(IndexChange change) {
+    if (rolledBack || millisForRequest() <= 0) {
+      throw timedOut();
+    }
+    try {
+      session.call(IndexesGrpc.getChangeIndexMethod(), change);
+    } catch (Failure failure) {
+      throw BoltFailure.of(failure.toProblem());
+    }
+  }
+
+  private void commitEdits() throws IOException {
     for (boolean unfinished = begun; unfinished; ) {
       CommitId id = session.nextCommitId();
       try {
@@ -158,6 +207,9 @@ final class BoltTransaction {
     if (rolledBack || millis <= 0) {
       throw timedOut();
     } else if (!begun) {
+      if (!begin.getStrong() && begin.getAt() == 0) {
+        demandFreshness();
+      }
       request.setBegin(begin);
       begun = true;
     }
@@ -167,12 +219,10 @@ final class BoltTransaction {
             request.setTransaction(number).setTimeoutMillis((int) millis).build(),
             request.hasCommit() ? () -> {} : this::endIfCutOff);
     if (reply.hasProblem()) {
-      boolean late =
-          reply.getProblem().getCode() == ErrorCode.UNAVAILABLE && millisSpent() - sentAt >= millis;
-      throw late ? timedOut() : BoltFailure.of(reply.getProblem());
+      throw failure(reply.getProblem(), millisSpent() - sentAt >= millis);
     }
     if (reply.getSnapshotAgeMillis() > FRESH_MILLIS && snapshotAgeMillis <= FRESH_MILLIS) {
-      routing.requireMayReadStale(session.surroundings());
+      routing.requireMayReadStale(terms, surroundings());
     } else if (!begin.getStrong() && request.hasBegin()) {
       routing.noteFreshRead();
     }
@@ -181,13 +231,39 @@ final class BoltTransaction {
     return reply;
   }
 
-  /** A strong transaction ends when the node would no longer begin it. */
+  private BoltFailure failure(Problem problem, boolean late) {
+    if (problem.getCutOff() && begin.getFreshOnly()) {
+      return routing.sendOn(terms, surroundings());
+    } else if (problem.getCode() == ErrorCode.UNAVAILABLE && late) {
+      return timedOut();
+    } else if (problem.getCode() == ErrorCode.EXPIRED && begin.getAt() == 0) {
+      return new BoltFailure(BoltFailure.OUTRUN, problem.getMessage());
+    }
+    return BoltFailure.of(problem);
+  }
+
+  private Surroundings surroundings() {
+    return session.surroundings(begin.getBranch());
+  }
+
+  private void demandFreshness() {
+    Surroundings around = surroundings();
+    begin.setFreshOnly(routing.hasUntriedNodes(terms, around));
+    unawareOfCut = around.cut().beyond().isEmpty();
+  }
+
+  /** A transaction ends when the node would no longer begin it on the same terms. */
   private void endIfCutOff() {
     if (begin.getStrong()
         && begin.getAt() == 0
         && session.surroundings().cutOff()
         && !isBranchConfirmed()) {
       throw new BoltFailure(BoltFailure.UNAVAILABLE, "this node is cut off; use another");
+    } else if (unawareOfCut) {
+      Surroundings around = surroundings();
+      if (!around.cut().beyond().isEmpty() && routing.hasUntriedNodes(terms, around)) {
+        throw routing.sendOn(terms, around);
+      }
     }
   }
 

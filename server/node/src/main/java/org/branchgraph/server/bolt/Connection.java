@@ -58,7 +58,7 @@ final class Connection {
       try (Dialogue dialogue =
           new Dialogue(
               setting,
-              new Routing(setting.address(), socket.getInetAddress(), setting.stranded()),
+              new Routing(setting.address(), socket.getInetAddress(), setting.searches()),
               frontend,
               wire,
               wire.agreeOnVersion(),

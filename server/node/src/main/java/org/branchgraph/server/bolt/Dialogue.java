@@ -180,8 +180,8 @@ final class Dialogue implements AutoCloseable {
   }
 
   private Map<String, ?> routes(Map<?, ?> extra) {
-    return Map.of(
-        "rt", routing.table(Terms.of(extra, session()).database(), session().surroundings()));
+    Terms terms = Terms.of(extra, session());
+    return Map.of("rt", routing.table(terms, session().surroundings(terms.branch().getId())));
   }
 
   private Map<String, ?> begin(Map<?, ?> extra) {
@@ -197,9 +197,7 @@ final class Dialogue implements AutoCloseable {
     routing.requireMayBegin(session().surroundings());
     Terms terms = Terms.of(extra, session());
     if (terms.branch().getUnconfirmed() && terms.begin().getStrong()) {
-      throw new BoltFailure(
-          BoltFailure.UNAVAILABLE,
-          "this node is cut off, and the name may have passed to another branch");
+      throw Routing.refuseUnconfirmed(session().surroundings(terms.branch().getId()));
     }
     transaction = new BoltTransaction(terms, session(), routing, setting.heap());
     if (resets.get() > 0) {

@@ -162,7 +162,11 @@ final class LaneSession implements AutoCloseable {
   }
 
   Surroundings surroundings() {
-    return onLane(_ -> stream.surroundings());
+    return surroundings(0);
+  }
+
+  Surroundings surroundings(int branch) {
+    return onLane(_ -> stream.surroundings(branch));
   }
 
   /** Any thread may call it. */

@@ -16,6 +16,9 @@ import org.branchgraph.server.Address;
  * <p>A node that is cut off cannot tell whether a driver reaches the others. So it lists only them,
  * and itself as the last place to ask. A driver that comes back early has tried them all, and its
  * machine is then <i>stranded</i>: for a while it may read stale snapshots here.
+ *
+ * <p>A node that hears the catalog, and lacks only some shards of a branch, can still serve much.
+ * It keeps the driver to itself, and sends it to their replicas once it has had to refuse it.
  */
 final class Routing {
   private static final Duration USUAL_TABLE = Duration.ofSeconds(5);
@@ -23,10 +26,8 @@ final class Routing {
   /** Long enough for a driver to wait in vain for eight nodes. */
   private static final Duration TABLE_OF_OTHERS = Duration.ofMinutes(5);
 
-  private static final Duration STRANDED_MIN = Duration.ofMinutes(1);
-
-  /** A driver spends at most one part in so many of its time on trying the others. */
-  private static final int STRANDED_PER_SEARCH = 10;
+  /** By then a driver has left the usual table, in which each node is a router too. */
+  private static final Duration TABLE_REPLACED = USUAL_TABLE.plusSeconds(1);
 
   /** A snapshot can be stale for so long before the node knows why. */
   private static final Duration CUT_NOTICED = Duration.ofSeconds(10);
@@ -34,8 +35,7 @@ final class Routing {
   private final String self;
   private final InetAddress machine;
 
-  /** Shared by all connections: until which {@link System#nanoTime} each machine is stranded. */
-  private final Map<InetAddress, Long> stranded;
+  private final Searches all;
 
   /** The databases for which the driver was last sent to the others. */
   private final Map<String, Stopwatch> searches = new HashMap<>();
@@ -45,34 +45,47 @@ final class Routing {
 
   private boolean driverRoutes;
 
-  Routing(Address self, InetAddress machine, Map<InetAddress, Long> stranded) {
+  Routing(Address self, InetAddress machine, Searches all) {
     this.self = self.forClients();
     this.machine = machine;
-    this.stranded = stranded;
+    this.all = all;
   }
 
   void noteHello(Map<?, ?> extra) {
     driverRoutes = BoltRequest.option(extra, "routing", Map.class).isPresent();
   }
 
-  Map<String, ?> table(String database, Surroundings around) {
+  Map<String, ?> table(Terms terms, Surroundings around) {
+    String database = terms.database();
     searches.values().removeIf(search -> search.elapsed().compareTo(TABLE_OF_OTHERS) >= 0);
-    stranded.values().removeIf(until -> until - System.nanoTime() < 0);
     Stopwatch search = searches.remove(database);
     List<String> here = List.of(self);
-    if (!isParted(around)) {
-      List<String> all = isLeaving(around) ? around.reached() : joined(around.reached(), here);
-      return table(database, USUAL_TABLE, all, all, all);
-    } else if (search != null) {
-      long nanos =
-          Math.max(STRANDED_MIN.toNanos(), STRANDED_PER_SEARCH * search.elapsed().toNanos());
-      stranded.put(machine, System.nanoTime() + nanos);
+    List<String> side = joined(here, around.reached());
+    List<String> others = others(around);
+    if (others.isEmpty() || (isLeaving(around) && !around.cutOff())) {
+      List<String> nodes = isLeaving(around) ? around.reached() : joined(around.reached(), here);
+      return table(database, USUAL_TABLE, nodes, nodes, nodes);
     }
-    if (isStranded()) {
-      return table(database, USUAL_TABLE, here, here, joined(around.unreached(), here));
+    Searches.Seeker seeker = seeker(terms, around);
+    if (search != null) {
+      all.strand(seeker, search.elapsed());
     }
+    Searches.Refusals refusals = all.refusalsOf(seeker);
+    if (around.cutOff() && all.isStranded(seeker)) {
+      return table(database, USUAL_TABLE, here, here, joined(others, here));
+    } else if (around.cutOff()) {
+      return startSearch(database, here, others, others);
+    } else if (refusals == null) {
+      return table(database, USUAL_TABLE, side, here, here);
+    }
+    return startSearch(
+        database, side, refusals.ofReads() ? others : here, refusals.ofWrites() ? others : here);
+  }
+
+  private Map<String, ?> startSearch(
+      String database, List<String> routers, List<String> readers, List<String> writers) {
     searches.put(database, Stopwatch.createStarted());
-    return table(database, TABLE_OF_OTHERS, here, around.unreached(), around.unreached());
+    return table(database, TABLE_OF_OTHERS, routers, readers, writers);
   }
 
   private static Map<String, ?> table(
@@ -109,26 +122,56 @@ final class Routing {
     stale.reset();
   }
 
-  void requireMayReadStale(Surroundings around) {
+  /** Only the catalog knows whose name it is. */
+  static BoltFailure refuseUnconfirmed(Surroundings around) {
+    // No other node could serve it either, and the driver's weak reads need this one.
+    boolean holdsBranch = !others(around).isEmpty() && around.cut().beyond().isEmpty();
+    return new BoltFailure(
+        holdsBranch ? BoltFailure.CUT_OFF : BoltFailure.UNAVAILABLE,
+        "this node is cut off, and the name may have passed to another branch");
+  }
+
+  /** Whether the driver has nodes to try that this one cannot reach. */
+  boolean hasUntriedNodes(Terms terms, Surroundings around) {
+    return driverRoutes && !others(around).isEmpty() && !all.isStranded(seeker(terms, around));
+  }
+
+  void requireMayReadStale(Terms terms, Surroundings around) {
     if (!stale.isRunning()) {
       stale.start();
     }
-    boolean mayBeParted = isParted(around) || stale.elapsed().compareTo(CUT_NOTICED) < 0;
-    if (driverRoutes && mayBeParted && !isStranded()) {
-      throw new BoltFailure(
-          BoltFailure.CUT_OFF, "this node is cut off, and others may have a fresher snapshot");
+    if (hasUntriedNodes(terms, around)) {
+      throw sendOn(terms, around);
+    } else if (driverRoutes
+        && others(around).isEmpty()
+        && stale.elapsed().compareTo(CUT_NOTICED) < 0) {
+      throw notFresh(BoltFailure.CUT_OFF);
     }
+  }
+
+  /** A driver that still comes was sent by another node, and must cross this one off its table. */
+  BoltFailure sendOn(Terms terms, Surroundings around) {
+    Duration refused = all.noteRefusal(seeker(terms, around), terms.readOnly()).age();
+    return notFresh(
+        refused.compareTo(TABLE_REPLACED) < 0 ? BoltFailure.CUT_OFF : BoltFailure.UNAVAILABLE);
+  }
+
+  private static BoltFailure notFresh(String code) {
+    return new BoltFailure(code, "this node is cut off, and others may have a fresher snapshot");
   }
 
   private static boolean isLeaving(Surroundings around) {
     return around.draining() && !around.reached().isEmpty();
   }
 
-  private static boolean isParted(Surroundings around) {
-    return around.cutOff() && !around.unreached().isEmpty();
+  /** The nodes out of reach that may have a fresher snapshot. */
+  private static List<String> others(Surroundings around) {
+    return around.cutOff() ? around.unreached() : around.cut().beyond();
   }
 
-  private boolean isStranded() {
-    return stranded.get(machine) instanceof Long until && until - System.nanoTime() > 0;
+  /** The others may have failed a driver just because this side holds some of the branch. */
+  private Searches.Seeker seeker(Terms terms, Surroundings around) {
+    boolean alike = around.cutOff() && !around.cut().leavesShards();
+    return new Searches.Seeker(machine, alike ? 0 : terms.branch().getId());
   }
 }

@@ -136,13 +136,14 @@ public final class Referrals {
     batch.mergeFrom(others);
   }
 
-  Surroundings surroundings() {
+  Surroundings surroundings(int branch) {
     CatalogView map = catalog.view();
     return new Surroundings(
         draining,
         isCutOff(),
         nodes(map, node -> !node.equals(rpc.self()) && rpc.reaches(node) && !router.isSilent(node)),
         nodes(map, node -> !rpc.reaches(node)),
+        branch == 0 ? Fallbacks.Cut.NONE : fallbacks.cutThrough(branch),
         ClusterVersion.of(map));
   }
 

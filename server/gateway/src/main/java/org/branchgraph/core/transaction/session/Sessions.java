@@ -115,8 +115,9 @@ public final class Sessions {
     return session;
   }
 
-  public Surroundings surroundings() {
-    return referrals.surroundings();
+  /** The branch is 0 if none matters. */
+  public Surroundings surroundings(int branch) {
+    return referrals.surroundings(branch);
   }
 
   /** Tells clients to begin their next transactions elsewhere. */

@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Span;
+import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
@@ -41,6 +45,17 @@ public final class Fallbacks {
     long stamp() {
       return answers.stream().mapToLong(ReplicaStatus::getSafe).max().orElse(0);
     }
+  }
+
+  /**
+   * How a partition runs through a branch's own shards.
+   *
+   * @param beyond the client addresses of some replicas of the shards whose majority is out of
+   *     reach
+   * @param leavesShards the majority of some other shard is within reach
+   */
+  public record Cut(List<String> beyond, boolean leavesShards) {
+    public static final Cut NONE = new Cut(List.of(), true);
   }
 
   private final Rpc rpc;
@@ -125,6 +140,31 @@ public final class Fallbacks {
         .filter(Objects::nonNull)
         .limit(NAMED_MAX)
         .toList();
+  }
+
+  public Cut cutThrough(int layer) {
+    CatalogView map = catalog.view();
+    List<Shard> shards = map.shardsOf(layer);
+    List<Shard> suspects =
+        shards.stream()
+            .filter(shard -> 2 * unreached(shard).count() > shard.getMembersCount())
+            .toList();
+    List<Poll> polls = Promise.awaitAll(pollAll(suspects));
+    List<String> beyond =
+        IntStream.range(0, suspects.size())
+            .filter(i -> polls.get(i).cutOff())
+            .mapToObj(suspects::get)
+            .flatMap(this::unreached)
+            .distinct()
+            .map(map::clientAddress)
+            .filter(Objects::nonNull)
+            .limit(NAMED_MAX)
+            .toList();
+    return new Cut(beyond, suspects.size() < shards.size());
+  }
+
+  private Stream<String> unreached(Shard shard) {
+    return shard.getMembersList().stream().map(Member::getNode).filter(node -> !rpc.reaches(node));
   }
 
   Promise<Poll> poll(int shard) {
