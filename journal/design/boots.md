@@ -67,4 +67,4 @@ With three replicas on 600 nodes, each machine that stays dead after a power cut
 
 A snapshot that includes memory resumes with no start, and its process sees only a pause. To wait after every pause would let one dead node and any hiccup stop a shard.
 A node that runs on one machine, then on another, and then on the first again with its volume rolled back to the very moment at which it left, finds a tally that fits.
-Both are in the [fault model](../../docs/reference/guarantees.md#what-no-node-can-tell). The [inquiry and the counters](vouching.md) still cover them while the witness answers.
+The second has since been [fixed](../bugs/disks/former-machine.md), and the first is in the [fault model](../../docs/reference/guarantees.md#what-no-node-can-tell). The [inquiry and the counters](vouching.md) still cover it while the witness answers.

@@ -8,4 +8,6 @@
 
 **Why there is no fix.** It sees the same whether or not a token was revoked, and weak reads are promised throughout a partition. Leases on tokens would bound the time, by ending all work on a node that has not heard the catalog for so long. See [revocation](../../design/revocation.md).
 
-**Test.** `RevokedTokensTest.aNodeThatIsCutOffServesNoRevokedToken`, marked as expected to fail.
+**Fixed for retired nodes.** The command succeeds without their answer, so one that was retired and then cut off served a token whose revocation had succeeded. Nothing needs such a node to serve in a partition. It now does so only for 3 s after it last asked the catalog and was answered (`Standing`), and a revocation waits 4 s for it. That costs two reads of the catalog a second while it runs. A node that was cut off first does not know that it has retired. To fail the command for it would fail every revocation after any machine has died for good, so the command names it.
+
+**Test.** `RevokedTokensTest.aRetiredNodeThatIsCutOffServesNoTokenWhoseRevocationHasSucceeded`, and `RevokedTokensTest.aNodeThatIsCutOffServesNoRevokedToken`, marked as expected to fail.

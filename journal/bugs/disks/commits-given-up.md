@@ -6,6 +6,12 @@
 
 **Cause.** Each tells a shard to go on although no running replica can vouch for its log.
 
-**Why there is no fix.** The commit is on no disk that answers, so it cannot be kept. The silence could be ended by a quarantine, which was not attempted. `retire --lost` is nearly always given after a plain power cut in which nothing was lost, and no node can tell that from a rollback, so it would stop every branch each time.
+**Fix, in part.** The commit is on no disk that answers, so it cannot be kept. But a node often knows that its log is short, from its tally in memory or among its notes, and it only logged that. It now keeps the fact in a file until it has caught up, and reports it. `retire --lost` then lets the catalog go on, quarantines the branches on the shards that the two nodes share, and only then lets those shards go on. In the other order a client could build on half a commit in between. Without such a report, the command says what a rollback would have cost.
 
-**Test.** `UnseenRollbacksTest.aCommitThatGoesWithANodeDeclaredLostIsNotSilentlyMissing`, marked as expected to fail.
+**Why the rest has no fix.** A machine that was rolled back whole has the disk, the notes and the empty memory of one that lost power at the time of the snapshot, and C has seen nothing later. A quarantine would have to follow every power cut after which a node stays down, where nothing is lost. `BootTest` and `PowerCutTest` demand that work goes on there. `--trust-disk-after-boot` is the operator's statement that no machine is rolled back, and it does not trust a log that is known to be short. In both cases B halts if it ever returns, and keeps the commit.
+
+`revive` ends the same wait for the shards that have kept their majority, and does not quarantine those.
+
+**Cost.** A shard that was idle since the snapshot is quarantined too. Beside a folder that is known to be old, the command needs a majority of the catalog.
+
+**Test.** `UnseenRollbacksTest.aNodeThatIsDeclaredLostBesideARolledBackVolumeLeavesItsBranchesQuarantined` has the scene of the formerly marked test. `aCommitThatGoesWithANodeDeclaredLostIsNotSilentlyMissing` now boots the machine too, and is marked as expected to fail. Also `SealTest.aLogThatWasFoundShortStaysSoOverBootsUntilItIsRenewed`.

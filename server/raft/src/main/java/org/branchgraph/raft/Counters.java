@@ -31,6 +31,7 @@ final class Counters {
   private long ticks;
   private long toldCounter;
   private long toldTick;
+  private long syncedLeap;
 
   Counters(Member self, EntryLog entries, Alarm alarm, LaneDriver driver) {
     this.self = self;
@@ -74,6 +75,21 @@ final class Counters {
     contact.tick = ticks;
     ledger.hear(sender, envelope.getCounter(), envelope.getChecked());
     return true;
+  }
+
+  /** Raises the counter past that of every earlier copy of the folder, and returns it. */
+  long outdateEarlierCopies() {
+    return entries.raiseCounter();
+  }
+
+  /** Whether the other members' leaps are on disk. If not, it has them synced. */
+  boolean storeLeaps() {
+    long position = ledger.unsyncedLeap();
+    if (position > syncedLeap) {
+      syncedLeap = position;
+      driver.syncInBackground(position);
+    }
+    return position == 0;
   }
 
   void noteAllWitnessesHeard() {

@@ -54,6 +54,7 @@ final class GroupLedger {
   private long committedTerm;
   private long counter;
   private long lastPosition;
+  private long heardLeapPosition;
   private boolean leapt;
   private boolean keepsGap = true;
 
@@ -91,8 +92,13 @@ final class GroupLedger {
       heard.put(member, itsCounter);
     } else if (itsCounter > known && checked == known) {
       heard.put(member, itsCounter);
-      appendHearsay();
+      heardLeapPosition = appendHearsay();
     }
+  }
+
+  /** Where the last leap of another member's counter is noted; 0 if that is durable. */
+  synchronized long unsyncedLeap() {
+    return wal.isDurable(heardLeapPosition) ? 0 : heardLeapPosition;
   }
 
   /** Whether the counter leapt over the value, which then came from writes that it forgot. */

@@ -257,4 +257,12 @@ final class LaneDriver {
       member.tick(withHeartbeat, news);
     }
   }
+
+  boolean reaches(String node) {
+    return wires.pulse().reaches(node);
+  }
+
+  void syncInBackground(long position) {
+    host.syncs().run(lane, () -> host.wal().sync(position));
+  }
 }

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * wait. Once the member has caught up, it only answers the others.
  *
  * <p>A member whose folder is in {@link SuspectMembers} waits for every voter that no operator has
- * declared lost, however long that takes. Any other goes on with a majority.
+ * declared lost, however long that takes. Any other goes on with a majority. A suspect also has
+ * those voters store a higher counter before it takes part. The memory of a machine that it has
+ * left may still vouch for an earlier copy of its folder, and each of them can then find that out.
  */
 final class MemberRejoin {
   /** A voter that stays silent for so long after a majority has answered counts as down. */
@@ -25,6 +27,12 @@ final class MemberRejoin {
 
   /** Answers that have led to no leader for so long may be those of a member that has failed. */
   private static final int EXPIRY_TICKS = 10 * LaneDriver.TICKS_PER_SECOND;
+
+  /** A node that was down for less has hardly been named as lost in a revival meanwhile. */
+  private static final long REVIVAL_MILLIS_MIN = 3000;
+
+  /** How long a majority that was down waits for a frozen voter, which may have been revived. */
+  private static final int FROZEN_VOTER_TICKS = 30 * LaneDriver.TICKS_PER_SECOND;
 
   private final Member self;
   private final Raft raft;
@@ -37,6 +45,19 @@ final class MemberRejoin {
   private final Set<Member> asked = new LinkedHashSet<>();
 
   private final Set<String> unreachable = new HashSet<>();
+
+  /** The nodes that have answered that they have no such member. */
+  private final Set<String> absent = new HashSet<>();
+
+  /** Those that are starting too, and so know no more of what happened meanwhile. */
+  private final Set<Member> starting = new HashSet<>();
+
+  /** Those that have stored {@link #raisedCounter}. */
+  private final Set<Member> informed = new HashSet<>();
+
+  private long raisedCounter;
+  private long raisedTick;
+  private int frozenVoterTicksLeft;
   private @Nullable Inquiry inquiry;
   private long nonce;
   private int majorityTicks;
@@ -48,17 +69,14 @@ final class MemberRejoin {
   private volatile List<Member> awaited = List.of();
 
   MemberRejoin(
-      Member self,
-      int group,
-      Raft raft,
-      Counters counters,
-      SuspectMembers doubts,
-      LaneDriver driver) {
+      Member self, int group, Raft raft, Counters counters, MemberHost host, LaneDriver driver) {
     this.self = self;
     this.group = group;
     this.raft = raft;
     this.counters = counters;
-    this.doubts = doubts;
+    doubts = host.doubts();
+    frozenVoterTicksLeft =
+        host.wal().seal().idleMillis() < REVIVAL_MILLIS_MIN ? 0 : FROZEN_VOTER_TICKS;
     this.driver = driver;
   }
 
@@ -87,6 +105,13 @@ final class MemberRejoin {
           && inquiry.witnesses().stream().allMatch(inquiry::hasHeard)) {
         counters.noteAllWitnessesHeard();
       }
+      if (!cleared && !founding && raisedCounter == 0 && doubts.include(group)) {
+        raisedCounter = counters.outdateEarlierCopies();
+        raisedTick = ticks;
+      }
+      if (inquiry.witnesses().stream().anyMatch(this::mustBeInformed)) {
+        return false;
+      }
       raft.recall(inquiry.term(), inquiry.floor());
       inquiry = null;
       awaited = List.of();
@@ -100,16 +125,31 @@ final class MemberRejoin {
     if (envelope.hasGreeting()) {
       Introduction.Builder answer =
           Introduction.newBuilder().setNonce(envelope.getGreeting()).setTestimony(raft.testimony());
+      answer.setLeapUnsynced(!counters.storeLeaps());
       counters.send(sender, Envelope.newBuilder().setAnswer(answer), true);
+      if (!cleared) {
+        starting.add(sender);
+      }
     }
     if (inquiry == null) {
       return;
     } else if (envelope.hasAnswer() && envelope.getAnswer().getNonce() == nonce) {
       inquiry.hear(sender, envelope.getAnswer().getTestimony());
+      // A voter whose disk is stuck must not stop the others.
+      boolean stored =
+          !envelope.getAnswer().getLeapUnsynced() || ticks - raisedTick > 2 * PATIENCE_TICKS;
+      if (raisedCounter != 0 && envelope.getHeard() >= raisedCounter && stored) {
+        informed.add(sender);
+      }
       ask(inquiry.witnesses());
     } else if (asked.add(sender) || envelope.hasGreeting()) {
       greet(sender);
     }
+  }
+
+  void absent(String node) {
+    absent.add(node);
+    unreachable(node);
   }
 
   void unreachable(String node) {
@@ -136,6 +176,7 @@ final class MemberRejoin {
     } else if (inquiry != null) {
       if (inquiry.hasMajority()) {
         majorityTicks++;
+        frozenVoterTicksLeft--;
       }
       asked.forEach(this::greet);
       awaited = ticks > PATIENCE_TICKS ? indispensable(inquiry) : List.of();
@@ -158,12 +199,38 @@ final class MemberRejoin {
                 .allMatch(each -> answers.hasHeard(each) || unreachable.contains(each.getNode()));
     return answers.hasMajority()
         && indispensable(answers).isEmpty()
-        && (allAnswered || majorityTicks > PATIENCE_TICKS);
+        && (allAnswered || (majorityTicks > PATIENCE_TICKS && !awaitsFrozenVoter(answers)));
+  }
+
+  /** Its kernel accepts connections, so it will answer. Nobody is being served meanwhile. */
+  private boolean awaitsFrozenVoter(Inquiry answers) {
+    return !cleared
+        && !founding
+        && frozenVoterTicksLeft > 0
+        && answers.witnesses().stream()
+            .filter(each -> !each.equals(self) && answers.hasHeard(each))
+            .allMatch(starting::contains)
+        && answers.silentVoters().stream()
+            .map(Member::getNode)
+            .anyMatch(
+                node ->
+                    driver.reaches(node) && !absent.contains(node) && !doubts.isLost(node, group));
+  }
+
+  private boolean mustBeInformed(Member witness) {
+    return !cleared
+        && raisedCounter != 0
+        && inquiry != null
+        && inquiry.hasHeard(witness)
+        && !witness.equals(self)
+        && !informed.contains(witness);
   }
 
   private List<Member> indispensable(Inquiry answers) {
     return doubts.include(group)
-        ? answers.silentVoters().stream().filter(voter -> !doubts.isLost(voter.getNode())).toList()
+        ? answers.silentVoters().stream()
+            .filter(voter -> !doubts.isLost(voter.getNode(), group))
+            .toList()
         : List.of();
   }
 
@@ -176,7 +243,7 @@ final class MemberRejoin {
   }
 
   private void greet(Member witness) {
-    if (inquiry != null && !inquiry.hasHeard(witness)) {
+    if (inquiry != null && (!inquiry.hasHeard(witness) || mustBeInformed(witness))) {
       counters.send(witness, Envelope.newBuilder().setGreeting(nonce), true);
     }
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Replication;
@@ -176,8 +177,13 @@ public final class RaftReplication implements Replication, Closeable {
   }
 
   @Override
-  public void declareLost(String node) {
-    host.doubts().declareLost(node);
+  public boolean isKnownOld() {
+    return host.wal().seal().isShort();
+  }
+
+  @Override
+  public void declareLost(String node, IntPredicate groups) {
+    host.doubts().declareLost(node, groups);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package org.branchgraph.raft;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 
 /**
  * Which of a node's members wait for every voter, since the folder's seal was broken at the start,
@@ -12,7 +14,9 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class SuspectMembers {
   private final Set<Integer> groups = ConcurrentHashMap.newKeySet();
-  private final Set<String> lostNodes = ConcurrentHashMap.newKeySet();
+
+  /** By node, the groups that go on without it. */
+  private final Map<String, IntPredicate> lostNodes = new ConcurrentHashMap<>();
 
   /** An old folder may have forgotten even that it had a member, so each that opens is doubted. */
   private volatile boolean coversNewMembers;
@@ -44,11 +48,11 @@ final class SuspectMembers {
     return !coversNewMembers && groups.isEmpty();
   }
 
-  void declareLost(String node) {
-    lostNodes.add(node);
+  void declareLost(String node, IntPredicate forGroups) {
+    lostNodes.merge(node, forGroups, IntPredicate::or);
   }
 
-  boolean isLost(String node) {
-    return lostNodes.contains(node);
+  boolean isLost(String node, int group) {
+    return lostNodes.getOrDefault(node, any -> false).test(group);
   }
 }

@@ -64,13 +64,28 @@ final class RetireCommand extends ClientCommand {
     LostNode request = LostNode.newBuilder().setNode(node).build();
     LostNodeReply reply = db.call(LostNodesGrpc.getDeclareLostMethod(), request);
     output.progress("%s replicas no longer wait for %s.".formatted(reply.getReleased(), node));
+    if (reply.getQuarantinedCount() > 0) {
+      output.progress(
+          "Another node was rolled back, so commits may be lost. Quarantined, as `revive` shows: "
+              + String.join(", ", reply.getQuarantinedList()));
+    } else if (reply.getReleased() > 0) {
+      output.progress(
+          "If their machines were rolled back to snapshots, and not just booted, commits can be"
+              + " missing or partial: compare with a backup, and run `check`.");
+    }
     if (reply.getUnreachedCount() > 0) {
       output.progress(
           "Not told, so run this again if `status` asks for it once they are back: "
               + String.join(", ", reply.getUnreachedList()));
     }
     output.result(
-        Map.of("node", node, "released", reply.getReleased()),
+        Map.of(
+            "node",
+            node,
+            "released",
+            reply.getReleased(),
+            "quarantined",
+            reply.getQuarantinedList()),
         reply.getRunning()
             ? node + " runs without its former data, and will refill."
             : retireLost());

@@ -135,6 +135,9 @@ final class Entrance implements Frontend {
       throw UNAVAILABLE.because("this node has not joined its cluster yet");
     }
     Caller caller = authenticator.authenticate(token, deadline);
+    if (!caller.equals(Caller.NODE_KEY)) {
+      membership.standing().require(lane.nanos());
+    }
     if (shut) {
       throw UNAVAILABLE.because("this node has retired and is stopping");
     }
@@ -200,11 +203,12 @@ final class Entrance implements Frontend {
         "a node's key is good only for status, metrics, revive and retire --lost; use a token");
   }
 
-  /** Ends the streams whose token is no longer good. */
+  /** Ends the streams whose token is no longer good, or all if the node may not serve. */
   void recheck() {
     for (Visit visit : List.copyOf(visits)) {
       try {
         authenticator.known(visit.token);
+        membership.standing().require(lane.nanos());
       } catch (Failure denied) {
         visit.close();
         visit.ended.accept(denied);

@@ -158,6 +158,7 @@ public final class Node {
     if (!lane.equals(control) || host.lanes().size() == 1) {
       Entrance entrance = newEntrance(gateway, api);
       catalog.watch(List.of(CatalogTable.TOKENS), () -> lane.execute(entrance::recheck));
+      membership.standing().watch(() -> lane.execute(entrance::recheck));
       entrances.add(entrance);
     }
   }

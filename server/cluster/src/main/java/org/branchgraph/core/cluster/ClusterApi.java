@@ -106,7 +106,7 @@ public final class ClusterApi {
   }
 
   private LostNodeReply declareLost(Caller caller, LostNode request, Deadline deadline) {
-    LostNodeReply reply = membership.declareLost(lane, request.getNode());
+    LostNodeReply reply = membership.declareLost(lane, request.getNode(), deadline);
     LOG.warn("User '{}' has declared {} lost", caller.user(), request.getNode());
     return reply;
   }

@@ -85,6 +85,7 @@ public final class Membership {
   private final UnsafeRecovery reviver;
   private final LostNodes lostNodes;
   private final Rejoining rejoining;
+  private final Standing standing;
   private final Vitals vitals;
   private final Waits waits;
   private final Duties duties;
@@ -115,14 +116,11 @@ public final class Membership {
     roomWatch = new RoomWatch(parts, headroom);
     survey = new NodeSurvey(rpc, parts.catalog());
     vitals = new Vitals(parts.clock());
-    lostNodes = new LostNodes(rpc, parts.catalog(), survey, parts.replication());
-    rejoining = new Rejoining(parts, self.getDisk());
-    reviver =
-        new UnsafeRecovery(
-            parts,
-            new Inventories(parts, survey, hosting, this::siteOf),
-            rejoining,
-            lostNodes::tellAll);
+    Inventories inventories = new Inventories(parts, survey, hosting, this::siteOf);
+    lostNodes = new LostNodes(rpc, parts.catalog(), survey, inventories, parts.replication());
+    standing = new Standing(parts, admission::isRetired);
+    rejoining = new Rejoining(parts, self.getDisk(), standing);
+    reviver = new UnsafeRecovery(parts, inventories, rejoining, lostNodes::tellAll);
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
     new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
@@ -197,6 +195,10 @@ public final class Membership {
     return rejoining;
   }
 
+  public Standing standing() {
+    return standing;
+  }
+
   public Vitals vitals() {
     return vitals;
   }
@@ -227,6 +229,7 @@ public final class Membership {
     timeKeeper.start(hosting::start);
     movers.forEach(Mover::start);
     waits.start();
+    standing.start();
     joined = true;
     LOG.info(
         "Node {} is in cluster {}", self.getName(), NodeRoster.clusterId(parts.catalog().view()));
@@ -303,8 +306,10 @@ public final class Membership {
   }
 
   /** For a fiber of any lane. */
-  LostNodeReply declareLost(Lane caller, String node) {
-    return caller.on(lane, () -> lostNodes.declare(node)).await();
+  LostNodeReply declareLost(Lane caller, String node, Deadline deadline) {
+    return caller
+        .on(lane, () -> lostNodes.declare(node, new Deadline(lane, deadline.nanos())))
+        .await();
   }
 
   private Willingness willLead() {
@@ -357,6 +362,7 @@ public final class Membership {
             .setDiskUse(diskUse())
             .addAllRivals(rejoining.rivals())
             .addAllUnderRepair(hosting.underRepair())
+            .setKnownOld(parts.replication().isKnownOld())
             .addAllDoubted(parts.replication().doubted())
             .addAllWithoutRoom(parts.replication().withoutRoom(lane.nanos()))
             .setClockOffsetMillis(-parts.clock().offset() / Stamps.MILLISECOND);

@@ -55,6 +55,12 @@ final class FileSeal implements Seal {
   }
 
   private final Path synced;
+
+  /** Exists while the log is known to be short, since a start overwrites the tallies. */
+  private final Path shortMark;
+
+  private final long idleMillis;
+  private final boolean wasShort;
   private @Nullable Path onDisk;
 
   /** Mapped, so that a batch costs no system call. Its one page exists, so no store can fault. */
@@ -67,8 +73,14 @@ final class FileSeal implements Seal {
   FileSeal(LocalFolder log, long lastBatch) throws IOException {
     synced = log.path().resolve("synced");
     onDisk = log.tallies().onDisk();
+    shortMark = log.path().resolve("short");
+    idleMillis =
+        Files.exists(synced)
+            ? System.currentTimeMillis() - Files.getLastModifiedTime(synced).toMillis()
+            : 0;
     batch = lastBatch;
     lineage = provenLineage(log);
+    wasShort = isBroken() && Files.exists(shortMark);
     Tally tally = new Tally(batch, lineage);
     Files.write(synced, tally.toBytes(), CREATE, WRITE, SYNC);
     Disk.syncFolder(log.path());
@@ -93,6 +105,7 @@ final class FileSeal implements Seal {
             gap + "; to go on without the later commits, delete " + ahead.keySet());
       }
       LOG.warn("This folder is old: {}", gap);
+      Files.write(shortMark, new byte[0]);
       return UNPROVEN;
     } else if (own == null) {
       // A folder that no node has ever run on has nothing to forget.
@@ -128,7 +141,20 @@ final class FileSeal implements Seal {
 
   @Override
   public void renew() throws IOException {
+    if (isBroken()) {
+      Files.deleteIfExists(shortMark);
+    }
     note(isBroken() ? newLineage() : lineage);
+  }
+
+  @Override
+  public boolean isShort() {
+    return wasShort && isBroken();
+  }
+
+  @Override
+  public long idleMillis() {
+    return idleMillis;
   }
 
   @Override

@@ -14,4 +14,10 @@ public interface Seal extends Closeable {
 
   /** Notes a batch that has been synced. One caller at a time. */
   void advance(long batch);
+
+  /** Whether it is broken because a tally has counted batches that the log lacks. */
+  boolean isShort();
+
+  /** How long before this start it was last renewed, by the machine's clock. */
+  long idleMillis();
 }

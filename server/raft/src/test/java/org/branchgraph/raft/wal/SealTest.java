@@ -127,6 +127,25 @@ class SealTest {
     assertBrokenUntilRenewed();
   }
 
+  @Test
+  void aLogThatWasFoundShortStaysSoOverBootsUntilItIsRenewed() throws Exception {
+    live();
+    shell(SAVE);
+    live();
+    shell("rm -r node; mv old node");
+    live();
+    shell("rm tally");
+
+    try (Wal wal = open()) {
+      assertThat(wal.seal().isShort()).isTrue();
+      wal.seal().renew();
+    }
+    shell("rm tally");
+    try (Wal wal = open()) {
+      assertThat(wal.seal().isShort()).isFalse();
+    }
+  }
+
   private void assertBrokenUntilRenewed() throws IOException {
     assertThat(live()).isTrue();
     try (Wal wal = open()) {

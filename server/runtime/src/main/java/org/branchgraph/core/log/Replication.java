@@ -3,6 +3,7 @@ package org.branchgraph.core.log;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.branchgraph.core.runtime.Lane;
 
 /** A node's replicated logs. Thread-safe. */
@@ -49,8 +50,11 @@ public interface Replication {
   /** By group, the silent voters without whose answers the members of such a folder cannot vote. */
   Map<Integer, List<Member>> awaitedVoters();
 
-  /** An operator gives up what that node holds: no member waits for it until the next start. */
-  void declareLost(String node);
+  /** Whether the folder is known to lack writes that it once had, and has yet to catch up. */
+  boolean isKnownOld();
+
+  /** An operator gives up what that node holds of the groups, until this one's next start. */
+  void declareLost(String node, IntPredicate groups);
 
   /** The groups of which this node has lately given up a snapshot, for lack of room. */
   List<Integer> withoutRoom(long nowNanos);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.log.Replication;
@@ -124,8 +125,13 @@ public final class SimReplication {
       }
 
       @Override
-      public void declareLost(String node) {
-        replication.declareLost(node);
+      public boolean isKnownOld() {
+        return replication.isKnownOld();
+      }
+
+      @Override
+      public void declareLost(String node, IntPredicate groups) {
+        replication.declareLost(node, groups);
       }
 
       @Override

@@ -30,10 +30,18 @@ public final class SimFolder implements Folder, Seal {
   private long syncedBatch;
   private boolean broken;
   private boolean restored;
+
+  /** What the machine's memory has counted, until a boot. */
+  private long tally;
+
+  private boolean foundShort;
+  private long renewedMillis;
+  private long idleMillis;
   private long usableBytes = Long.MAX_VALUE;
 
   SimFolder(World world) {
     this.world = world;
+    renewedMillis = world.millis();
   }
 
   /** Those that any loss of power leaves. */
@@ -106,6 +114,7 @@ public final class SimFolder implements Folder, Seal {
 
   /** The tally in its machine's memory is gone, or is another folder's. That loses nothing. */
   void breakSeal() {
+    tally = 0;
     broken = true;
   }
 
@@ -117,6 +126,8 @@ public final class SimFolder implements Folder, Seal {
   @Override
   public Seal seal(long lastBatch) {
     check(lastBatch >= syncedBatch, "every batch that was synced is recovered");
+    foundShort |= broken && tally > lastBatch;
+    idleMillis = world.millis() - renewedMillis;
     return this;
   }
 
@@ -128,10 +139,23 @@ public final class SimFolder implements Folder, Seal {
   @Override
   public void renew() {
     broken = false;
+    foundShort = false;
+    renewedMillis = world.millis();
+  }
+
+  @Override
+  public boolean isShort() {
+    return foundShort;
+  }
+
+  @Override
+  public long idleMillis() {
+    return idleMillis;
   }
 
   @Override
   public void advance(long batch) {
+    tally = batch;
     syncedBatch = batch;
   }
 

@@ -1,6 +1,7 @@
 package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.ArrayList;
@@ -47,12 +48,9 @@ class LimitsOfRevivalTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "the nodes' consent to a revival lapses, but a node that adopted it keeps it",
-      failsWith = "the branches after their return")
   void aRevivalThatOnlyStoppedNodesKnowOfDoesNotComeLate() {
     Seeds.run(
-        1,
+        2,
         world -> {
           SimCluster cluster = Outages.filled(world, 6);
           List<SimNode> members = Outages.onTheCatalog(cluster);
@@ -70,6 +68,10 @@ class LimitsOfRevivalTest {
           knowing.getLast().host().store().flush();
           knowing.forEach(SimNode::crash);
           world.sleep(15_000);
+          if (world.seed() % 2 == 0) {
+            others.subList(1, 3).forEach(SimNode::crash);
+            others.subList(1, 3).forEach(SimNode::start);
+          }
           release.run();
           world.network().heal();
           cluster.replication().forgetHistory();
@@ -83,6 +85,13 @@ class LimitsOfRevivalTest {
               .as("the branches after their return")
               .extracting(BranchInfo::getName)
               .contains("study");
+          assertThatThrownBy(cluster.client(knowing.getLast())::branches)
+              .hasMessageContaining("interrupted");
+
+          knowing.forEach(SimNode::wipe);
+          knowing.forEach(SimNode::start);
+          cluster.awaitHealthy();
+          assertThat(Checks.entities(cluster.client().branch("study"))).isEqualTo(31);
         });
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.ClusterGrpc;
@@ -34,12 +35,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostNodesReturnTest {
   @Test
   void lostNodesThatStartWhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased() {
+    startBesideASlowSurvivor(SimNode::crash);
+  }
+
+  @Test
+  void norDoThoseThatHaveBooted() {
+    startBesideASlowSurvivor(SimNode::cutPower);
+  }
+
+  private static void startBesideASlowSurvivor(Consumer<SimNode> end) {
     Seeds.run(
         4,
         world -> {
           SimCluster cluster = revivedOnFirstNode(world);
           SimBranch main = cluster.client().branch("main");
-          cluster.nodes().subList(1, 3).forEach(SimNode::cutPower);
+          cluster.nodes().subList(1, 3).forEach(end);
           cluster.node(0).pause();
           cluster.nodes().forEach(SimNode::start);
           world.sleep(5000);

@@ -28,6 +28,7 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** An operator brings back the groups whose majority is gone. */
@@ -42,11 +43,22 @@ class RevivalOfShardsTest {
 
   @Test
   void keepsWhatItPromisedAndAllLaterCommitsWhateverBecomesOfTheLostNodes() {
-    Seeds.run(40, RevivalOfShardsTest::loseTwoNodesUnderLoad);
+    Seeds.run(
+        40,
+        world ->
+            loseTwoNodesUnderLoad(
+                world, Fate.values()[(int) (world.seed() % Fate.values().length)], 5000));
   }
 
-  private static void loseTwoNodesUnderLoad(World world) {
-    Fate fate = Fate.values()[(int) (world.seed() % Fate.values().length)];
+  @Test
+  @KnownIssue(
+      cause = "nodes that were only cut off commit until they hear of the revival",
+      failsWith = "Expecting all elements of")
+  void soDoesItForAClientThatWritesAsSoonAsTheCutHeals() {
+    Seeds.run(30, world -> loseTwoNodesUnderLoad(world, Fate.RECONNECTED, 0));
+  }
+
+  private static void loseTwoNodesUnderLoad(World world, Fate fate, long millisAfterHeal) {
     SimSpec spec = SimSpec.of(world.pick(List.of(3, 3, 5)));
     SimCluster cluster = SimCluster.start(world, spec.withRules(rules -> rules.setBalance(false)));
     List<SimNode> nodes = new ArrayList<>(cluster.nodes());
@@ -94,7 +106,7 @@ class RevivalOfShardsTest {
       case RECONNECTED -> {
         // What they commit is given up until they have heard of the revival.
         world.network().heal();
-        world.sleep(5000);
+        world.sleep(millisAfterHeal);
       }
     }
     Writer later = new Writer(cluster, main, 1, 200);

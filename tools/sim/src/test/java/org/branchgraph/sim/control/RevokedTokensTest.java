@@ -149,6 +149,30 @@ class RevokedTokensTest {
         });
   }
 
+  @Test
+  void aRetiredNodeThatIsCutOffServesNoTokenWhoseRevocationHasSucceeded() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode retired = Outages.addSpare(cluster);
+          cluster.retire(retired);
+          SimUser otto = SimUser.create(cluster.client(cluster.node(0)), "otto", TokenRole.READER);
+          SimClient there = otto.via(List.of(retired));
+          Runnable status =
+              () -> there.call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+          world.sleep(10_000);
+          status.run();
+
+          cluster.isolate(List.of(retired));
+          otto.revoke();
+
+          assertThat(codeOf(status)).isEqualTo(ErrorCode.UNAVAILABLE);
+          world.network().heal();
+          assertThat(Checks.entities(cluster.client(retired).branch("main"))).isEqualTo(31);
+        });
+  }
+
   private static void assertRefusedAfter(
       SimCluster cluster, SimNode node, Consumer<Runnable> rollBack) {
     SimUser otto = SimUser.create(cluster.client(), "otto", TokenRole.ADMIN);

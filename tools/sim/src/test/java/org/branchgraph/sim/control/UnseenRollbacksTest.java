@@ -1,6 +1,7 @@
 package org.branchgraph.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.List;
@@ -8,13 +9,14 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Disks go back in time, and no node that is asked can show it. */
 class UnseenRollbacksTest {
-  /** As after a resume with memory, a return to a former machine, or a boot that is trusted. */
+  /** As after a resume with memory, or a boot that is trusted. */
   @Test
   @KnownIssue(
       cause = "a rollback that leaves the seal whole looks like a restart",
@@ -31,14 +33,33 @@ class UnseenRollbacksTest {
   }
 
   @Test
+  void aNodeThatIsDeclaredLostBesideARolledBackVolumeLeavesItsBranchesQuarantined() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = rolledBackBesideADeadWitness(world);
+          startTheOthers(cluster);
+
+          assertThat(cluster.declareLost(cluster.node(1)).getQuarantinedList())
+              .containsExactly("main");
+
+          SimBranch main = cluster.client().branch("main");
+          assertThatThrownBy(() -> Checks.entities(main)).hasMessageContaining("quarantined");
+          Admin.at(cluster).accept("main");
+          Checks.create(main, "later", 1);
+        });
+  }
+
+  @Test
   @KnownIssue(
-      cause = "the command gives up what only that node holds",
+      cause = "a machine that is rolled back whole looks like one that has only booted",
       failsWith = "the acknowledged commit")
   void aCommitThatGoesWithANodeDeclaredLostIsNotSilentlyMissing() {
     Seeds.run(
         1,
         world -> {
           SimCluster cluster = rolledBackBesideADeadWitness(world);
+          cluster.node(0).cutPower();
           startTheOthers(cluster);
           cluster.declareLost(cluster.node(1));
           assertKeptOrUnavailable(cluster);

@@ -4,8 +4,10 @@ import com.google.protobuf.Empty;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.branchgraph.core.catalog.CatalogMachine;
 import org.branchgraph.core.catalog.CatalogService;
 import org.branchgraph.core.catalog.Delta;
@@ -208,5 +210,12 @@ public final class Inventories {
 
   private static void noteCatalog(ReplicaInventory.Builder replica, long version) {
     replica.setCatalogVersion(Math.max(replica.getCatalogVersion(), version));
+  }
+
+  /** By shard, the stamp up to which the best replica on those nodes has every commit. */
+  public Map<Integer, Long> safeStamps(List<String> nodes, Deadline deadline) {
+    return replicasOn(nodes, deadline).stream()
+        .collect(
+            Collectors.toMap(ReplicaInventory::getGroup, ReplicaInventory::getSafe, Math::max));
   }
 }

@@ -15,6 +15,7 @@ import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.RevivalRecord;
 import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.Standing;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.net.Exchange;
 import org.branchgraph.core.net.Identity;
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
  *       the catalog was revived without its folder, it sets its data aside, and joins as an empty
  *       node.
  *   <li>If neither does, each revival has given up the other's nodes. Nothing says which one the
- *       operator wants, so they stay apart.
+ *       operator wants, so they stay apart. But if one has {@linkplain Consents called the other
+ *       off}, that one's nodes turn their clients away.
  * </ul>
  */
 public final class Rejoining implements Identity {
@@ -57,6 +59,8 @@ public final class Rejoining implements Identity {
   private final SetAside setAside;
   private final CatalogService catalog;
   private final long disk;
+  private final Standing standing;
+  private final Consents consents;
   private final Map<String, Deadline> nextNotice = new HashMap<>();
   private final Map<String, Deadline> rivals = new TreeMap<>();
   private long claim;
@@ -64,7 +68,7 @@ public final class Rejoining implements Identity {
   private volatile long revival;
   private volatile long cluster;
 
-  public Rejoining(NodeParts parts, long disk) {
+  public Rejoining(NodeParts parts, long disk, Standing standing) {
     rpc = parts.rpc();
     lane = rpc.lane();
     network = parts.rejoinNetwork();
@@ -72,7 +76,9 @@ public final class Rejoining implements Identity {
     setAside = parts.setAside();
     catalog = parts.catalog();
     this.disk = disk;
+    this.standing = standing;
     claimEnd = lane.deadline(0);
+    consents = new Consents(parts, () -> claimEnd.passed());
     readIdentity();
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
     rpc.serve(CLAIM, (slot, request) -> grant(request));
@@ -84,6 +90,7 @@ public final class Rejoining implements Identity {
   }
 
   public void start() {
+    consents.settleInBackground();
     network.listen(
         new Network.Listener() {
           @Override
@@ -167,6 +174,7 @@ public final class Rejoining implements Identity {
     }
     claim = request.getId();
     claimEnd = lane.deadline(CLAIM_MILLIS);
+    consents.give(claim);
     return Empty.getDefaultInstance();
   }
 
@@ -183,7 +191,18 @@ public final class Rejoining implements Identity {
       judge(node, notice);
     } else if (goesOnFrom(its, own)) {
       follow(node, notice);
-    } else if (rivals.put(node, lane.deadline(RIVAL_MILLIS)) == null) {
+    } else {
+      meetRival(node, its);
+    }
+  }
+
+  private void meetRival(String node, List<Long> its) {
+    if (Consents.hasCalledOff(its, catalog.view())) {
+      standing.exclude(
+          "this node took part in a revival that was interrupted, and the cluster has gone on"
+              + " without it; stop the node, move its folder away, and start it again");
+    }
+    if (rivals.put(node, lane.deadline(RIVAL_MILLIS)) == null) {
       LOG.warn("{} is in another revival of this cluster, so the two stay apart", node);
       send(node, notice());
     }

@@ -1,0 +1,126 @@
+package org.branchgraph.core.cluster;
+
+import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.NodeRow;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.core.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps clients from a node that no longer speaks for its cluster. It lives on the control lane.
+ *
+ * <p>A revocation succeeds without the answer of a retired node. So such a node serves only under a
+ * lease from the catalog, which ends before a revocation gives up waiting for it.
+ */
+public final class Standing {
+  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
+  private static final long LEASE_MILLIS = 3000;
+  private static final long ROUND_MILLIS = 500;
+
+  /** Peers repeat their word with each connection that they turn away. */
+  private static final long EXCLUSION_MILLIS = 30_000;
+
+  private record Exclusion(String reason, Deadline end) {}
+
+  private final Lane lane;
+  private final String self;
+  private final CatalogService catalog;
+  private final BooleanSupplier isRetired;
+  private final List<Runnable> watchers = new ArrayList<>();
+  private volatile @Nullable Exclusion exclusion;
+
+  /** Present while the node is retired. */
+  private volatile @Nullable Deadline lease;
+
+  private Deadline heardUntil;
+  private Promise<Done> rounds = Promise.of(Done.DONE);
+
+  Standing(NodeParts parts, BooleanSupplier isRetired) {
+    lane = parts.rpc().lane();
+    self = parts.rpc().self();
+    catalog = parts.catalog();
+    this.isRetired = isRetired;
+    heardUntil = lane.deadline(0);
+  }
+
+  void start() {
+    catalog.watch(List.of(CatalogTable.NODES), this::startRounds);
+    startRounds();
+  }
+
+  /** The watcher runs again and again while {@link #require} throws. It must not wait. */
+  public void watch(Runnable watcher) {
+    watchers.add(watcher);
+  }
+
+  /** Any lane may ask, with its own reading of the time. */
+  public void require(long nanos) {
+    if (objection(nanos) instanceof String reason) {
+      throw UNAVAILABLE.because(reason);
+    }
+  }
+
+  /** A peer says that the cluster goes on without this node. */
+  public void exclude(String reason) {
+    if (exclusion == null) {
+      LOG.warn("Turning clients away: {}", reason);
+    }
+    exclusion = new Exclusion(reason, lane.deadline(EXCLUSION_MILLIS));
+    startRounds();
+  }
+
+  private @Nullable String objection(long nanos) {
+    if (exclusion instanceof Exclusion current) {
+      return current.reason();
+    }
+    return lease instanceof Deadline end && nanos >= end.nanos()
+        ? "this node has retired, and does not hear the catalog; use another"
+        : null;
+  }
+
+  private boolean isRetiring() {
+    return catalog.view().get(CatalogTable.NODES, self) instanceof NodeRow row && row.getRetiring();
+  }
+
+  private void startRounds() {
+    if (rounds.isDone() && (isRetiring() || exclusion != null)) {
+      rounds = lane.start(this::runRounds);
+    }
+  }
+
+  private void runRounds() {
+    while (isRetiring() || exclusion != null) {
+      if (exclusion instanceof Exclusion current && current.end().passed()) {
+        exclusion = null;
+      }
+      updateLease();
+      lane.start(this::renewLease);
+      if (objection(lane.nanos()) != null) {
+        watchers.forEach(Runnable::run);
+      }
+      lane.sleep(ROUND_MILLIS);
+    }
+    lease = null;
+  }
+
+  private void renewLease() {
+    Deadline end = lane.deadline(LEASE_MILLIS);
+    catalog.on(lane).refresh(end);
+    heardUntil = end.nanos() > heardUntil.nanos() ? end : heardUntil;
+    updateLease();
+  }
+
+  private void updateLease() {
+    lease = isRetired.getAsBoolean() ? heardUntil : null;
+  }
+}
