@@ -1,11 +1,17 @@
 # A retired node's key stays that of a member
 
-**Still open. Found by** a model, reading the code.
+**Found by** a model, reading the code.
 
 **How it shows.** A retired node goes on receiving the catalog, and its key would let any program act as a node.
 
 **Cause.** Peers check only that the cluster's authority signed a certificate, and certificates do not expire.
 
-**No fix has been attempted.** Refusing a retired address would not help, since a key's holder can claim any. Nodes on one host also share a key. A fix needs a certificate for each node, and a list of revoked ones in the catalog. Replacing the authority is the remedy today. The simulation has no certificates, so the test shows only that a retired node is still served.
+**Fix.** Each node puts the serial number of its certificate into its row of the catalog, again after each reload. Once all nodes of a host have retired, and have stopped or are absent, every node refuses that certificate (`RetiredKeys`): when it accepts a connection, when it has dialled one, and for each frame on those that are open. A row that a new machine takes over keeps the former number.
 
-**Test.** `RevokedTokensTest.aRetiredNodeIsToldNothingMore`, marked as expected to fail.
+**What would not have worked.** Refusing the retired address, since a key's holder can claim any. Refusing only in the acceptor, since surveys dial retired nodes, and a connection carries frames both ways. And refusing in silence: an honest node that was retired while cut off would then never hear the catalog again, and serve old tokens and snapshots for good. So it is sent a notice, and turns its clients away.
+
+**Cost.** A look at a set for each frame, not timed. A host that comes back with its old key needs `retire --cancel` first. A node of release 0.4.0 ignores the new fields, and refuses nobody.
+
+**Still open.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record. Clients check only the authority and the host's name.
+
+**Test.** `RetiredKeyTest` on real processes, and `TransportTest.aRetiredKeyNeitherSendsNorReceivesButIsToldSo`. `RevokedTokensTest.aRetiredNodeIsToldNothingMore` shows the node that still runs, and is marked as expected to fail.

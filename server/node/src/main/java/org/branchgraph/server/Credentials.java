@@ -23,8 +23,6 @@ import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.server.front.TlsIdentity;
 import org.branchgraph.transport.Certificates;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A cluster's secrets, all readable by their owner only.
@@ -37,7 +35,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class Credentials {
-  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
   private static final String TOKEN_HASH = "admin.sha256";
 
   /** Releases up to 0.3.2 gave the first host the token itself. */
@@ -138,16 +135,16 @@ public final class Credentials {
   }
 
   /** Nodes that share the folder may do this at once, and it may be read-only. */
-  static void tryToHashSecretToken(Path hostFolder) {
+  static void requireNoSecretToken(Path hostFolder) throws IOException {
     try {
       hashSecretToken(hostFolder);
     } catch (IOException failure) {
       Path secret = hostFolder.resolve(SECRET_TOKEN);
       if (Files.exists(secret)) {
-        LOG.warn(
-            "{} holds an admin's token, and cannot be replaced by its hash ({}). Delete it once the node runs without --founders",
-            secret,
-            failure.toString());
+        throw new IOException(
+            "%s holds an admin's token in the clear, and cannot be replaced by its hash (%s). Delete it, and start the node without --founders"
+                .formatted(secret, failure),
+            failure);
       }
     }
   }

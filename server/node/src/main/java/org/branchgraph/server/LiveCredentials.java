@@ -28,7 +28,7 @@ final class LiveCredentials {
 
   LiveCredentials(Path folder) throws IOException {
     this.folder = folder;
-    Credentials.tryToHashSecretToken(folder);
+    Credentials.requireNoSecretToken(folder);
     forPeers = Certificates.load(folder);
     forClients = Credentials.identity(folder);
     inUse = read(folder);

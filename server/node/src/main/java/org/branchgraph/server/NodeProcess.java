@@ -182,6 +182,7 @@ public final class NodeProcess {
         settings.rules(),
         founds ? Credentials.adminTokenHash(settings.credentials()) : "",
         credentials::nodeTokenHash,
+        credentials.forPeers::number,
         memory.heapCacheBytes(),
         settings.inheritedBytes(),
         settings.holderBytes());
@@ -235,6 +236,7 @@ public final class NodeProcess {
 
   /** The note of membership goes by the certificate. */
   private void noteNewCertificate() {
+    node.noteNewCertificate();
     try {
       if (node.isReady()) {
         new MachineNotes(settings.notesDir(), settings.credentials(), settings.address().forPeers())

@@ -115,6 +115,7 @@ final class ScratchCluster implements Closeable, RaftReplication.Alarms {
             RULES,
             Tokens.hash(token),
             () -> "",
+            () -> 0,
             CACHE_BYTES,
             CACHE_BYTES,
             0);

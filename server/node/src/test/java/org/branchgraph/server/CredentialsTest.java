@@ -77,6 +77,20 @@ class CredentialsTest {
     assertThat(Credentials.adminTokenHash(host)).isEqualTo(Tokens.hash(adminToken()));
   }
 
+  @Test
+  void aNodeThatCannotReplaceItDoesNotStart() throws IOException {
+    Files.delete(host.resolve("admin.sha256"));
+    Path secret = Files.writeString(host.resolve("admin.token"), adminToken() + "\n");
+    // Permissions would not stop a test that runs as root.
+    Files.createDirectories(
+        host.resolve("admin.sha256.new-" + ProcessHandle.current().pid() + "/full"));
+
+    assertThatThrownBy(() -> new LiveCredentials(host)).hasMessageContaining("Delete it");
+
+    Files.delete(secret);
+    assertThat(new LiveCredentials(host).forPeers.number()).isNotZero();
+  }
+
   private String adminToken() throws IOException {
     String client = Files.readString(dir.resolve("client.json"));
     return JsonParser.parseString(client).getAsJsonObject().get("token").getAsString();

@@ -10,7 +10,6 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.LinuxSocket;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -100,21 +99,26 @@ final class Acceptor implements EpollIoHandle {
     }
 
     @Override
-    public void received(ByteBuffer bytes) throws ProtocolException {
+    public void received(ByteBuffer bytes) throws IOException {
       Hello hello = Hello.read(bytes);
       Identity own = identity.get();
       long cluster = own.cluster();
       long revival = own.revival();
       hello.requireCluster(cluster);
-      if (hello.isOfOtherRevival(cluster, revival)) {
+      TlsSocket accepted = Invariants.present(socket, "a socket");
+      long certificate = accepted.peerCertificate();
+      if (own.shutsOut(certificate)) {
+        own.turnedAway(hello.node(), certificate);
+        accepted.close();
+      } else if (hello.isOfOtherRevival(cluster, revival)) {
         own.turnedAway(hello.node());
-        Invariants.present(socket, "a socket").close();
-        return;
+        accepted.close();
+      } else {
+        Links links = destinations.apply(hello);
+        accepted.handOver(
+            links.loop(), () -> links.accept(hello.node(), revival).with(certificate));
+        closed();
       }
-      Links links = destinations.apply(hello);
-      Invariants.present(socket, "a socket")
-          .handOver(links.loop(), () -> links.accept(hello.node(), revival));
-      closed();
     }
 
     @Override

@@ -77,11 +77,13 @@ public final class Certificates {
   private static final Instant VALID_FROM = Instant.EPOCH;
   private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
 
+  private volatile long number;
   private volatile SslContext server;
   private volatile SslContext client;
   private volatile long trustedSinceNanos = System.nanoTime();
 
-  private Certificates(SslContext server, SslContext client) {
+  private Certificates(long number, SslContext server, SslContext client) {
+    this.number = number;
     this.server = server;
     this.client = client;
   }
@@ -134,6 +136,7 @@ public final class Certificates {
       X509Certificate node = certificate(nodeFolder);
       PrivateKey key = key(nodeFolder);
       return new Certificates(
+          numberOf(node),
           trusting(
               authority, SslContextBuilder.forServer(key, node).clientAuth(ClientAuth.REQUIRE)),
           trusting(authority, SslContextBuilder.forClient().keyManager(key, node)));
@@ -147,6 +150,11 @@ public final class Certificates {
     return (X509Certificate)
         CertificateFactory.getInstance("X.509")
             .generateCertificate(new ByteArrayInputStream(der(nodeFolder.resolve(NODE))));
+  }
+
+  /** What the catalog knows a certificate by. Its authority has drawn that at random. */
+  static long numberOf(X509Certificate certificate) {
+    return certificate.getSerialNumber().longValue();
   }
 
   /** Given the file, Netty would load all of Bouncy Castle to read it, at every start. */
@@ -174,8 +182,14 @@ public final class Certificates {
     }
   }
 
+  /** The {@linkplain #numberOf number} of this node's own. */
+  public long number() {
+    return number;
+  }
+
   /** New connections use the other's key and authorities from now on. */
   public void replaceWith(Certificates other) {
+    number = other.number;
     server = other.server;
     client = other.client;
   }

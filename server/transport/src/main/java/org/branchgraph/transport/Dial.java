@@ -143,7 +143,8 @@ final class Dial implements TlsSocket.User {
       Sockets.probeSeldom(socket().fd());
       links.hello().write(bytes);
       cancelTimeout();
-      socket().handOver(links.loop(), () -> connection);
+      long certificate = socket().peerCertificate();
+      socket().handOver(links.loop(), () -> connection.with(certificate));
     }
   }
 

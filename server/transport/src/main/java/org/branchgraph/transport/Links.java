@@ -56,7 +56,7 @@ final class Links {
       connections.put(node, connection);
       transport.dial(this, connection, failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0);
     }
-    if (isOutdated(connection)) {
+    if (isOutdated(connection) || !maySendOn(connection)) {
       loop.execute(connection::close);
       return;
     }
@@ -101,7 +101,14 @@ final class Links {
 
   /** Returns false if nobody listens yet, or the connection is outdated. */
   boolean deliver(PeerConnection connection, byte[] frame) {
-    return !isOutdated(connection) && network.deliver(connection.node(), frame);
+    return !isOutdated(connection)
+        && !transport.shutsOut(connection.certificate())
+        && network.deliver(connection.node(), frame);
+  }
+
+  /** A peer that is shut out is still told so. */
+  boolean maySendOn(PeerConnection connection) {
+    return network.isForRejoining() || !transport.shutsOut(connection.certificate());
   }
 
   private boolean isOutdated(PeerConnection connection) {

@@ -13,6 +13,7 @@ final class PeerConnection implements TlsSocket.User {
   private final FrameDecoder reader = new FrameDecoder();
   final long bornNanos = System.nanoTime();
   private @Nullable TlsSocket socket;
+  private long certificate;
 
   PeerConnection(Links links, String node, SendQueue outbox, long revival) {
     this.revival = revival;
@@ -28,6 +29,16 @@ final class PeerConnection implements TlsSocket.User {
   /** This node's, when the connection was made. */
   long revival() {
     return revival;
+  }
+
+  /** The number of the peer's; 0 until the handshake is over. */
+  long certificate() {
+    return certificate;
+  }
+
+  PeerConnection with(long shown) {
+    certificate = shown;
+    return this;
   }
 
   void close() {
@@ -68,7 +79,7 @@ final class PeerConnection implements TlsSocket.User {
 
   @Override
   public boolean hasBytes() {
-    return !outbox.isEmpty();
+    return !outbox.isEmpty() && links.maySendOn(this);
   }
 
   @Override

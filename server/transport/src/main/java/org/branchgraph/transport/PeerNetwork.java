@@ -89,9 +89,13 @@ final class PeerNetwork implements Network {
     return new Hello(traffic, lane, own.cluster(), own.revival(), self());
   }
 
+  boolean isForRejoining() {
+    return traffic == Traffic.REJOIN;
+  }
+
   /** Whether a connection that was made in that revival may carry no more frames. */
   boolean hasLeft(long revival) {
-    return traffic != Traffic.REJOIN && revival != transport.identity().revival();
+    return !isForRejoining() && revival != transport.identity().revival();
   }
 
   void noteReach(String node, boolean reached) {

@@ -15,12 +15,16 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.branchgraph.core.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +60,7 @@ public final class TlsSocket implements EpollIoHandle {
     default void connected() {}
 
     /** Takes all of the bytes, which over TLS are those of one record. */
-    void received(ByteBuffer bytes) throws ProtocolException;
+    void received(ByteBuffer bytes) throws IOException;
 
     /** After a no, nothing more is taken from the kernel until {@link TlsSocket#readOn}. */
     default boolean wantsBytes() {
@@ -141,6 +145,12 @@ public final class TlsSocket implements EpollIoHandle {
             close();
           }
         };
+  }
+
+  /** The number of the certificate that the other side has shown in the handshake. */
+  long peerCertificate() throws SSLPeerUnverifiedException {
+    SSLSession session = Invariants.present(engine, "TLS among peers").getSession();
+    return Certificates.numberOf((X509Certificate) session.getPeerCertificates()[0]);
   }
 
   /** The user wants bytes again. */

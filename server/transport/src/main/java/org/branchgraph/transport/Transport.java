@@ -147,6 +147,10 @@ public final class Transport implements AutoCloseable {
     return certificates.trusts(connection);
   }
 
+  boolean shutsOut(long certificate) {
+    return identity.shutsOut(certificate);
+  }
+
   SendQueue newOutbox() {
     return new SendQueue(budget, queuedBytesMax);
   }
@@ -194,6 +198,16 @@ public final class Transport implements AutoCloseable {
     @Override
     public long revival() {
       return 0;
+    }
+
+    @Override
+    public boolean shutsOut(long certificate) {
+      return false;
+    }
+
+    @Override
+    public void turnedAway(String node, long certificate) {
+      turnedAway(node);
     }
 
     @Override

@@ -5,13 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,12 +22,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
-import org.branchgraph.core.net.Identity;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.testing.KnownIssue;
@@ -48,73 +40,6 @@ class TransportTest {
 
   @TempDir Path folder;
   private final List<Peer> peers = new ArrayList<>();
-
-  private static final class Peer implements Identity, Network.Listener {
-    final EventLoopGroup group;
-    final List<EventLoop> loops;
-    final HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
-    final Certificates keys;
-    final Transport transport;
-    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
-    final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
-    volatile String lastSender = "";
-    volatile int lastLane;
-    final BlockingQueue<String> turnedAway = new LinkedBlockingQueue<>();
-    volatile long cluster;
-    volatile long revival;
-
-    Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
-      group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
-      loops = Stream.generate(group::next).limit(lanes).toList();
-      keys = Certificates.load(certificates);
-      transport = new Transport(address, keys, loops, budget, handshakesMax);
-      transport.network().listen(this);
-    }
-
-    void open() {
-      transport.open(this);
-    }
-
-    @Override
-    public long cluster() {
-      return cluster;
-    }
-
-    @Override
-    public long revival() {
-      return revival;
-    }
-
-    @Override
-    public void turnedAway(String node) {
-      turnedAway.add(node);
-    }
-
-    void close() {
-      transport.close();
-      group.shutdownGracefully(0, 2, SECONDS).awaitUninterruptibly();
-    }
-
-    String address() {
-      return transport.self();
-    }
-
-    void send(String node, byte... frame) {
-      transport.network().send(node, frame);
-    }
-
-    @Override
-    public void received(String node, byte[] frame) {
-      lastSender = node;
-      lastLane = Iterables.indexOf(loops, EventLoop::inEventLoop);
-      frames.add(frame);
-    }
-
-    @Override
-    public void lost(String node) {
-      losses.add(node);
-    }
-  }
 
   @AfterEach
   void close() {
@@ -436,6 +361,30 @@ class TransportTest {
     revived.transport.network(Traffic.REJOIN).listen(revived);
     lost.transport.network(Traffic.REJOIN).send(revived.address(), new byte[] {4});
     assertThat(revived.frames.take()).containsExactly(4);
+  }
+
+  @Test
+  void aRetiredKeyNeitherSendsNorReceivesButIsToldSo() throws Exception {
+    Path key = issue("one");
+    Peer retired = start(key, freeAddress("127.0.0.1"));
+    Peer member = start("one", freeAddress("127.0.0.1"));
+    Peer impostor = start(key, freeAddress("127.0.0.1"));
+    retired.send(member.address(), (byte) 1);
+    assertThat(member.frames.take()).containsExactly(1);
+
+    member.retiredKey = Certificates.numberOf(Certificates.certificate(key));
+
+    retired.send(member.address(), (byte) 2);
+    assertThat(retired.losses.take()).isEqualTo(member.address());
+    impostor.send(member.address(), (byte) 3);
+    assertThat(member.turnedAway.take()).isEqualTo(impostor.address());
+    do {
+      member.send(impostor.address(), (byte) 4);
+    } while (!impostor.address().equals(member.losses.poll(1, SECONDS)));
+    impostor.transport.network(Traffic.REJOIN).listen(impostor);
+    member.transport.network(Traffic.REJOIN).send(impostor.address(), new byte[] {5});
+    assertThat(impostor.frames.take()).containsExactly(5);
+    assertThat(member.frames).isEmpty();
   }
 
   @Test

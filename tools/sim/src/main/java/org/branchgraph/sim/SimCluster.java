@@ -116,6 +116,7 @@ public final class SimCluster {
             spec.rules(),
             Tokens.hash(ADMIN_TOKEN),
             () -> Tokens.hash(Tokens.NODE_PREFIX + name),
+            () -> 0,
             cacheBytes,
             inheritedBytes != 0 ? inheritedBytes : cacheBytes / 2,
             holderBytes);

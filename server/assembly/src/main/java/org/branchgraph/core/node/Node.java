@@ -248,6 +248,11 @@ public final class Node {
         });
   }
 
+  /** Any thread may call. */
+  public void noteNewCertificate() {
+    control.execute(membership::registerAgain);
+  }
+
   /** Whether it belongs to a cluster, and is not draining. */
   public boolean isReady() {
     return membership.hasJoined() && !membership.isDraining();

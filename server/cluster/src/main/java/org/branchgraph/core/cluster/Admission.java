@@ -315,6 +315,7 @@ final class Admission {
       row.setRetiring(row.getRetiring() && !row.getAbsent());
       row.setFirstIncarnation(row.getLastIncarnation() + 1).setAbsent(false);
     }
+    RetiredKeys.setCertificate(view, row, settings.certificate().getAsLong());
     row.clearReturned();
     incarnationsHeld().stream()
         .filter(held -> held < row.getFirstIncarnation())

@@ -239,6 +239,13 @@ public final class Membership {
     parts.spoken().requireKnown(ClusterVersion.of(parts.catalog().view()));
   }
 
+  /** For a change of this node's row. Call it on the control lane. */
+  public void registerAgain() {
+    if (joined) {
+      registered = lane.start(admission::register);
+    }
+  }
+
   /** A revived catalog may have missed that this node joined, or changed its disk. */
   private void registerIfForgotten() {
     if (registered.isDone()

@@ -3,6 +3,7 @@ package org.branchgraph.core.cluster;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  * @param rules count only on the node that founds the cluster
  * @param adminTokenHash likewise: of the first token
  * @param nodeTokenHash of the token that is derived from this node's key; empty if it takes none
+ * @param certificate the number of the one that this node shows its peers; 0 if it has none
  * @param cacheBytes on the heap, for long rows and their recent past
  * @param inheritedBytes off the heap, for what forks inherit; taken only as it is used
  * @param holderBytes a higher limit in its place, for parts of images while the node leads no fork
@@ -31,6 +33,7 @@ public record NodeSettings(
     Rules rules,
     String adminTokenHash,
     Supplier<String> nodeTokenHash,
+    LongSupplier certificate,
     long cacheBytes,
     long inheritedBytes,
     long holderBytes) {

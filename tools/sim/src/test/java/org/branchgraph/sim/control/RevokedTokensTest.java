@@ -131,7 +131,7 @@ class RevokedTokensTest {
 
   @Test
   @KnownIssue(
-      cause = "every holder of a node's certificate counts as a member",
+      cause = "a retired node stays a member until it has stopped",
       failsWith = "the retired node's copy")
   void aRetiredNodeIsToldNothingMore() {
     Seeds.run(

@@ -8,13 +8,18 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.branchgraph.core.catalog.CatalogService;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.Delta;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.RevivalRecord;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.core.cluster.NodeParts;
+import org.branchgraph.core.cluster.RetiredKeys;
 import org.branchgraph.core.cluster.Standing;
 import org.branchgraph.core.cluster.hosting.Hosting;
 import org.branchgraph.core.net.Exchange;
@@ -60,6 +65,7 @@ public final class Rejoining implements Identity {
   private final CatalogService catalog;
   private final long disk;
   private final Standing standing;
+  private final LongSupplier ownCertificate;
   private final Consents consents;
   private final Map<String, Deadline> nextNotice = new HashMap<>();
   private final Map<String, Deadline> rivals = new TreeMap<>();
@@ -67,6 +73,7 @@ public final class Rejoining implements Identity {
   private Deadline claimEnd;
   private volatile long revival;
   private volatile long cluster;
+  private volatile Set<Long> retiredKeys = Set.of();
 
   public Rejoining(NodeParts parts, long disk, Standing standing) {
     rpc = parts.rpc();
@@ -81,12 +88,19 @@ public final class Rejoining implements Identity {
     consents = new Consents(parts, () -> claimEnd.passed());
     readIdentity();
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
+    ownCertificate = parts.settings().certificate();
+    readRetiredKeys();
+    catalog.watch(List.of(CatalogTable.NODES, GroupChanges.TABLE), this::readRetiredKeys);
     rpc.serve(CLAIM, (slot, request) -> grant(request));
   }
 
   private void readIdentity() {
     revival = Iterables.getLast(RevivalLog.ids(catalog.view()), 0L);
     cluster = Figure.CLUSTER_ID.in(catalog.view());
+  }
+
+  private void readRetiredKeys() {
+    retiredKeys = RetiredKeys.in(catalog.view());
   }
 
   public void start() {
@@ -117,12 +131,29 @@ public final class Rejoining implements Identity {
   }
 
   @Override
+  public boolean shutsOut(long certificate) {
+    return !retiredKeys.isEmpty() && retiredKeys.contains(certificate);
+  }
+
+  @Override
+  public void turnedAway(String node, long certificate) {
+    // The holder of such a key must not make this node dial an address of its choice.
+    if (catalog.view().get(CatalogTable.NODES, node) != null) {
+      notifySeldom(node, certificate);
+    }
+  }
+
+  @Override
   public void turnedAway(String node) {
+    notifySeldom(node, 0);
+  }
+
+  private void notifySeldom(String node, long shutOut) {
     lane.execute(
         () -> {
           nextNotice.values().removeIf(Deadline::passed);
           if (nextNotice.putIfAbsent(node, lane.deadline(NOTICE_PAUSE_MILLIS)) == null) {
-            send(node, notice());
+            send(node, notice().setShutOut(shutOut));
           }
         });
   }
@@ -181,7 +212,11 @@ public final class Rejoining implements Identity {
   private void hear(String node, RevivalNotice notice) {
     List<Long> own = RevivalLog.ids(catalog.view());
     List<Long> its = notice.getRevivalsList();
-    if (notice.hasProposedUnder()) {
+    if (notice.getShutOut() != 0 && notice.getShutOut() == ownCertificate.getAsLong()) {
+      standing.exclude(
+          "all nodes of this host have retired, so its key is shut out; to take this node back, run"
+              + " `branchgraph retire NODE --cancel`");
+    } else if (notice.hasProposedUnder()) {
       if (stands(notice.getProposedUnder())) {
         adopt(notice.getCatalog());
       }
