@@ -10,7 +10,7 @@
 
 **Wrong guess.** The first plan was a number for each machine, with new records and a new search of the [vouching rules](../../design/vouching.md). The counter already is that number, and a longer wait changes no vote. The order matters, though. Raised before all have answered, it would leap over what a witness remembers, and halt the witness in place of the old disk.
 
-**Cost.** After a boot, a sync on the node and one on each peer, and a few more ticks before it votes. An answer has one more flag. A peer of release 0.4.0 never sets it, and stores the value with its next sync.
+**Cost.** After a boot, a sync on the node and one on each peer, and a few more ticks before it votes. A greeting and its answer have one more flag each. A peer of release 0.4.0 ignores them, and stores the value with its next sync.
 
 **What is left.** The third voter does not know the new value if it had been declared lost during the move, or if its disk was stuck for 3 s then and it lost power before its next sync. Without that limit, one stuck disk and one boot would stop a shard.
 

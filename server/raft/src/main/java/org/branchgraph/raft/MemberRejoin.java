@@ -125,7 +125,7 @@ final class MemberRejoin {
     if (envelope.hasGreeting()) {
       Introduction.Builder answer =
           Introduction.newBuilder().setNonce(envelope.getGreeting()).setTestimony(raft.testimony());
-      answer.setLeapUnsynced(!counters.storeLeaps());
+      answer.setLeapUnsynced(envelope.getStoreCounter() && !counters.storeLeaps());
       counters.send(sender, Envelope.newBuilder().setAnswer(answer), true);
       if (!cleared) {
         starting.add(sender);
@@ -244,7 +244,10 @@ final class MemberRejoin {
 
   private void greet(Member witness) {
     if (inquiry != null && (!inquiry.hasHeard(witness) || mustBeInformed(witness))) {
-      counters.send(witness, Envelope.newBuilder().setGreeting(nonce), true);
+      counters.send(
+          witness,
+          Envelope.newBuilder().setGreeting(nonce).setStoreCounter(raisedCounter != 0),
+          true);
     }
   }
 }
