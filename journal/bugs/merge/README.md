@@ -66,3 +66,4 @@
 | [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | A merge missed the deletion of an entity that a reset had brought back |
 | [deleted-remains-pass-for-pruned](deleted-remains-pass-for-pruned.md) | The deletion of a collected entity passed for the pruning of its remains |
 | [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |
+| [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |

@@ -221,9 +221,7 @@ public final class Uncollected {
         Version source = requireNonNull(sourceHeaders.get(Keys.link(key).getSource()));
         return Remains.areIn(source)
             && Remains.writtenAt(source)
-                < (Remains.sweep(remains) instanceof GlobalSnapshot first
-                    ? first.getStamp()
-                    : remains.getStamp());
+                < Remains.sweptAt(remains);
       }
       return !ignored.contains(key)
           && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))

@@ -70,7 +70,11 @@ final class Bygones {
     this.prefer = prefer;
   }
 
-  long partedAt() {
+  List<Party> parties() {
+return Stream.concat(bases.stream(), Stream.of(source, target)).toList();
+}
+
+long partedAt() {
     return partedAt;
   }
 
@@ -105,7 +109,7 @@ final class Bygones {
   /** Otherwise the snapshots that still have them would seem to differ from the others. */
   private Set<ByteString> prunedAnywhere(List<ByteString> keys) {
     Set<ByteString> pruned = new HashSet<>();
-    for (Party party : Iterables.concat(bases, List.of(source, target))) {
+    for (Party party : parties()) {
       pruned.addAll(Sets.difference(Set.copyOf(keys), party.records(keys).keySet()));
     }
     return pruned;
@@ -141,7 +145,7 @@ final class Bygones {
     Predicate<Party> lacks = party -> header.apply(party).getKey().isEmpty();
     // A side that has only merged the sweep may have had the entity, and deleted it.
     return bases.stream().allMatch(lacks)
-        || Stream.concat(bases.stream(), Stream.of(source, target))
+        || parties().stream()
             .anyMatch(lacks.and(party -> party.descendsFrom(sweep)));
   }
 
@@ -282,13 +286,13 @@ final class Bygones {
   }
 
   /** Remains that are older than the header are those of an earlier entity. */
-  private static boolean isPartOf(Version record, Version header) {
+  static boolean isPartOf(Version record, Version header) {
     return record.hasValue() || (Remains.areIn(record) && record.getStamp() >= header.getStamp());
   }
 
   private Map<Party, Function<String, Version>> headers(Set<String> ids) {
     return Maps.toMap(
-        Iterables.concat(bases, List.of(source, target)),
+        parties(),
         party -> stored(party, ids, Keys::header));
   }
 

@@ -1,5 +1,8 @@
 package org.branchgraph.core.merge;
 
+import java.util.stream.Collectors;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Keys;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
@@ -14,7 +17,7 @@ import org.branchgraph.core.graph.Version;
 /**
  * Decides about the links that a base has, while the source has only their remains under an id that
  * was used again. Either the collector took such a link, and it stays in the target. Or it was made
- * again and that was undone, which removes it wherever it has arrived since, and nowhere else.
+ * again and that was undone, which removes it wherever it has arrived since, and nowhere else. The same holds if the sweep came before the sides parted.
  *
  * <p>So a revert or reset leaves no tombstone there, but <em>undone</em> remains. These name the
  * stamp of the earlier remains, in the place where a header's name their sweep.
@@ -22,10 +25,12 @@ import org.branchgraph.core.graph.Version;
 final class FormerLinks {
   private final MergeKind kind;
   private final StoredSides stored;
-  private final WalkMemory memory;
+  private final long partedAt;
+private final WalkMemory memory;
   private final Set<ByteString> removed = new LinkedHashSet<>();
 
-  FormerLinks(MergeKind kind, StoredSides stored, WalkMemory memory) {
+  FormerLinks(MergeKind kind, StoredSides stored, long partedAt, WalkMemory memory) {
+this.partedAt = partedAt;
     this.kind = kind;
     this.stored = stored;
     this.memory = memory;
@@ -42,7 +47,8 @@ final class FormerLinks {
   Set<ByteString> removedAmong(List<ByteString> links) {
     Map<ByteString, Version> found = stored.source().newest(links);
     if (kind == MergeKind.MERGE || kind == MergeKind.PICK) {
-      found.values().removeIf(link -> Remains.sweep(link) == null);
+      Set<String> revived = revivedInABase(found.keySet());
+found.values().removeIf(link -> Remains.sweep(link) == null && (link.getStamp() > partedAt || revived.contains(Keys.entity(link.getKey()))));
     }
     if (kind == MergeKind.MERGE) {
       for (MergeSide side : Iterables.concat(stored.bases(), List.of(stored.target()))) {
@@ -50,7 +56,7 @@ final class FormerLinks {
         found
             .values()
             .removeIf(
-                link -> live.get(link.getKey()) instanceof Version theirs && isOlder(theirs, link));
+                link -> live.get(link.getKey()) instanceof Version theirs && theirs.getStamp() <= Remains.sweptAt(link));
       }
     }
     // A rebase copies all of its source's remains as they are.
@@ -63,10 +69,10 @@ final class FormerLinks {
     return found.keySet();
   }
 
-  private static boolean isOlder(Version link, Version undone) {
-    return Remains.sweep(undone) instanceof GlobalSnapshot sweep
-        && link.getStamp() <= sweep.getStamp();
-  }
+private Set<String> revivedInABase(Set<ByteString> links) {
+List<ByteString> marks = links.stream().map(link -> Rebirth.revival(Keys.entity(link))).toList();
+return stored.bases().stream().flatMap(base -> base.shown().newest(marks).keySet().stream()).map(Keys::entity).collect(Collectors.toSet());
+}
 
   /** Puts undone remains in the place of the tombstones that those links have been given. */
   void markUndone(MergeSide written, Edits edits) {

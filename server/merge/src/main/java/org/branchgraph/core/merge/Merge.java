@@ -360,7 +360,7 @@ final class Merge {
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (WalkMemory memory = new WalkMemory(heap)) {
-      FormerLinks undone = new FormerLinks(kind(), stored, memory);
+      FormerLinks undone = new FormerLinks(kind(), stored, bygones.partedAt(), memory);
       uncollected.removeFormerLinks(undone::removedAmong);
       JunctionRoutes junctions = junctionRoutes(source, views, sides, edits, memory);
       ThreeWay threeWay =

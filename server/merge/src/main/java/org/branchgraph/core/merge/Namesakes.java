@@ -24,7 +24,9 @@ import org.branchgraph.core.merge.StoredSides.Headers;
 record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
   /** Takes remains of bodies, and names the bygones among the others too. */
   Set<ByteString> among(List<Version> remains) {
-    Set<ByteString> own = Sets.union(ofNamesakes(remains), underUndoneCreations(remains));
+    Set<ByteString> own = new Forebears(bygones.parties(), kind != MergeKind.MERGE).among(remains);
+own.addAll(ofNamesakes(remains));
+own.addAll(underUndoneCreations(remains));
     return Sets.union(
         own, bygones.among(remains.stream().filter(each -> !own.contains(each.getKey())).toList()));
   }

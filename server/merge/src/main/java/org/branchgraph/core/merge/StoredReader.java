@@ -59,16 +59,9 @@ record StoredReader(Router router, ViewReader reader, Supplier<Deadline> deadlin
               headers.stream()
                   .filter(which)
                   .forEach(
-                      each -> stamps.merge(Keys.entity(each.getKey()), stampOf(each), Math::max)));
+                      each -> stamps.merge(Keys.entity(each.getKey()), Remains.sweptAt(each), Math::max)));
     }
     return stamps;
-  }
-
-  /** Remains that are written again still date from their sweep. */
-  private static long stampOf(Version header) {
-    return Remains.sweep(header) instanceof GlobalSnapshot sweep
-        ? sweep.getStamp()
-        : header.getStamp();
   }
 
   /** Since each of the bases in turn. They are read anew in each iteration. */

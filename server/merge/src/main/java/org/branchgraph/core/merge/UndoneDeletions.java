@@ -1,5 +1,7 @@
 package org.branchgraph.core.merge;
 
+import java.util.function.Function;
+import org.branchgraph.core.graph.Rebirth;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,7 @@ import org.branchgraph.core.graph.Version;
  * Names the remains that a reset, revert or pick puts back over a deletion, as if it had brought
  * the entity back and collected it at once. Under their first sweep's name, a branch that holds
  * that sweep and the deletion would seem to have pruned them, and never get them. See {@link
- * Bygones}.
+ * Bygones}. A deletion that has left its mark needs no new name.
  *
  * @param sweep the target, just after the snapshot of it that was read
  */
@@ -28,9 +30,9 @@ record UndoneDeletions(MergeSide storedTarget, Supplier<GlobalSnapshot> sweep) {
                 .filter(each -> Remains.sweep(each) != null)
                 .map(Version::getKey)
                 .toList());
-    return records.stream()
-        .map(
-            each ->
+    Function<ByteString, Version> marks = StoredSides.lookUp(storedTarget, inTarget.keySet().stream().map(key -> Rebirth.deletion(Keys.entity(key))).toList());
+inTarget.keySet().removeIf(key -> Remains.areIn(marks.apply(Rebirth.deletion(Keys.entity(key)))));
+return records.stream().map(each ->
                 inTarget.get(each.getKey()) instanceof Version old
                         && !old.hasValue()
                         && !Remains.areIn(old)

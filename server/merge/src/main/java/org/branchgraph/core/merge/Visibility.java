@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import org.branchgraph.core.graph.Rebirth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -39,7 +40,7 @@ record Visibility(
     revival.settle(outcome, severances);
   }
 
-  /** Notes what the source has collected, and the target has deleted. */
+  /** Notes what the source has collected or marked as deleted, and the target lacks. */
   void markPassedOver(Incarnations incarnations) {
     MergeSide merged = sides.target().under(outcome.written());
     for (ChangePage page : changes) {
@@ -48,9 +49,7 @@ record Visibility(
               page.list().stream()
                   .filter(
                       each ->
-                          each.part() == Part.HEADER
-                              && each.before() != null
-                              && !each.remainsAfter().isEmpty())
+                          ((each.part() == Part.HEADER && each.before() != null) || Rebirth.isDeletion(each.key())) && !each.remainsAfter().isEmpty())
                   .map(each -> Keys.entity(each.key()))
                   .toList());
       absent.removeAll(sides.targetAbsences().unexplainedEntities(absent));
