@@ -67,3 +67,4 @@
 | [deleted-remains-pass-for-pruned](deleted-remains-pass-for-pruned.md) | The deletion of a collected entity passed for the pruning of its remains |
 | [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |
 | [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
+| [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |

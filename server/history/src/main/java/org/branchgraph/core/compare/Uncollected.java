@@ -16,7 +16,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -219,9 +218,7 @@ public final class Uncollected {
       ByteString key = remains.getKey();
       if (!isOfBody(remains)) {
         Version source = requireNonNull(sourceHeaders.get(Keys.link(key).getSource()));
-        return Remains.areIn(source)
-            && Remains.writtenAt(source)
-                < Remains.sweptAt(remains);
+        return Remains.areIn(source) && Remains.writtenAt(source) < Remains.sweptAt(remains);
       }
       return !ignored.contains(key)
           && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))

@@ -3,7 +3,6 @@ package org.branchgraph.core.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -71,10 +70,10 @@ final class Bygones {
   }
 
   List<Party> parties() {
-return Stream.concat(bases.stream(), Stream.of(source, target)).toList();
-}
+    return Stream.concat(bases.stream(), Stream.of(source, target)).toList();
+  }
 
-long partedAt() {
+  long partedAt() {
     return partedAt;
   }
 
@@ -145,8 +144,7 @@ long partedAt() {
     Predicate<Party> lacks = party -> header.apply(party).getKey().isEmpty();
     // A side that has only merged the sweep may have had the entity, and deleted it.
     return bases.stream().allMatch(lacks)
-        || parties().stream()
-            .anyMatch(lacks.and(party -> party.descendsFrom(sweep)));
+        || parties().stream().anyMatch(lacks.and(party -> party.descendsFrom(sweep)));
   }
 
   /** What a merge of an earlier release has carried may be common garbage, or a third branch's. */
@@ -291,9 +289,7 @@ long partedAt() {
   }
 
   private Map<Party, Function<String, Version>> headers(Set<String> ids) {
-    return Maps.toMap(
-        parties(),
-        party -> stored(party, ids, Keys::header));
+    return Maps.toMap(parties(), party -> stored(party, ids, Keys::header));
   }
 
   private static Set<String> ids(Collection<Version> records) {

@@ -1,18 +1,18 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.api.GlobalSnapshot;
-import org.branchgraph.core.graph.Remains;
-import org.branchgraph.core.graph.Rebirth;
-import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Version;
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Version;
 
 /**
  * Finds the remains of entities whose id now names another. If the sweep lies in the past of every
@@ -30,9 +30,17 @@ record Forebears(List<Party> parties, boolean putsAreNew) {
 
   /** Takes one snapshot's remains of bodies, and names headers. The others follow those. */
   Set<ByteString> among(List<Version> remains) {
-    List<Version> headers = remains.stream().filter(each -> Keys.part(each.getKey()) == Part.HEADER && isOfCommonPast(each)).toList();
-    List<ByteString> keys = headers.stream().map(each -> Keys.entity(each.getKey())).flatMap(id -> Stream.of(Keys.header(id), Rebirth.revival(id), Rebirth.mark(id))).toList();
-    List<Function<ByteString, Version>> stored = parties.stream().map(party -> StoredSides.lookUp(party.stored(), keys)).toList();
+    List<Version> headers =
+        remains.stream()
+            .filter(each -> Keys.part(each.getKey()) == Part.HEADER && isOfCommonPast(each))
+            .toList();
+    List<ByteString> keys =
+        headers.stream()
+            .map(each -> Keys.entity(each.getKey()))
+            .flatMap(id -> Stream.of(Keys.header(id), Rebirth.revival(id), Rebirth.mark(id)))
+            .toList();
+    List<Function<ByteString, Version>> stored =
+        parties.stream().map(party -> StoredSides.lookUp(party.stored(), keys)).toList();
     Set<ByteString> replaced = new HashSet<>();
     for (Version header : headers) {
       List<Holder> holders = Lists.transform(stored, records -> holder(header, records));
@@ -44,7 +52,8 @@ record Forebears(List<Party> parties, boolean putsAreNew) {
   }
 
   private boolean isOfCommonPast(Version header) {
-    return Remains.sweep(header) instanceof GlobalSnapshot sweep && parties.stream().allMatch(party -> party.descendsFrom(sweep));
+    return Remains.sweep(header) instanceof GlobalSnapshot sweep
+        && parties.stream().allMatch(party -> party.descendsFrom(sweep));
   }
 
   private Holder holder(Version swept, Function<ByteString, Version> records) {
@@ -53,9 +62,11 @@ record Forebears(List<Party> parties, boolean putsAreNew) {
     if (!header.hasValue() && (!Remains.areIn(header) || isOfCommonPast(header))) {
       return Holder.NONE;
     }
-    boolean isNew = Remains.sweep(swept) instanceof GlobalSnapshot sweep && Remains.writtenAt(header) > sweep.getStamp()
-        && !Bygones.isPartOf(records.apply(Rebirth.revival(id)), header)
-        && (putsAreNew || !Bygones.isPartOf(records.apply(Rebirth.mark(id)), header));
+    boolean isNew =
+        Remains.sweep(swept) instanceof GlobalSnapshot sweep
+            && Remains.writtenAt(header) > sweep.getStamp()
+            && !Bygones.isPartOf(records.apply(Rebirth.revival(id)), header)
+            && (putsAreNew || !Bygones.isPartOf(records.apply(Rebirth.mark(id)), header));
     return isNew ? Holder.NEW : Holder.OLD;
   }
 }

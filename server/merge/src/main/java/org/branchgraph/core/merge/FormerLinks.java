@@ -1,15 +1,15 @@
 package org.branchgraph.core.merge;
 
-import java.util.stream.Collectors;
-import org.branchgraph.core.graph.Rebirth;
-import org.branchgraph.core.graph.Keys;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Version;
@@ -17,7 +17,8 @@ import org.branchgraph.core.graph.Version;
 /**
  * Decides about the links that a base has, while the source has only their remains under an id that
  * was used again. Either the collector took such a link, and it stays in the target. Or it was made
- * again and that was undone, which removes it wherever it has arrived since, and nowhere else. The same holds if the sweep came before the sides parted.
+ * again and that was undone, which removes it wherever it has arrived since, and nowhere else. The
+ * same holds if the sweep came before the sides parted.
  *
  * <p>So a revert or reset leaves no tombstone there, but <em>undone</em> remains. These name the
  * stamp of the earlier remains, in the place where a header's name their sweep.
@@ -26,11 +27,11 @@ final class FormerLinks {
   private final MergeKind kind;
   private final StoredSides stored;
   private final long partedAt;
-private final WalkMemory memory;
+  private final WalkMemory memory;
   private final Set<ByteString> removed = new LinkedHashSet<>();
 
   FormerLinks(MergeKind kind, StoredSides stored, long partedAt, WalkMemory memory) {
-this.partedAt = partedAt;
+    this.partedAt = partedAt;
     this.kind = kind;
     this.stored = stored;
     this.memory = memory;
@@ -48,7 +49,13 @@ this.partedAt = partedAt;
     Map<ByteString, Version> found = stored.source().newest(links);
     if (kind == MergeKind.MERGE || kind == MergeKind.PICK) {
       Set<String> revived = revivedInABase(found.keySet());
-found.values().removeIf(link -> Remains.sweep(link) == null && (link.getStamp() > partedAt || revived.contains(Keys.entity(link.getKey()))));
+      found
+          .values()
+          .removeIf(
+              link ->
+                  Remains.sweep(link) == null
+                      && (link.getStamp() > partedAt
+                          || revived.contains(Keys.entity(link.getKey()))));
     }
     if (kind == MergeKind.MERGE) {
       for (MergeSide side : Iterables.concat(stored.bases(), List.of(stored.target()))) {
@@ -56,7 +63,9 @@ found.values().removeIf(link -> Remains.sweep(link) == null && (link.getStamp() 
         found
             .values()
             .removeIf(
-                link -> live.get(link.getKey()) instanceof Version theirs && theirs.getStamp() <= Remains.sweptAt(link));
+                link ->
+                    live.get(link.getKey()) instanceof Version theirs
+                        && theirs.getStamp() <= Remains.sweptAt(link));
       }
     }
     // A rebase copies all of its source's remains as they are.
@@ -69,10 +78,14 @@ found.values().removeIf(link -> Remains.sweep(link) == null && (link.getStamp() 
     return found.keySet();
   }
 
-private Set<String> revivedInABase(Set<ByteString> links) {
-List<ByteString> marks = links.stream().map(link -> Rebirth.revival(Keys.entity(link))).toList();
-return stored.bases().stream().flatMap(base -> base.shown().newest(marks).keySet().stream()).map(Keys::entity).collect(Collectors.toSet());
-}
+  private Set<String> revivedInABase(Set<ByteString> links) {
+    List<ByteString> marks =
+        links.stream().map(link -> Rebirth.revival(Keys.entity(link))).toList();
+    return stored.bases().stream()
+        .flatMap(base -> base.shown().newest(marks).keySet().stream())
+        .map(Keys::entity)
+        .collect(Collectors.toSet());
+  }
 
   /** Puts undone remains in the place of the tombstones that those links have been given. */
   void markUndone(MergeSide written, Edits edits) {

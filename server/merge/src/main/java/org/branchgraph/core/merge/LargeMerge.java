@@ -280,7 +280,7 @@ final class LargeMerge {
                 || touches(page, later, merge, spool)
                 || overfills(page, later, merge, spool)
                 || merge.cutsOffWith(page, later, spool);
-    boolean holds = readingTarget(() -> Merge.pages(delta, driver::step).noneMatch(bears));
+    boolean holds = readingTarget(() -> StoredReader.pages(delta, driver::step).noneMatch(bears));
     checked = stamp;
     return holds;
   }

@@ -10,11 +10,9 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -30,7 +28,6 @@ import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Selector;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.compare.Uncollected;
-import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Part;
@@ -321,20 +318,6 @@ final class Merge {
                 && (state.getSummarized() || !Limits.fit(PropsSize.of(state.getPropsList()))));
   }
 
-  /** Each is read when it is wanted. */
-  static Stream<ChangePage> pages(ViewDiff delta, Supplier<Deadline> deadline) {
-    Function<ByteString, ChangePage> from =
-        key ->
-            delta.page(
-                Spans.between(key, Spans.all().getTo()),
-                ChangePager.PAGE_RECORDS_MAX,
-                deadline.get());
-    return Stream.iterate(
-        from.apply(Spans.all().getFrom()),
-        Objects::nonNull,
-        page -> page.resume().isEmpty() ? null : from.apply(page.resume()));
-  }
-
   private boolean bringsOldImports(View source, List<View> bases) {
     return source.withUnkeptImports(catalog.view()).stream()
         .anyMatch(
@@ -362,15 +345,14 @@ final class Merge {
     try (WalkMemory memory = new WalkMemory(heap)) {
       FormerLinks undone = new FormerLinks(kind(), stored, bygones.partedAt(), memory);
       uncollected.removeFormerLinks(undone::removedAmong);
-      JunctionRoutes junctions = junctionRoutes(source, views, sides, edits, memory);
+
       ThreeWay threeWay =
           new ThreeWay(
               sides,
-              picks,
               conflicts,
               edits,
               memory,
-              junctions,
+              reroutes(source, views, sides, picks, edits, memory),
               incarnations(source, edits),
               bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
@@ -492,14 +474,17 @@ final class Merge {
     return request.hasRevert() ? MergeKind.REVERT : MergeKind.PICK;
   }
 
-  private JunctionRoutes junctionRoutes(
-      View source, List<View> bases, Sides sides, Edits edits, WalkMemory memory) {
-    return new JunctionRoutes(
-        router.lane(),
-        reads.changes(bases, () -> source, Part.OUT::equals),
-        reads.changes(bases, targetRead, Part.OUT::equals),
-        sides.target(),
+  private Reroutes reroutes(
+      View source, List<View> bases, Sides sides, Picks picks, Edits edits, WalkMemory memory) {
+    Iterable<ChangePage> ours = reads.changes(bases, () -> source, Part.OUT::equals);
+    Iterable<ChangePage> theirs = reads.changes(bases, targetRead, Part.OUT::equals);
+    return new Reroutes(
+        sides,
+        picks,
+        conflicts,
         edits,
+        new JunctionRoutes(router.lane(), ours, theirs, sides.target(), edits, memory),
+        new MovedLinks(router.lane(), ours, theirs, sides, memory),
         memory);
   }
 

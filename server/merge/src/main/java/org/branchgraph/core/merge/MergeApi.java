@@ -233,10 +233,11 @@ public final class MergeApi {
       return Optional.empty();
     }
     // A reset depends on all of its target, which only a large merge can hold still.
-    Optional<MergeResult> result =
+    Optional<SmallMerge> small =
         request.hasResetTo()
             ? Optional.empty()
-            : factory.small(request, from, deadline).into(target.getId(), caller);
+            : Optional.of(factory.small(request, from, deadline));
+    Optional<MergeResult> result = small.flatMap(merge -> merge.into(target.getId(), caller));
     if (result.isEmpty()) {
       JobLease.claim(
               rpc.lane(),
@@ -250,8 +251,12 @@ public final class MergeApi {
                       driver, caller, "merge", start(factory.large(driver, caller, request, from))),
               () -> from.release(0, deadline));
     }
+    // A rebase sends no copies of its requests.
+    boolean wasEmpty = chosen == null && small.filter(SmallMerge::wasEmpty).isPresent();
     return result.filter(
-        each -> !isStopped(request, each) || recordStop(request, target, each, deadline));
+        each ->
+            !(wasEmpty || isStopped(request, each))
+                || recordEnding(request, target, each, deadline));
   }
 
   /** It is a job however small, so there is no result yet. */
@@ -288,9 +293,9 @@ public final class MergeApi {
 
   /**
    * Keeps another copy of the request, as on a node that is frozen, from merging once the conflicts
-   * are gone. False if such a copy has got further, and so has the say.
+   * are gone or the source has more. False if such a copy has got further, and so has the say.
    */
-  private boolean recordStop(
+  private boolean recordEnding(
       MergeRequest request, Branch target, MergeResult result, Deadline deadline) {
     MergeResult.Builder brief =
         result.toBuilder()

@@ -25,8 +25,8 @@ record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
   /** Takes remains of bodies, and names the bygones among the others too. */
   Set<ByteString> among(List<Version> remains) {
     Set<ByteString> own = new Forebears(bygones.parties(), kind != MergeKind.MERGE).among(remains);
-own.addAll(ofNamesakes(remains));
-own.addAll(underUndoneCreations(remains));
+    own.addAll(ofNamesakes(remains));
+    own.addAll(underUndoneCreations(remains));
     return Sets.union(
         own, bygones.among(remains.stream().filter(each -> !own.contains(each.getKey())).toList()));
   }

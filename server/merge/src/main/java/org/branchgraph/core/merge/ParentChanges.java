@@ -42,7 +42,7 @@ final class ParentChanges {
    */
   boolean bearOn(View earlier, View later, boolean disputed) {
     ViewDiff late = new ViewDiff(router, reader, earlier, later, Part::isMerged).withRemains();
-    return Merge.pages(late, deadline).anyMatch(page -> bearOn(page.list(), disputed));
+    return StoredReader.pages(late, deadline).anyMatch(page -> bearOn(page.list(), disputed));
   }
 
   private boolean bearOn(List<RecordChange> late, boolean disputed) {
@@ -60,7 +60,7 @@ final class ParentChanges {
   private boolean undoesStructure() {
     if (undoesStructure == null) {
       undoesStructure =
-          Merge.pages(changes, deadline)
+          StoredReader.pages(changes, deadline)
               .flatMap(page -> page.list().stream())
               .anyMatch(
                   change ->

@@ -125,7 +125,11 @@ final class Reburial {
           Function<ByteString, String> owner = key -> Keys.link(key).getSource();
           Set<String> hidden =
               Set.copyOf(result.shown().missing(keys.stream().map(owner).toList()));
-          stored.source().newest(keys.stream().filter(key -> hidden.contains(owner.apply(key))).toList()).values().forEach(link -> copy(FormerLinks.undone(link)));
+          stored
+              .source()
+              .newest(keys.stream().filter(key -> hidden.contains(owner.apply(key))).toList())
+              .values()
+              .forEach(link -> copy(FormerLinks.undone(link)));
         });
   }
 

@@ -50,8 +50,8 @@ import org.jspecify.annotations.Nullable;
  * its name, so taken one by one these changes would all merge, and a reach would flow both ways.
  * Their {@link LinkClaim}s are in dispute if they follow a prop in conflict, as in a river table,
  * if both sides have replaced the same claim by others of its table and type, or if they are those
- * of one reach between junctions ({@link JunctionRoutes}, {@link KeyedRoutes}). The preferred side
- * decides those claims, and all others on the same links merge as usual.
+ * of one reach between junctions ({@link JunctionRoutes}, {@link KeyedRoutes}, {@link MovedLinks}).
+ * The preferred side decides those claims, and all others on the same links merge as usual.
  *
  * <p>A link's {@link Origins} say that a table made it. Links from before they were stored have
  * none, so {@link Replacements} also goes by their keys.
@@ -67,6 +67,7 @@ final class Reroutes {
   private final Conflicts conflicts;
   private final Edits edits;
   private final JunctionRoutes junctions;
+  private final MovedLinks movedLinks;
   private final WalkMemory memory;
   private final Set<String> judged = new HashSet<>();
   private final Map<LinkOrigin, List<Set<ByteString>>> disputedReaches = new LinkedHashMap<>();
@@ -80,7 +81,9 @@ final class Reroutes {
       Conflicts conflicts,
       Edits edits,
       JunctionRoutes junctions,
+      MovedLinks movedLinks,
       WalkMemory memory) {
+    this.movedLinks = movedLinks;
     this.memory = memory;
     this.junctions = junctions;
     this.picks = picks;
@@ -220,6 +223,11 @@ final class Reroutes {
     keys.forEach(id -> edits.keep(Keys.header(id)));
     for (List<String> ids : Iterables.partition(keys, ENTITIES_AT_ONCE)) {
       new KeyedRoutes(sides).changedOnBothSides(ids).forEach(this::judgeKeyedReach);
+    }
+    for (String id : keys) {
+      if (movedLinks.of(id) instanceof List<List<LinkClaim>> claims) {
+        judgeKeyedReach(id, claims);
+      }
     }
   }
 

@@ -49,6 +49,7 @@ final class SmallMerge implements Outcome {
   private final Account memory;
   private long records;
   private long bytes;
+  private boolean wasEmpty;
 
   SmallMerge(
       Lane lane,
@@ -91,6 +92,11 @@ final class SmallMerge implements Outcome {
     }
   }
 
+  /** Whether it had nothing to commit, and so has left no receipt. */
+  boolean wasEmpty() {
+    return wasEmpty;
+  }
+
   private MergeResult attempt(Transaction tx, Caller caller) {
     tx.actFor(caller);
     tx.setMessage(request.getMessage());
@@ -105,6 +111,7 @@ final class SmallMerge implements Outcome {
     // commits above that stamp would pass for changes of the source.
     MergeResult result =
         merge.decide(() -> Snapshots.view(catalog.view(), tx.branch(), Long.MAX_VALUE), 1, this);
+    wasEmpty = merge.isWanted() && !merge.writes();
     if (merge.isWanted()) {
       source.requireStanding();
       if (Landing.endingOf(catalog.view(), request.getRequestId()) != null) {

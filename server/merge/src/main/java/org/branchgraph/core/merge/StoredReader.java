@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.branchgraph.api.GlobalSnapshot;
+import java.util.stream.Stream;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
@@ -59,7 +61,9 @@ record StoredReader(Router router, ViewReader reader, Supplier<Deadline> deadlin
               headers.stream()
                   .filter(which)
                   .forEach(
-                      each -> stamps.merge(Keys.entity(each.getKey()), Remains.sweptAt(each), Math::max)));
+                      each ->
+                          stamps.merge(
+                              Keys.entity(each.getKey()), Remains.sweptAt(each), Math::max)));
     }
     return stamps;
   }
@@ -72,7 +76,20 @@ record StoredReader(Router router, ViewReader reader, Supplier<Deadline> deadlin
   }
 
   Iterator<ChangePage> changes(View from, View to, Predicate<Part> parts) {
-    return Merge.pages(new ViewDiff(router, reader, from, to, parts).withRemains(), deadline)
-        .iterator();
+    return pages(new ViewDiff(router, reader, from, to, parts).withRemains(), deadline).iterator();
+  }
+
+  /** Each is read when it is wanted. */
+  static Stream<ChangePage> pages(ViewDiff delta, Supplier<Deadline> deadline) {
+    Function<ByteString, ChangePage> from =
+        key ->
+            delta.page(
+                Spans.between(key, Spans.all().getTo()),
+                ChangePager.PAGE_RECORDS_MAX,
+                deadline.get());
+    return Stream.iterate(
+        from.apply(Spans.all().getFrom()),
+        Objects::nonNull,
+        page -> page.resume().isEmpty() ? null : from.apply(page.resume()));
   }
 }

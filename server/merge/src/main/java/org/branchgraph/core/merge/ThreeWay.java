@@ -67,11 +67,10 @@ final class ThreeWay {
 
   ThreeWay(
       Sides sides,
-      Picks picks,
       Conflicts conflicts,
       Edits edits,
       WalkMemory memory,
-      JunctionRoutes junctions,
+      Reroutes reroutes,
       Incarnations incarnations,
       boolean keepsAll) {
     this.incarnations = incarnations;
@@ -82,7 +81,7 @@ final class ThreeWay {
     this.edits = edits;
     fields = new ValueMerger(sides.sourceWins(), conflicts, edits);
     fates = new DeletedEntities(sides);
-    reroutes = new Reroutes(sides, picks, conflicts, edits, junctions, memory);
+    this.reroutes = reroutes;
   }
 
   void decide(Difference.Slice changes, Deadline paid) {

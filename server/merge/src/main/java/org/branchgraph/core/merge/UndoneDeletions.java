@@ -1,14 +1,14 @@
 package org.branchgraph.core.merge;
 
-import java.util.function.Function;
-import org.branchgraph.core.graph.Rebirth;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Version;
 
@@ -30,9 +30,16 @@ record UndoneDeletions(MergeSide storedTarget, Supplier<GlobalSnapshot> sweep) {
                 .filter(each -> Remains.sweep(each) != null)
                 .map(Version::getKey)
                 .toList());
-    Function<ByteString, Version> marks = StoredSides.lookUp(storedTarget, inTarget.keySet().stream().map(key -> Rebirth.deletion(Keys.entity(key))).toList());
-inTarget.keySet().removeIf(key -> Remains.areIn(marks.apply(Rebirth.deletion(Keys.entity(key)))));
-return records.stream().map(each ->
+    Function<ByteString, Version> marks =
+        StoredSides.lookUp(
+            storedTarget,
+            inTarget.keySet().stream().map(key -> Rebirth.deletion(Keys.entity(key))).toList());
+    inTarget
+        .keySet()
+        .removeIf(key -> Remains.areIn(marks.apply(Rebirth.deletion(Keys.entity(key)))));
+    return records.stream()
+        .map(
+            each ->
                 inTarget.get(each.getKey()) instanceof Version old
                         && !old.hasValue()
                         && !Remains.areIn(old)

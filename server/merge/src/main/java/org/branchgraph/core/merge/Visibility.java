@@ -1,6 +1,5 @@
 package org.branchgraph.core.merge;
 
-import org.branchgraph.core.graph.Rebirth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -8,6 +7,7 @@ import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.Uncollected;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.view.View;
 
@@ -49,7 +49,9 @@ record Visibility(
               page.list().stream()
                   .filter(
                       each ->
-                          ((each.part() == Part.HEADER && each.before() != null) || Rebirth.isDeletion(each.key())) && !each.remainsAfter().isEmpty())
+                          ((each.part() == Part.HEADER && each.before() != null)
+                                  || Rebirth.isDeletion(each.key()))
+                              && !each.remainsAfter().isEmpty())
                   .map(each -> Keys.entity(each.key()))
                   .toList());
       absent.removeAll(sides.targetAbsences().unexplainedEntities(absent));

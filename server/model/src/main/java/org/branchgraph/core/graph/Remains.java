@@ -82,11 +82,11 @@ public final class Remains {
   }
 
   /** Its stamp, unless it has remains that were written again after their {@link #sweep}. */
-public static long sweptAt(Version version) {
-return sweep(version) instanceof GlobalSnapshot sweep ? sweep.getStamp() : version.getStamp();
-}
+  public static long sweptAt(Version version) {
+    return sweep(version) instanceof GlobalSnapshot sweep ? sweep.getStamp() : version.getStamp();
+  }
 
-/** Whether these bytes, which must not be empty, are long enough to be read as remains. */
+  /** Whether these bytes, which must not be empty, are long enough to be read as remains. */
   public static boolean areWhole(ByteString remains) {
     return remains.size() >= valueOffset(remains);
   }

@@ -22,6 +22,18 @@ record Churn(Site site, boolean puts, List<String> steps) {
     steps.add(step);
   }
 
+  /** Gives one of the ids more links than a merge reads in one page. */
+  void makeHub(String branch) {
+    site.branch(branch)
+        .write(
+            tx -> {
+              tx.create("a", "Dam", Map.of());
+              for (int i = 0; i < 1100; i++) {
+                tx.importLink("a", "to", "root", "well " + i, Map.of(), "wells");
+              }
+            });
+  }
+
   /** Commits, undoes some of that, tags, and lets the collector run. */
   void work(String branch) {
     World world = site.world;

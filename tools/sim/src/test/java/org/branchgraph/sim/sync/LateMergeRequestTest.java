@@ -13,6 +13,25 @@ import org.junit.jupiter.api.Test;
 /** A copy of a request arrives long after the request itself was answered. */
 class LateMergeRequestTest {
   @Test
+  void mergeThatBroughtNothingDoesNotBringLaterWork() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1));
+          Merges merges = new Merges(site);
+          site.branch("main").fork("wet");
+          var merge = merges.request("wet", "main");
+          merges.run(merge);
+          site.populate("wet", "later", 1);
+          Graph wanted = site.graph("main");
+
+          merges.run(merge);
+
+          assertThat(site.graph("main")).isEqualTo(wanted);
+        });
+  }
+
+  @Test
   void resetDoesNotRunAgain() {
     Seeds.run(
         1,

@@ -3,7 +3,9 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
+import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.sim.Seeds;
@@ -90,6 +92,24 @@ class MergeIdentitiesTest {
         });
   }
 
+  @Test
+  void preferenceChangesOnlyWhatAConflictLists() {
+    play(
+        (churn, fork) -> {
+          Site site = churn.site();
+          site.branch("main").fork(fork);
+          churn.work(fork);
+          churn.work("main");
+          site.branch("main").fork("other");
+          churn.note("merge");
+          List<MergeConflict> conflicts =
+              new ArrayList<>(new Merges(site).merge(fork, "main", Side.SOURCE).getConflictsList());
+          conflicts.addAll(new Merges(site).merge(fork, "other", Side.TARGET).getConflictsList());
+          new ListedConflicts(conflicts).assertCover(site.graph("main"), site.graph("other"));
+          site.client.deleteBranch("other");
+        });
+  }
+
   private static void assertPickGivesMain(Churn churn, long stamp, String fork) {
     churn.note("pick");
     MergeResult result = new Commits(churn.site()).pick("main", stamp, fork, Side.NEITHER);
@@ -116,6 +136,9 @@ class MergeIdentitiesTest {
         world -> {
           Site site = new Site(world, SimSpec.of(1).withRetention(3000));
           Churn churn = new Churn(site, puts, new ArrayList<>());
+          if (world.seed() % 12 == 1) {
+            churn.makeHub("main");
+          }
           try {
             for (int i = 0; i < ROUNDS; i++) {
               churn.work("main");

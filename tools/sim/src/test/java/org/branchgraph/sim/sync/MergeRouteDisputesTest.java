@@ -12,7 +12,6 @@ import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Graph.Arc;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A route in dispute is settled whole, however many links lie around it, and nothing else is. */
@@ -89,9 +88,6 @@ class MergeRouteDisputesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "nothing stored ties such a link to its reach",
-      failsWith = "Expected size: 1 but was: 2")
   void reachWithoutATableKeepsOneLinkThoughItsPropsNameOtherEnds() {
     play(
         site -> {
@@ -109,6 +105,31 @@ class MergeRouteDisputesTest {
           }
           new Merges(site).merge("study", "main", preferred(site));
           assertThat(site.graph("main").arcsAt("b", true, "flows")).hasSize(1);
+        });
+  }
+
+  @Test
+  void linksWhoseSharedKeyHappensToBeAnIdAllStay() {
+    play(
+        site -> {
+          site.branch("main")
+              .write(
+                  tx ->
+                      List.of("a", "e")
+                          .forEach(from -> tx.link(from, "flows", "b", "pipe", Map.of())));
+          site.branch("main").fork("study");
+          for (String side : List.of("study", "main")) {
+            site.branch(side)
+                .write(
+                    tx -> {
+                      tx.unlink("a", "flows", "b", "pipe");
+                      tx.link(side.equals("main") ? "c" : "d", "flows", "b", "pipe", Map.of());
+                    });
+          }
+
+          new Merges(site).merge("study", "main", preferred(site));
+
+          assertThat(site.graph("main").arcsAt("b", true, "flows")).hasSize(3);
         });
   }
 

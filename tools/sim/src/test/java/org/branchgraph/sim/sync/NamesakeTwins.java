@@ -1,22 +1,22 @@
 package org.branchgraph.sim.sync;
 
-import org.branchgraph.sim.client.Props;
-import org.branchgraph.api.MergeResult;
-import org.branchgraph.sim.model.Graph;
-import org.branchgraph.sim.client.Edits;
-import org.branchgraph.api.Edit;
-import com.google.protobuf.TextFormat;
-import com.google.protobuf.ByteString;
-import org.branchgraph.api.MergeRequest.Side;
-import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.world.World;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.branchgraph.api.Edit;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.Edits;
+import org.branchgraph.sim.client.Props;
+import org.branchgraph.sim.model.Graph;
+import org.branchgraph.sim.world.World;
 
 /**
  * Plays one history on two families of branches. In one, all ids were used and collected before the
@@ -42,7 +42,17 @@ final class NamesakeTwins {
     commits = new Commits(site);
     FAMILIES.forEach(family -> site.branch("main").fork(family + 0));
     new Merges(site).draw(USED + 0, "a>b>c>a>a>root");
-    long old = site.branch(USED + 0).write(tx -> IDS.forEach(id -> tx.put(id, "T", Map.of("p", 0), ByteString.copyFromUtf8(id.equals("a") ? "x" : ""))));
+    long old =
+        site.branch(USED + 0)
+            .write(
+                tx ->
+                    IDS.forEach(
+                        id ->
+                            tx.put(
+                                id,
+                                "T",
+                                Map.of("p", 0),
+                                ByteString.copyFromUtf8(id.equals("a") ? "x" : ""))));
     site.tag(USED + 0, "old", old);
     site.age();
     assertThat(IDS).allMatch(id -> site.hasRemainsOf(USED + 0, id));
@@ -68,7 +78,11 @@ final class NamesakeTwins {
       same("the conflicts", family -> conflicts(commits.rebase(family + one, prefer)));
       same("the graph", family -> site.graph(family + one));
     } else if (dice > 5 && dice < 12 && !made.isEmpty()) {
-      replay(choices.pick(made.subList(Math.max(0, made.size() - 4), made.size())), other, prefer, dice % 3);
+      replay(
+          choices.pick(made.subList(Math.max(0, made.size() - 4), made.size())),
+          other,
+          prefer,
+          dice % 3);
     } else {
       edit(one, choices);
     }
@@ -92,7 +106,8 @@ final class NamesakeTwins {
       merge(own, family -> commits.revert(family + own, stamp.apply(family), prefer));
     } else {
       steps.add("pick %s into %s, %s".formatted(what, other, prefer));
-      merge(other, family -> commits.pick(family + own, stamp.apply(family), family + other, prefer));
+      merge(
+          other, family -> commits.pick(family + own, stamp.apply(family), family + other, prefer));
     }
   }
 
@@ -111,7 +126,10 @@ final class NamesakeTwins {
   }
 
   private static List<String> conflicts(MergeResult result) {
-    return result.getConflictsList().stream().map(each -> String.join(" ", each.getKind(), each.getId(), each.getName())).sorted().toList();
+    return result.getConflictsList().stream()
+        .map(each -> String.join(" ", each.getKind(), each.getId(), each.getName()))
+        .sorted()
+        .toList();
   }
 
   private void edit(int branch, Choices choices) {
@@ -119,23 +137,41 @@ final class NamesakeTwins {
     Graph graph = before.copy();
     List<Edit> edits = new ArrayList<>();
     for (int wanted = choices.random().nextInt(1, 4); edits.size() < wanted; ) {
-      editOnce(graph, choices, edit -> {
-        if (graph.apply(edit) == null) {
-          edits.add(edit);
-        }
-      });
+      editOnce(
+          graph,
+          choices,
+          edit -> {
+            if (graph.apply(edit) == null) {
+              edits.add(edit);
+            }
+          });
     }
-    steps.add("edit %s: %s".formatted(branch, edits.stream().map(TextFormat.printer().emittingSingleLine(true)::printToString).toList()));
-    noteCommit(branch, before, Maps.toMap(FAMILIES, family -> site.branch(family + branch).write(tx -> edits.forEach(tx::edit))));
+    steps.add(
+        "edit %s: %s"
+            .formatted(
+                branch,
+                edits.stream()
+                    .map(TextFormat.printer().emittingSingleLine(true)::printToString)
+                    .toList()));
+    noteCommit(
+        branch,
+        before,
+        Maps.toMap(
+            FAMILIES, family -> site.branch(family + branch).write(tx -> edits.forEach(tx::edit))));
   }
 
   private static void editOnce(Graph graph, Choices choices, Edits editor) {
     String id = choices.pick(IDS);
     String from = choices.chance(0.3) ? "root" : choices.pick(IDS);
-    Map<String, Integer> props = Map.of(choices.pick(List.of("p", "q")), choices.random().nextInt(2));
+    Map<String, Integer> props =
+        Map.of(choices.pick(List.of("p", "q")), choices.random().nextInt(2));
     int dice = choices.random().nextInt(12);
     if (!graph.entities().containsKey(id)) {
-      editor.create(id, choices.pick(List.of("T", "T", "U")), props, ByteString.copyFromUtf8(choices.pick(List.of("", "x"))));
+      editor.create(
+          id,
+          choices.pick(List.of("T", "T", "U")),
+          props,
+          ByteString.copyFromUtf8(choices.pick(List.of("", "x"))));
       return;
     }
     switch (dice) {

@@ -16,7 +16,8 @@ class NamesakeTwinsTest {
               twins.takeStep(new Choices(world.seed() * 100 + step));
             }
           } catch (AssertionError | RuntimeException failure) {
-            throw new AssertionError(failure + "\nafter\n" + String.join("\n", twins.steps()), failure);
+            throw new AssertionError(
+                failure + "\nafter\n" + String.join("\n", twins.steps()), failure);
           }
         });
   }
