@@ -1,6 +1,7 @@
 package org.branchgraph.backup;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ final class ChainMarks {
   enum Fact {
     /** Of a full one, and for good: no backup succeeds that goes on from it, directly or not. */
     CLOSED,
+    /** Its index has never been stored. */
+    UNLISTED,
     /** Its command has not reported success. */
     PENDING,
     /** Its cluster was still running after a relative had taken its place here. */
@@ -53,8 +56,12 @@ final class ChainMarks {
     store.put(key(backup.id(), fact), new byte[1]);
   }
 
-  static void clearPending(ObjectStore store, Backup backup) {
-    store.delete(key(backup.id(), Fact.PENDING));
+  static void clear(ObjectStore store, Backup backup, Fact fact) {
+    store.delete(key(backup.id(), fact));
+  }
+
+  Set<String> idsWith(Fact fact) {
+    return Sets.filter(Set.copyOf(chainOf.values()), id -> written.containsKey(key(id, fact)));
   }
 
   boolean has(Backup backup, Fact fact) {

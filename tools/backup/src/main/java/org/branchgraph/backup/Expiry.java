@@ -1,5 +1,6 @@
 package org.branchgraph.backup;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
@@ -41,11 +42,18 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
     ListMultimap<String, Backup> indexes = Multimaps.index(after.listed(), Backup::id);
     for (Backup backup : removed.reversed()) {
       indexes.get(backup.id()).forEach(each -> store.delete(each.indexKey()));
-      ChainMarks.clearPending(store, backup);
+      ChainMarks.clear(store, backup, Fact.PENDING);
       delete(store.list(Backup.chunksOf(backup.id())));
     }
-    removeAbandoned(
-        Sets.union(indexes.keySet(), Multimaps.index(chains.listed(), Backup::id).keySet()));
+    removeLeftovers(after);
+    delete(before(store.list(Upload.NOTES), now.minus(ABANDONED_AFTER)));
+    // The chunks that a listed backup lacks an index for may be any of the others.
+    if (after.all().stream()
+        .allMatch(each -> removed.contains(each) || after.upTo(each).getFirst().isFull())) {
+      removeUnknown(
+          Sets.union(indexes.keySet(), Multimaps.index(chains.listed(), Backup::id).keySet()),
+          limit);
+    }
     return removed;
   }
 
@@ -63,6 +71,7 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
         Stream.concat(chains.families().stream(), orphans)
             .filter(family -> !family.contains(last.getLast()))
             .filter(family -> family.stream().allMatch(each -> isOld(each, chains.marks(), limit)))
+            .filter(family -> !isYoungByItsCluster(audit, family.getLast(), limit))
             .filter(
                 family ->
                     audit.anyRun(family).filter(old -> mayReplace(audit, last, old)).isPresent())
@@ -79,6 +88,12 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
     return backup.time().isBefore(limit) && !marks.wasSetAfter(backup, Fact.CLAIMED, limit);
   }
 
+  /** The clock of the command that made it may have been behind. */
+  private static boolean isYoungByItsCluster(Audit audit, Backup backup, Instant limit) {
+    return audit.inspect(List.of(backup), problem -> {}).stream()
+        .anyMatch(index -> Instant.ofEpochMilli(index.manifest().getUnixMillis()).isAfter(limit));
+  }
+
   /** A chain without a sound run passes here, and fails when it is read back. */
   private static boolean mayReplace(Audit audit, List<Backup> chain, Run old) {
     return audit.anyRun(chain).stream().allMatch(run -> Succession.areRelated(run, old));
@@ -91,28 +106,39 @@ record Expiry(ObjectStore store, Workers workers, Instant now) {
             .anyMatch(each -> stamps.contains(each.since()) && !stamps.contains(each.stamp()));
   }
 
-  private void removeAbandoned(Set<String> finishedIds) {
-    var byFolder =
-        store.list(Backup.CHUNKS).stream()
-            .collect(
-                Collectors.groupingBy(
-                    each -> each.key().substring(0, each.key().lastIndexOf('/') + 1)));
-    Set<String> finished = finishedIds.stream().map(Backup::chunksOf).collect(Collectors.toSet());
-    Instant limit = now.minus(ABANDONED_AFTER);
-    delete(
-        Stream.concat(
-                store.list(Upload.NOTES).stream(),
-                new ChainMarks(store).apartFrom(finishedIds).stream())
-            .filter(each -> each.written().isBefore(limit))
-            .toList());
-    byFolder.forEach(
-        (folder, objects) -> {
-          if (Backup.isChunkFolder(folder)
-              && !finished.contains(folder)
-              && objects.stream().allMatch(each -> each.written().isBefore(limit))) {
-            delete(objects);
-          }
-        });
+  void removeLeftovers(Chains chains) {
+    Set<String> listed = Multimaps.index(chains.listed(), Backup::id).keySet();
+    for (String id : Sets.difference(chains.marks().idsWith(Fact.UNLISTED), listed)) {
+      deleteIfAllBefore(store.list(Backup.chunksOf(id)), now.minus(ABANDONED_AFTER));
+    }
+  }
+
+  /**
+   * Chunks with neither an index nor a mark may be a good backup's, and so get as old as those do.
+   */
+  private void removeUnknown(Set<String> listedIds, Instant limit) {
+    Set<String> listed = listedIds.stream().map(Backup::chunksOf).collect(Collectors.toSet());
+    Instant old = Comparators.min(limit, now.minus(ABANDONED_AFTER));
+    store.list(Backup.CHUNKS).stream()
+        .collect(
+            Collectors.groupingBy(each -> each.key().substring(0, each.key().lastIndexOf('/') + 1)))
+        .forEach(
+            (folder, objects) -> {
+              if (Backup.isChunkFolder(folder) && !listed.contains(folder)) {
+                deleteIfAllBefore(objects, old);
+              }
+            });
+    delete(before(new ChainMarks(store).apartFrom(listedIds), old));
+  }
+
+  private void deleteIfAllBefore(List<Listed> objects, Instant limit) {
+    if (before(objects, limit).equals(objects)) {
+      delete(objects);
+    }
+  }
+
+  private static List<Listed> before(List<Listed> objects, Instant limit) {
+    return objects.stream().filter(each -> each.written().isBefore(limit)).toList();
   }
 
   private void delete(List<Listed> objects) {

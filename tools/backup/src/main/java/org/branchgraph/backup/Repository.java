@@ -87,7 +87,7 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     return Upload.unfinished(store, clock).stream()
         .filter(each -> each.manifest().getStamp() > last)
         .filter(each -> each.manifest().getSince() == since || each.manifest().getSince() == 0)
-        .filter(each -> each.time().isAfter(clock.instant().minus(PINS_LAST)))
+        .filter(each -> each.wasActiveAfter(clock.instant().minus(PINS_LAST)))
         .max(Comparator.comparing(Upload::time))
         .orElse(null);
   }
@@ -137,13 +137,14 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
         ChainMarks.set(store, backup, Fact.CHOSEN);
       }
       store.put(backup.indexKey(), needed.getLast().encode());
+      ChainMarks.clear(store, backup, Fact.UNLISTED);
     }
     upload.removeNotes();
     if (!new Chains(store).isOpen(backup.stamp())) {
       throw new IllegalStateException(
           "another command is removing the backups that this one goes on from; run it again");
     }
-    ChainMarks.clearPending(store, backup);
+    ChainMarks.clear(store, backup, Fact.PENDING);
     return needed;
   }
 
@@ -184,6 +185,11 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
    */
   public List<Backup> removeBefore(Instant limit) {
     return new Expiry(store, workers, clock.instant()).removeBefore(limit);
+  }
+
+  /** Removes the chunks of backups that were given up days ago, whose room the next may need. */
+  public void removeLeftovers() {
+    new Expiry(store, workers, clock.instant()).removeLeftovers(new Chains(store));
   }
 
   private Audit audit() {

@@ -118,6 +118,11 @@ final class Upload implements Shelf {
     return time;
   }
 
+  boolean wasActiveAfter(Instant limit) {
+    return time.isAfter(limit)
+        || store.list(NOTES + id + "/").stream().anyMatch(note -> note.written().isAfter(limit));
+  }
+
   List<Run> runs() {
     return runs;
   }
@@ -143,6 +148,9 @@ final class Upload implements Shelf {
 
   /** Stores the chunks that are missing. */
   Pump.Result run(Pump pump, Consumer<Moved> progress) {
+    if (!isResumed()) {
+      ChainMarks.set(store, describe(), ChainMarks.Fact.UNLISTED);
+    }
     store.put(passKey, new byte[1]);
     try {
       return pump.export(rest(), progress, this);
@@ -235,6 +243,10 @@ final class Upload implements Shelf {
         .setFrom(ByteString.copyFrom(from))
         .setTo(ByteString.copyFrom(to))
         .build();
+  }
+
+  private synchronized boolean isResumed() {
+    return hasNotes;
   }
 
   synchronized int chunkCount() {

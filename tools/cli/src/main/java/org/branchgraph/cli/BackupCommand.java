@@ -90,6 +90,9 @@ final class BackupCommand extends BulkCommand {
   /** A chain can only go as a whole, so one that is older than what is kept must come to an end. */
   private Pump.Backup toRepository(Repository opened, Pump pump, Transfer transfer) {
     Instant limit = keep == null ? Instant.MIN : Instant.now().minus(keep);
+    if (keep != null) {
+      opened.removeLeftovers();
+    }
     Pump.Backup made = opened.backUp(pump, full ? Instant.MAX : limit, transfer::progress);
     int removed = 0;
     if (keep != null) {

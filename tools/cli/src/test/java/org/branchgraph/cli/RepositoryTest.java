@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -353,6 +354,28 @@ class RepositoryTest {
       on(drill, "restore", repo, "--branch", "main", "--as", "any");
       assertThat(digest(drill, "any")).isEqualTo(digest(source, "main"));
     }
+  }
+
+  @Test
+  void whatAFailedBackupHasLeftGoesEvenIfTheNextOneFailsToo() throws IOException {
+    ObjectStore store = ObjectStore.at(dir.toString(), null);
+    Pump pump = new Pump(db::call, Workers.threads(1));
+    Consumer<Moved> fuse = moved -> checkState(moved.chunks() == 0, "no room");
+    assertThatThrownBy(
+            () ->
+                new Repository(store, Workers.threads(1), Instant::now)
+                    .backUp(pump, Instant.MIN, fuse))
+        .hasMessage("no room");
+    List<String> left = store.list("chunks/").stream().map(ObjectStore.Listed::key).toList();
+    for (String key : left) {
+      Files.setLastModifiedTime(dir.resolve(key), FileTime.fromMillis(0));
+    }
+
+    Files.createFile(dir.resolve("indexes"));
+    failure(source, "backup", "--repo", dir, "--keep", "30d");
+    assertThat(store.list("chunks/"))
+        .map(ObjectStore.Listed::key)
+        .doesNotContainAnyElementsOf(left);
   }
 
   /** For each backup, whether it is full. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -322,6 +323,37 @@ class RepositoryFaultsTest {
           Site heir = restore(site, store, repository(site, store).listWithBroken().getLast());
 
           assertThat(heir.graph("main")).isEqualTo(site.graph("main"));
+        });
+  }
+
+  @Test
+  void aChainThatWasMadeUnderASlowClockIsNotOldForThat() {
+    play(
+        (site, store) -> {
+          Pump pump = new Pump(site.client.remote(), site.workers);
+          new Repository(store, site.workers, () -> Instant.EPOCH)
+              .backUp(pump, Instant.MAX, moved -> {});
+          Instant yesterday = backUp(site, store, true).time().minus(Duration.ofDays(1));
+          assertThat(repository(site, store).removeBefore(yesterday)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupKeepsItsChunksWhileItsIndexIsAway(boolean isBuiltOn) {
+    play(
+        (site, store) -> {
+          String key = keyOf(store, "indexes/", backUp(site, store, true));
+          if (isBuiltOn) {
+            backUp(site, store, false);
+          }
+          byte[] index = store.get(key);
+          store.delete(key);
+
+          backUp(site, store, false);
+          repository(site, store).removeBefore(Instant.EPOCH);
+          store.put(key, index);
+          assertThat(repository(site, store).verify()).as("damage").isEmpty();
         });
   }
 
