@@ -44,5 +44,5 @@ So the sync carries new records, on forks that inherit nothing. It therefore ove
 - `torture promises --disconnected` could never pass. It demanded cases of the promises that the option excuses.
 - `torture` ends with a `check` of all branches, which reads all of `main`. Its merges into a busy `main` became large ones, which refused the benchmark's commits. `--shared` leaves both out, and replaces a guess by the cluster's size.
 - With `torture` and faults from the start, every pass deferred the garbage. They now begin after the first sweep.
-- With three partner nodes on starved cores, each killed every 12 s, the sync stood still and gave up after two minutes. The benchmark now runs it again, and the crashes come half as often.
+- With three partner nodes on starved cores, each killed every 12 s, the sync stood still and gave up after two minutes. The benchmark was made to run it again, and the crashes came half as often. [That hid a bug](../bugs/sync/sync-gives-up-in-a-long-outage.md).
 - [Calls outlived their timeout](../bugs/clients/backlog-outlives-its-deadline.md) in the Java client.

@@ -6,8 +6,8 @@
 
 **Cause.** The Java client stops a call under which two nodes have died, in case it killed them. A sync always has calls under way. The rehearsal's sync had stood still for two minutes, which this does not explain; its starved nodes may never have had a majority.
 
-**Fix.** The repeatable calls of sync, backup and restore are exempt. With `-Dsync.chunks=5000 -Dsync.crashes=36`, one command then got through all 36 crashes, in one run of 261 s on four shared cores. The test usually runs with 600 chunks and up to 9 crashes, at the same rate.
+**Fix.** The repeatable calls of sync, backup and restore are exempt. With 5,000 chunks, one command then got through all 36 crashes, in one run of 261 s on four shared cores.
 
-**Cost.** A chunk that did kill nodes would be tried for two minutes. A sync still ends if a call gets no answer for that long.
+**Cost.** A chunk that did kill nodes would be tried for [as long as a sync waits](sync-gives-up-in-a-long-outage.md).
 
 **Test.** `SyncThroughCrashesTest.createsOverwritesAndDeletesRecords`.

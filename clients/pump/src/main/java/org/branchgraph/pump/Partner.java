@@ -63,6 +63,10 @@ public final class Partner {
     this.origin = Origin.newBuilder().setName(origin).build();
   }
 
+  Partner patient() {
+    return new Partner(new PatientRemote(cluster), origin.getName(), access);
+  }
+
   public Holdings holdings() {
     return cluster.call(SyncTargetGrpc.getGetHoldingsMethod(), origin);
   }

@@ -61,7 +61,7 @@ public final class Pump {
    * backs up into a repository that a related cluster has used since.
    */
   public Pump(Remote source, Workers workers, boolean takeOver) {
-    this(source, workers, takeOver, null);
+    this(new PatientRemote(source), workers, takeOver, null);
   }
 
   private Pump(
@@ -97,7 +97,8 @@ public final class Pump {
   }
 
   public Result sync(
-      Partner partner, List<String> branches, int chunkSize, Consumer<Moved> progress) {
+      Partner target, List<String> branches, int chunkSize, Consumer<Moved> progress) {
+    Partner partner = target.patient();
     Meter meter = new Meter(progress);
     SendChunksRequest directions = partner.directions();
     Dealer dealer =
@@ -151,7 +152,7 @@ public final class Pump {
     return new Backup(export(plan, 0, progress, sink), plan.getManifest());
   }
 
-  /** Draws a backup's stamp. The source keeps its snapshots for a day. */
+  /** Draws a backup's stamp. The source keeps its snapshots until it has not read for a day. */
   public SyncPlan planBackup(List<String> branches, long since) {
     SyncPlan plan =
         plan(PlanRequest.newBuilder().addAllBranches(branches).setSince(since).setBackup(true));

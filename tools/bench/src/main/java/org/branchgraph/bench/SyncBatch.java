@@ -1,21 +1,27 @@
 package org.branchgraph.bench;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
+import org.branchgraph.client.Transaction;
 
 /**
- * Changes of a set size for a sync, on branches that inherit nothing. To mirror the mix's own
- * forks, the partner would first have to take all of {@code main}, which may be many times as much.
+ * Changes of a set size for a sync, on branches that inherit next to nothing. To mirror the mix's
+ * own forks, the partner would first have to take all of {@code main}, which may be many times as
+ * much.
  */
 final class SyncBatch {
   private static final int FORKS_PER_CALL = 3_000;
   private static final int BRANCHES_AT_ONCE = 4;
+  private static final String INHERITED = "inherited/";
 
   private final Workload workload;
   private final Workload.Batch size;
@@ -36,7 +42,19 @@ final class SyncBatch {
 
   /** To be called before the basin is loaded. */
   void forkParent(Branch main) {
-    main.fork(parent);
+    editInherited(main.fork(parent), (tx, i) -> put(tx, i, parent));
+  }
+
+  private void editInherited(Branch branch, ObjIntConsumer<Transaction> edit) {
+    if (size.inherited() > 0) {
+      Patience.commit(
+          branch, tx -> IntStream.range(0, size.inherited()).forEach(i -> edit.accept(tx, i)));
+    }
+  }
+
+  private static void put(Transaction tx, int number, String writer) {
+    tx.put(INHERITED + number, Basin.ENTITY_TYPE, Map.of("writer", writer), ByteString.EMPTY);
+    tx.keep(INHERITED + number);
   }
 
   /** Forks the branches, and loads a basin into each. */
@@ -61,6 +79,15 @@ final class SyncBatch {
         i -> {
           Branch fork = Patience.get(() -> database.branch(names.get(i)));
           new Loader(graph, workload.seed() + i, fork).load();
+          editInherited(
+              fork,
+              (tx, number) -> {
+                if ((i + number) % 2 == 0) {
+                  tx.delete(INHERITED + number);
+                } else {
+                  put(tx, number, names.get(i));
+                }
+              });
         });
     team.meet("batch-written");
   }

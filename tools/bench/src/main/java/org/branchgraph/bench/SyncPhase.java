@@ -3,8 +3,6 @@ package org.branchgraph.bench;
 import com.google.common.util.concurrent.RateLimiter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
@@ -35,9 +33,9 @@ record SyncPhase(
       result.put("sync_from_unix_millis", System.currentTimeMillis());
       long start = System.nanoTime();
       Pump.Result sent =
-          syncPatiently(
-              mirrors,
+          mirrors.sync(
               branches,
+              0,
               sofar -> {
                 if (lines.tryAcquire()) {
                   progress.accept("  " + describe(sofar, start));
@@ -51,25 +49,6 @@ record SyncPhase(
       result.put("sync_records_per_second", sent.moved().records() / seconds);
       return sent;
     }
-  }
-
-  /** A sync that has given up is run again, as its user would, and sends only what is missing. */
-  private static Pump.Result syncPatiently(
-      Mirrors mirrors, List<String> branches, Consumer<Moved> progress) {
-    var moved = new AtomicReference<>(Moved.NOTHING);
-    return Patience.get(
-        () -> {
-          Moved earlier = Objects.requireNonNull(moved.get());
-          Pump.Result rest =
-              mirrors.sync(
-                  branches,
-                  0,
-                  sofar -> {
-                    moved.set(earlier.plus(sofar));
-                    progress.accept(earlier.plus(sofar));
-                  });
-          return new Pump.Result(earlier.plus(rest.moved()), rest.branches());
-        });
   }
 
   /** At the stamps that were sent, since other programs may have written since. */

@@ -133,11 +133,14 @@ public record Workload(
     }
   }
 
-  /** So many branches, each with a basin of so many entities. */
-  public record Batch(int branches, int entities) {
+  /**
+   * So many branches, each with a basin of so many entities, and changes to some that it inherits.
+   */
+  public record Batch(int branches, int entities, @Omissible int inherited) {
     public Batch {
       within("sync_batch.branches", branches, 1, 1_000_000);
       within("sync_batch.entities", entities, 2, 100_000);
+      within("sync_batch.inherited", inherited, 0, 10_000);
     }
   }
 

@@ -146,6 +146,7 @@ class BenchTest {
             "separate_clients=2",
             "gc=false",
             "sync_batch.branches=3",
+            "sync_batch.inherited=2",
             "sync_batch.entities=10")
         .forEach(field -> arguments.add("--set=" + field));
     arguments.add("--out=" + out);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -12,9 +13,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.branchgraph.bench.Mirrors;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
@@ -22,12 +26,17 @@ import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.LocalNode;
 import org.branchgraph.local.Ports;
+import org.branchgraph.pump.Moved;
 import org.junit.jupiter.api.Test;
 
-/** One command finishes a sync, while each of the partner's nodes is killed every 12 s. */
+/** One sync of 5,000 chunks ends well, though each of the partner's nodes is killed every 12 s. */
 class SyncThroughCrashesTest {
-  private static final int ENTITIES = Integer.getInteger("sync.chunks", 600);
-  private static final int CRASHES_PER_NODE = Integer.getInteger("sync.crashes", 9) / 3;
+  private static final int ENTITIES = 5000;
+  private static final int CRASHES_PER_NODE = 12;
+
+  /** A faster sync is held back, so that it meets all crashes on any machine. */
+  private static final int CHUNKS_PER_CRASH = ENTITIES / (3 * CRASHES_PER_NODE);
+
   private static final Duration GAP = Duration.ofSeconds(12);
 
   @Test
@@ -35,10 +44,18 @@ class SyncThroughCrashesTest {
     try (LocalCluster source = SyncCommandsTest.oneNode();
         LocalCluster partner =
             LocalCluster.temporary(ClusterSpec.defaults().withNodes(3).withPort(Ports.freeFor(3)));
-        Database db = source.connect();
+        Database db = ClientOptions.connectForBulk(source.clientConfig());
+        Database mirrors = ClientOptions.connectForBulk(partner.clientConfig());
         ExecutorService killers = Executors.newVirtualThreadPerTaskExecutor()) {
       edit(db, (tx, i) -> put(tx, "old" + i, 0));
-      sync(source, partner, 10_000);
+      Cli.json(
+          "sync",
+          "--config",
+          source.clientConfig(),
+          "--to",
+          partner.clientConfig(),
+          "--branch",
+          "main");
       edit(
           db,
           (tx, i) -> {
@@ -48,36 +65,48 @@ class SyncThroughCrashesTest {
               put(tx, (i % 3 == 1 ? "old" : "new") + i, 1);
             }
           });
-      CountDownLatch synced = new CountDownLatch(1);
-      List<Future<Integer>> crashes =
+      CountDownLatch begun = new CountDownLatch(1);
+      Semaphore chunks = new Semaphore(0);
+      List<Future<Long>> crashes =
           partner.nodes().stream()
-              .map(node -> killers.submit(() -> crashUntil(synced, node)))
+              .map(node -> killers.submit(() -> crashOften(node, begun, chunks)))
               .toList();
 
-      try {
-        assertThat(sync(source, partner, 1).get("chunks").asInt()).isGreaterThanOrEqualTo(ENTITIES);
-      } finally {
-        synced.countDown();
-      }
+      Consumer<Moved> pace =
+          moved -> {
+            begun.countDown();
+            if (moved.chunks() <= 3 * CRASHES_PER_NODE * CHUNKS_PER_CRASH) {
+              assertThat(Uninterruptibles.tryAcquireUninterruptibly(chunks, Duration.ofMinutes(10)))
+                  .isTrue();
+            }
+          };
+      Moved moved = new Mirrors(db, mirrors, "origin").sync(List.of("main"), 1, pace).moved();
+      long ended = System.nanoTime();
 
-      assertThat(crashes).map(Futures::getUnchecked).allMatch(count -> count > 0);
+      assertThat(moved.chunks()).isGreaterThanOrEqualTo(ENTITIES);
+      assertThat(crashes).map(Futures::getUnchecked).allMatch(last -> last < ended);
       partner.awaitHealthy(Duration.ofMinutes(3));
       assertThat(digest(partner, "origin/main")).isEqualTo(digest(source, "main"));
     }
   }
 
-  /** A second after the node before, so that each round takes the majority away. */
-  private static int crashUntil(CountDownLatch synced, LocalNode node) throws InterruptedException {
+  /**
+   * A second after the node before, so that each round takes the majority away. Returns when it
+   * last killed.
+   */
+  private static long crashOften(LocalNode node, CountDownLatch begun, Semaphore chunks)
+      throws InterruptedException {
+    assertThat(begun.await(10, TimeUnit.MINUTES)).isTrue();
     long first = System.nanoTime() + Duration.ofSeconds(node.index()).toNanos();
-    int count = 0;
-    while (count < CRASHES_PER_NODE
-        && (!synced.await(first + count * GAP.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
-            || count == 0)) {
+    long last = first;
+    for (int count = 0; count < CRASHES_PER_NODE; count++) {
+      TimeUnit.NANOSECONDS.sleep(first + count * GAP.toNanos() - System.nanoTime());
+      last = System.nanoTime();
+      chunks.release(CHUNKS_PER_CRASH);
       node.kill();
       node.start();
-      count++;
     }
-    return count;
+    return last;
   }
 
   private static void edit(Database db, ObjIntConsumer<Transaction> each) {
@@ -93,19 +122,6 @@ class SyncThroughCrashesTest {
   private static void put(Transaction tx, String id, int flow) {
     tx.put(id, "Reach", Map.of("flow", flow), ByteString.EMPTY);
     tx.keep(id);
-  }
-
-  private static JsonNode sync(LocalCluster source, LocalCluster partner, int chunkSize) {
-    return Cli.json(
-        "sync",
-        "--config",
-        source.clientConfig(),
-        "--to",
-        partner.clientConfig(),
-        "--branch",
-        "main",
-        "--chunk-size",
-        chunkSize);
   }
 
   private static JsonNode digest(LocalCluster cluster, String branch) {

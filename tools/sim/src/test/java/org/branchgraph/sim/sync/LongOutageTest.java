@@ -1,0 +1,38 @@
+package org.branchgraph.sim.sync;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.branchgraph.pump.Moved;
+import org.branchgraph.sim.SimNode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that crash faster than they start leave a cluster without a majority for minutes. */
+class LongOutageTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSyncThatHasBegunWaitsForIt(boolean ofPartner) {
+    Pair.play(
+        1,
+        pair -> {
+          pair.source.populate("main", "r", 300);
+          List<SimNode> nodes = (ofPartner ? pair.target : pair.source).cluster.nodes();
+          Consumer<Moved> outage =
+              moved -> {
+                if (moved.chunks() == 2) {
+                  nodes.forEach(SimNode::crash);
+                  var _ =
+                      pair.world
+                          .lane()
+                          .start(
+                              () -> {
+                                pair.world.sleep(180_000);
+                                nodes.forEach(SimNode::start);
+                              });
+                }
+              };
+          pair.pump.sync(pair.partner, List.of("main"), 1, outage);
+          pair.assertMirrored("main");
+        });
+  }
+}
