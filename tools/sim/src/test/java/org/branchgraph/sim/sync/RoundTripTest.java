@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 /** Two clusters work, sync and back up at random. Each chain restores to what its cluster was. */
 class RoundTripTest {
   private static final String UNSURE = "deleted or collected";
+  private static final String NO_BASE = "is no longer stored";
 
   /** What a merge would do, or else why it is refused. */
   private record Trial(MergeResult result, String refusal) {
@@ -39,6 +41,11 @@ class RoundTripTest {
           .filter(each -> disjoint(List.of(without), List.of(each.getSource(), each.getTarget())))
           .map(each -> String.join(" ", each.getKind(), each.getId(), each.getName()))
           .collect(Collectors.toSet());
+    }
+
+    /** Whether it shows one of the two known issues. */
+    boolean isWary() {
+      return refusal.contains(NO_BASE) || !doubts().isEmpty();
     }
 
     List<MergeConflict> doubts() {
@@ -112,6 +119,7 @@ class RoundTripTest {
         both.get(side).takeRandomStep(both.get(1 - side));
       }
     }
+    List<Site> heirs = new ArrayList<>();
     for (int side = 0; side < 2; side++) {
       Operator operator = both.get(side);
       Chain last = backUp(operator, chains.get(side));
@@ -119,7 +127,44 @@ class RoundTripTest {
       assertStudiesComeHome(both.get(1 - side).site, operator.site, last, heir);
       restore(operator, world.pick(chains.get(side)), "any" + side);
       operator.site.assertSound();
+      heirs.add(heir);
     }
+    // Each cluster collects at its own time.
+    for (int side = 0; side < 2 && !hasGarbage(world); side++) {
+      assertSameFuture(both.get(side).site, heirs.get(side));
+    }
+  }
+
+  /** Both clusters really make the same merges and rebases, and revert and reset some of those. */
+  private static void assertSameFuture(Site original, Site heir) {
+    World world = original.world;
+    for (int step = 0; step < 8; step++) {
+      String target = world.pick(original.ownBranchNames());
+      String source = world.chance(0.3) ? target : world.pick(original.ownBranchNames());
+      String merge = "%.10s into %.10s".formatted(source, target);
+      if (!attempt(original, source, target, true).refusal().isEmpty()
+          || attempt(heir, source, target, true).isWary()) {
+        continue;
+      }
+      int undo = world.random().nextInt(4);
+      List<List<String>> digests =
+          Stream.of(original, heir).map(site -> mergeAndUndo(site, source, target, undo)).toList();
+      assertThat(digests.getLast()).as("later, " + merge).isEqualTo(digests.getFirst());
+    }
+    heir.assertSound();
+  }
+
+  private static List<String> mergeAndUndo(Site site, String source, String target, int undo) {
+    long before = site.branch(target).write(tx -> tx.set("root", Map.of("undo", undo)));
+    Trial made = attempt(site, source, target, false);
+    assertThat(made.refusal()).isEmpty();
+    String merged = site.digest(target);
+    if (undo == 0) {
+      new Commits(site).reset(target, before);
+    } else if (undo == 1 && !source.equals(target) && made.result().getEntities() > 0) {
+      new Commits(site).revert(target, made.result().getStamp(), Side.SOURCE);
+    }
+    return List.of(merged, site.digest(target));
   }
 
   private static Chain backUp(Operator operator, List<Chain> earlier) {
@@ -157,8 +202,8 @@ class RoundTripTest {
     boolean hasMirrors =
         chain.manifests().getLast().getBranchesList().stream()
             .anyMatch(Manifest.Entry::hasMirrorOf);
-    boolean oldRemains = hasGarbage(heir.world) && chain.manifests().size() > 1;
-    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), hasMirrors, oldRemains);
+
+    assertSameMerges(merges(heir, heir.ownBranchNames()), chain.merges(), hasMirrors);
     heir.assertSound();
     return heir;
   }
@@ -171,35 +216,27 @@ class RoundTripTest {
     boolean swept =
         !studies.equals(snapshots(partner, 0)) || !last.snapshots().equals(snapshots(original, 0));
     if (!swept) {
-      assertSameMerges(inHeir, inOriginal, true, hasGarbage(heir.world));
+      assertSameMerges(inHeir, inOriginal, true);
     }
   }
 
   /**
-   * The heir may be more wary than the original. It may be less so only where the original has
-   * pruned what a mirror still has, and takes that for a deletion.
+   * The heir answers as the original does, but for the bugs of {@link UnpinnedBasesTest}.
    *
    * @param withMirrors a base may then be one that only retention or a mirror holds. The heir says
    *     that it lacks it, or that it cannot tell who has removed an entity since
-   * @param oldRemains the heir may have remains that the original has pruned. These conflict and
-   *     count as they did there before
    */
   private static void assertSameMerges(
-      Map<String, Trial> inHeir,
-      Map<String, Trial> inOriginal,
-      boolean withMirrors,
-      boolean oldRemains) {
+      Map<String, Trial> inHeir, Map<String, Trial> inOriginal, boolean withMirrors) {
     inOriginal.forEach(
         (merge, original) -> {
           Trial restored = requireNonNull(inHeir.get(merge), merge);
           if (!original.refusal().isEmpty()
-              || (withMirrors && restored.refusal().contains("is no longer stored"))) {
+              || (withMirrors && restored.refusal().contains(NO_BASE))) {
             return;
           }
           assertThat(restored.refusal()).as(merge).isEmpty();
-          if (oldRemains) {
-            assertThat(restored.disputes()).as(merge).containsAll(original.disputes(UNSURE));
-          } else if (withMirrors && !restored.disputes().equals(restored.disputes(UNSURE))) {
+          if (withMirrors && !restored.disputes().equals(restored.disputes(UNSURE))) {
             assertThat(restored.disputes()).as(merge).containsAll(original.disputes());
             List<MergeConflict> doubts = restored.doubts();
             assertThat(restored.apartFrom(doubts)).as(merge).isEqualTo(original.apartFrom(doubts));
@@ -209,7 +246,7 @@ class RoundTripTest {
         });
   }
 
-  /** The digests of each branch, of its fork point and of its tags. */
+  /** The digests of each branch, of its fork point and of its tags, and its parent. */
   private static Map<String, String> snapshots(Site site, long stamp) {
     Map<String, String> digests = new TreeMap<>();
     for (String name : site.ownBranchNames()) {
@@ -219,6 +256,10 @@ class RoundTripTest {
         digests.put(
             name + " forked at " + info.getForkedAt(), site.digest(name, info.getForkedAt()));
       }
+      // No mirror is restored, nor is a deleted branch's name.
+      site.client.branches().stream()
+          .filter(parent -> parent.getId() == info.getParentId() && !parent.getMirror())
+          .forEach(parent -> digests.put("the parent of " + name, parent.getName()));
       BranchName branch = BranchName.newBuilder().setName(name).build();
       for (Tag tag : site.client.call(BranchesGrpc.getListTagsMethod(), branch).getTagsList()) {
         digests.put(name + "@" + tag.getName() + tag.getStamp(), site.digest(name, tag.getStamp()));
@@ -239,20 +280,25 @@ class RoundTripTest {
     Map<String, Trial> results = new TreeMap<>();
     for (String source : sources) {
       for (String target : site.ownBranchNames()) {
-        var request = History.request(source, target).setDryRun(true).setPrefer(Side.SOURCE);
-        // No mirror is restored, so none can be rebased onto.
-        if (source.equals(target) && !site.branch(target).info().getParent().contains("/")) {
-          request.setRebaseAt(0);
-        }
-        String merge = "%.10s into %.10s".formatted(source, target);
-        try {
-          MergeResult result = History.send(site, request);
-          results.put(merge, new Trial(result.toBuilder().clearStamp().build(), ""));
-        } catch (ClientError refusal) {
-          results.put(merge, new Trial(MergeResult.getDefaultInstance(), refusal.toString()));
-        }
+        results.put(
+            "%.10s into %.10s".formatted(source, target), attempt(site, source, target, true));
       }
     }
     return results;
+  }
+
+  /** A branch with itself stands for its rebase. */
+  private static Trial attempt(Site site, String source, String target, boolean dryRun) {
+    var request = History.request(source, target).setDryRun(dryRun).setPrefer(Side.SOURCE);
+    // No mirror is restored, so none can be rebased onto.
+    if (source.equals(target) && !site.branch(target).info().getParent().contains("/")) {
+      request.setRebaseAt(0);
+    }
+    try {
+      MergeResult result = History.send(site, request);
+      return new Trial(dryRun ? result.toBuilder().clearStamp().build() : result, "");
+    } catch (ClientError refusal) {
+      return new Trial(MergeResult.getDefaultInstance(), refusal.toString());
+    }
   }
 }
