@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.branchgraph.api.Glob;
 import org.branchgraph.api.HeldBranch;
 import org.branchgraph.api.MatchRequest;
 import org.branchgraph.api.Matches;
@@ -37,6 +38,10 @@ public record Mirroring(Remote source, Workers workers) {
     Matches matches = source.call(SyncSourceGrpc.getMatchMethod(), request.build());
     Set<String> left =
         new HashSet<>(Lists.transform(matches.getDeletedList(), HeldBranch::getName));
+    // A deleted branch's name may be a glob that matches others.
+    left.removeIf(
+        name ->
+            !new Glob(name).start().equals(name) && !matches.getEmptyGlobsList().contains(name));
     if (allowEmpty) {
       left.addAll(matches.getEmptyGlobsList());
     }

@@ -37,7 +37,8 @@ final class PartnerCommand {
 
   @Command(
       name = "forget",
-      description = "Release a partner's snapshots. Its next sync may have to send everything.")
+      description =
+          "Release a partner's snapshots, or an unfinished load. Its next sync may have to send everything.")
   static final class Forget extends ClientCommand {
     @Parameters(paramLabel = "PARTNER", description = "As `partner list` shows it.")
     private String id;
@@ -49,7 +50,7 @@ final class PartnerCommand {
         throw new Failure("nothing is kept for '" + id + "'; see `partner list`");
       }
       output.result(
-          Map.of("forgotten", id), "Forgot " + id + ". Its snapshots now expire like any other.");
+          Map.of("forgotten", id), "Forgot " + id + ". Nothing is kept for it any longer.");
     }
   }
 }

@@ -174,9 +174,10 @@ final class RestoreCommand extends BulkCommand {
   /** The cluster checks this too, but only after everything has been loaded. */
   private static void requireEmpty(Branch main) {
     try (Transaction tx = main.transaction(Isolation.STRONG)) {
-      if (tx.linksFrom("root").findAny().isPresent()) {
+      // It takes two commits to fill a branch and empty it.
+      if (tx.linksFrom("root").findAny().isPresent() || main.log().skip(1).findAny().isPresent()) {
         throw new Failure(
-            "'main' holds data; restore into a new cluster, or one branch with --branch");
+            "'main' holds data, now or in its past; restore into a new cluster, or one branch with --branch");
       }
     } catch (NotFoundException frozen) {
       // An interrupted restore has closed it to commits, and left the check to the cluster.

@@ -24,6 +24,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Published;
+import org.branchgraph.core.catalog.PublishedStamps;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.catalog.WallTimes;
@@ -124,6 +125,10 @@ public final class BranchLog {
     if (found.isEmpty()) {
       throw NOT_FOUND.because(
           "the branch has no commit with the stamp " + stamp + "; its log lists them");
+    } else if (branch.getMirror()
+        && PublishedStamps.lastUpTo(catalog.view(), row(), stamp - 1) == 0) {
+      throw EXPIRED.because(
+          "the mirror no longer has the snapshot before this sync; `diff` compares with an earlier one");
     }
     return found.getFirst();
   }

@@ -18,11 +18,13 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.backup.Restorer;
 import org.branchgraph.core.sync.chunk.Retries;
+import org.branchgraph.core.sync.receive.Bookings;
 import org.branchgraph.core.sync.receive.ChunkInbox;
 import org.branchgraph.core.sync.receive.PartnerReports;
 import org.branchgraph.core.sync.receive.Pruning;
 import org.branchgraph.core.sync.receive.Settler;
 import org.branchgraph.core.sync.receive.Spreader;
+import org.branchgraph.core.sync.receive.UnfinishedLoads;
 import org.branchgraph.core.sync.send.GlobMatching;
 import org.branchgraph.core.sync.send.SyncSource;
 import org.branchgraph.core.view.ViewReader;
@@ -63,7 +65,12 @@ public final class SyncApi {
         (caller, request, deadline) ->
             source.forget(
                 request.getId(),
-                ClientChange.of(caller.token(), request, catalog, clock, deadline)));
+                ClientChange.of(caller.token(), request, catalog, clock, deadline),
+                update ->
+                    UnfinishedLoads.giveUp(
+                        update,
+                        new Bookings(router.lane(), clock, caller, update, 0),
+                        request.getId())));
     api.serve(
         SyncSourceGrpc.getCutChunksMethod(),
         Caller.Role.READER,
@@ -165,7 +172,7 @@ public final class SyncApi {
                     reader,
                     origin(caller, asked.getOrigin()),
                     asked.getManifestsList())
-                .restore(ClientChange.of(caller.token(), asked, catalog, clock, deadline)));
+                .restore(caller, ClientChange.of(caller.token(), asked, catalog, clock, deadline)));
     api.serve(
         SyncTargetGrpc.getGetSyncProgressMethod(),
         Caller.Role.READER,

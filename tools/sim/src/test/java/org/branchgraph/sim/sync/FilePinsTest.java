@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.CutRequest;
+import org.branchgraph.api.SyncPlan;
+import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -114,6 +117,38 @@ class FilePinsTest {
               .extracting(Pin::getStamp)
               .containsExactlyElementsOf(finished.subList(1, finished.size()));
         });
+  }
+
+  @Test
+  void backupKeepsItsSnapshotsForAsLongAsItReads() {
+    play(
+        pair -> {
+          pair.source.branch("main").forkAt("wet", pair.source.populate("main", "r", 3));
+          pair.source.populate("wet", "w", 3);
+          SyncPlan plan = pair.pump.planBackup(List.of("*"), 0);
+          pair.source.changeCatalog(FilePinsTest::backdatePlans);
+          cut(pair, plan.getWavesList().getFirst());
+
+          pair.source.client.deleteBranch("wet");
+          for (int i = 0; i < MORE_THAN_ARE_KEPT; i++) {
+            pair.pump.backup(MAIN, 0, moved -> {}, DISCARD);
+          }
+          pair.source.age();
+          pair.world.sleep(200_000);
+          assertThat(plan.getWavesList())
+              .allSatisfy(wave -> assertThat(cut(pair, wave)).isPositive());
+        });
+  }
+
+  /** Returns how many records the wave's first chunk has. */
+  private static int cut(Pair pair, SyncPlan.Wave wave) {
+    CutRequest.Builder request = CutRequest.newBuilder();
+    request.addPiecesBuilder().setRun(wave.getRuns(0).getRun());
+    return pair.source
+        .client
+        .call(SyncSourceGrpc.getCutChunksMethod(), request.build())
+        .getChunks(0)
+        .getRecords();
   }
 
   /** A day later, an export of another branch ends. */

@@ -11,6 +11,7 @@ import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.FindStampRequest;
+import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Partner;
@@ -315,6 +316,76 @@ class LastCopiesTest {
           heir.restore(chunks, List.of(backup.manifest()));
 
           assertThat(prune(heir, pair.target, "*")).isEmpty();
+        });
+  }
+
+  @Test
+  void aTakeOverByFilesWorksAfterAForkWasAppliedWithoutOne() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 2);
+          Site heir = pair.source.restoredAs("heir");
+          pair.source.populate("main", "lost", 1);
+          pair.sync(0, "main");
+          heir.branch("main").fork("wet");
+
+          for (String branches : List.of("wet", "*")) {
+            List<ByteString> chunks = new ArrayList<>();
+            new Pump(heir.client.remote(), heir.workers, branches.equals("*"))
+                .export(
+                    List.of(branches),
+                    0,
+                    0,
+                    moved -> {},
+                    (wave, chunk) -> chunks.add(chunk.bytes()));
+            assertThat(pair.apply(chunks)).isEmpty();
+          }
+          assertThat(pair.target.graph("origin/main")).isEqualTo(heir.graph("main"));
+        });
+  }
+
+  @Test
+  void pickingASyncNeverBringsTheOneBeforeItToo() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.sync(0, "main");
+          pair.target.branch("origin/main").fork("study");
+          List<Long> stamps = new ArrayList<>();
+          for (String day : List.of("mon", "tue", "wed")) {
+            pair.source.populate("main", day, 1);
+            pair.sync(0, "main");
+            stamps.add(pair.target.branch("origin/main").latestStamp());
+            pair.target.age();
+          }
+
+          Commits commits = new Commits(pair.target);
+          assertThat(
+                  ClientError.codeOf(
+                      () -> commits.pick("origin/main", stamps.get(1), "study", Side.NEITHER)))
+              .isEqualTo(ErrorCode.EXPIRED);
+          commits.pick("origin/main", stamps.get(2), "study", Side.NEITHER);
+          assertThat(pair.target.graph("study").entities()).containsOnlyKeys("root", "wed0");
+        });
+  }
+
+  @Test
+  void aDeletedBranchThatWasNamedLikeAGlobHidesNoOthersEither() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.branch("main").fork("night-*");
+          pair.sync(0, "night-*");
+          pair.source.client.deleteBranch("night-*");
+          pair.source.branch("main").fork("night-1");
+
+          Mirroring mirroring = new Mirroring(pair.source.client.remote(), pair.source.workers);
+          assertThat(mirroring.select(List.of("night-*"), pair.partner, false).branches())
+              .containsExactly("night-*");
         });
   }
 

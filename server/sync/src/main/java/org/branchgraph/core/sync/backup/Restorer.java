@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.Origins;
 import org.branchgraph.api.RestoreResult;
@@ -27,12 +26,7 @@ import org.branchgraph.core.catalog.OldImports;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.cluster.Charter;
-import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.compare.ViewDiff;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Span;
-import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -48,7 +42,6 @@ import org.branchgraph.core.sync.lineage.SyncPins;
 import org.branchgraph.core.sync.lineage.TimelineStamp;
 import org.branchgraph.core.sync.receive.Arrival;
 import org.branchgraph.core.sync.receive.Bookings;
-import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 
@@ -64,10 +57,10 @@ public record Restorer(
     ViewReader reader,
     String origin,
     List<Manifest> manifests) {
-  public RestoreResult restore(ClientChange change) {
+  public RestoreResult restore(Caller caller, ClientChange change) {
     Receipt receipt;
     try {
-      receipt = change.prepareAndMake(() -> prepare(change));
+      receipt = change.prepareAndMake(() -> prepare(caller, change));
     } catch (Failure failure) {
       // The janitor does this too, if it fails.
       router.lane().start(() -> thaw(change.deadline())).settle();
@@ -84,7 +77,7 @@ public record Restorer(
     new Lifecycle(catalog, clock, router).awaitShards(Set.of(Charter.MAIN), deadline);
   }
 
-  private ClientChange.Body prepare(ClientChange change) {
+  private ClientChange.Body prepare(Caller caller, ClientChange change) {
     Deadline deadline = change.deadline();
     CatalogView catalogView = catalog.refresh(deadline);
     List<Copies.Held> copies = Copies.under(catalogView, origin);
@@ -96,40 +89,22 @@ public record Restorer(
     Optional<Branch> replaced =
         Optional.ofNullable(catalogView.branchNamed(Charter.MAIN))
             .filter(main -> mirrors.stream().map(backup::nameOf).anyMatch(Charter.MAIN::equals));
+    replaced.ifPresent(caller::requireAdmittedBy);
+    UnusedBranch unused = new UnusedBranch(catalog, router, views, reader);
     // A cluster that is in use must not be frozen, even briefly.
-    replaced.ifPresent(main -> requireEmpty(main, deadline));
+    replaced.ifPresent(main -> unused.require(main, deadline));
     long newest = copies.stream().mapToLong(Copies.Held::last).max().orElseThrow();
     ForeignStamps.overtake(catalog, clock, newest, deadline);
     List<Branch> branches = copies.stream().map(Copies.Held::branch).toList();
     long settledAt = new Snapshots(catalog, views).settle(branches, deadline);
     long epoch =
         replaced.map(main -> new Freeze(catalog, clock, router).begin(main, deadline)).orElse(0L);
-    replaced.ifPresent(main -> requireEmpty(main, deadline));
+    replaced.ifPresent(main -> unused.require(main, deadline));
     return update -> {
       replaced.ifPresent(main -> Freeze.requireUnbroken(update, main, epoch));
       branches.forEach(branch -> change.requireUnchanged(update, branch));
       return Receipt.newBuilder().setReply(convert(update, copies, settledAt).toByteString());
     };
-  }
-
-  private void requireEmpty(Branch main, Deadline deadline) {
-    long stamp = new Snapshots(catalog, views).settle(List.of(main), deadline);
-    View view = Snapshots.view(catalog.view(), main, stamp);
-    for (Span span = Spans.all(); span != null; ) {
-      Difference.Slice slice =
-          new Difference(router, reader, ViewDiff.NOTHING, view).page(span, 16, deadline);
-      if (!slice.links().isEmpty() || !slice.entities().stream().allMatch(Restorer::isBareRoot)) {
-        throw ALREADY_EXISTS.because(
-            "'main' holds data; restore into a new cluster, or use `sync --apply` for mirrors");
-      }
-      span = slice.resume().isEmpty() ? null : Spans.between(slice.resume(), span.getTo());
-    }
-  }
-
-  private static boolean isBareRoot(EntityChange entity) {
-    return entity.getId().equals(Keys.ROOT)
-        && entity.getAfter().getPropsCount() == 0
-        && entity.getAfter().getContentSize() == 0;
   }
 
   private RestoreResult convert(Catalog.Update update, List<Copies.Held> copies, long settledAt) {

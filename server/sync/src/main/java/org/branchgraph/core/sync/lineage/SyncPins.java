@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.HeldBranch;
@@ -221,7 +222,8 @@ public final class SyncPins {
     Ages ages = Ages.at(update.unguarded(), now);
     long recent = ages.ago(GRACE);
     Map<String, Pin> pins = afterFinishing(holdings.getFinishedPlan());
-    Set<Long> running = plansBegunAfter(ages.ago(PlanPins.LIFETIME), pins.keySet());
+    Set<Long> running = plansActiveAfter(ages.ago(PlanPins.LIFETIME), pins.keySet());
+    PlanPins.forgetReadsUpTo(update, ages.ago(PlanPins.LIFETIME));
     int released = 0;
     for (Map.Entry<String, Pin> entry : newestFirst(pins)) {
       Pin pin = entry.getValue();
@@ -259,12 +261,13 @@ public final class SyncPins {
     return pins;
   }
 
-  private static Set<Long> plansBegunAfter(long stamp, Set<String> keys) {
+  private Set<Long> plansActiveAfter(long stamp, Set<String> keys) {
+    ToLongFunction<Long> activeAt = plan -> PlanPins.activeAt(update.unguarded(), plan);
     return keys.stream()
         .map(PlanPins::begunAt)
-        .filter(plan -> plan > Math.max(0, stamp))
+        .filter(plan -> activeAt.applyAsLong(plan) > Math.max(0, stamp))
         .distinct()
-        .sorted(Comparator.reverseOrder())
+        .sorted(Comparator.comparingLong(activeAt).reversed())
         .limit(PLANS_RUNNING_MAX)
         .collect(Collectors.toSet());
   }

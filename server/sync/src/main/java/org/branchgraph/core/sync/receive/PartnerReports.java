@@ -89,6 +89,7 @@ public final class PartnerReports {
     WallTimes times = new WallTimes(catalog);
     SyncPins.byPartner(catalog)
         .forEach((id, pins) -> partners.addPartners(partner(id, Set.copyOf(pins.values()), times)));
+    UnfinishedLoads.addTo(partners, catalog);
     return partners.build();
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.branchgraph.api.CutChunk;
@@ -33,7 +34,10 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Resumption;
@@ -378,11 +382,12 @@ public final class SyncSource {
                 .releaseSuperseded(Runs.cluster(update), clock.now()));
   }
 
-  public Released forget(String partner, ClientChange change) {
+  /** Also counts what the function removes in the same update. */
+  public Released forget(String partner, ClientChange change, ToIntFunction<Catalog.Update> more) {
     Receipt receipt =
         change.make(
             update -> {
-              int pins = SyncPins.releaseAll(change, update, partner);
+              int pins = SyncPins.releaseAll(change, update, partner) + more.applyAsInt(update);
               SyncedGoals.forget(update, partner);
               Figure.PARTNERS_FORGOTTEN.set(update, Figure.PARTNERS_FORGOTTEN.in(update) + 1);
               return Receipt.newBuilder()
@@ -411,7 +416,18 @@ public final class SyncSource {
         read.add(Snapshots.of(run.getBase().getId(), run.getBaseStamp()));
       }
     }
+    renewPlans(pieces.getFirst().getRun(), deadline);
     return snapshots.reading(read, deadline, catalog -> cut(catalog, pieces, records, deadline));
+  }
+
+  /** A backup or export may take days. */
+  private void renewPlans(Run run, Deadline deadline) {
+    List<Long> due =
+        PlanPins.dueForRenewal(
+            catalog.view(), Pins.of(run.getBranch().getId(), Runs.stamp(run)), clock.now());
+    if (!due.isEmpty() && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
+      catalog.change(deadline, update -> PlanPins.renew(update, due, clock.now()));
+    }
   }
 
   /** The more pieces are cut side by side, the more look-ups in their parent they share. */
