@@ -68,3 +68,5 @@
 | [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |
 | [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
 | [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |
+| [late-copy-of-a-stopped-merge](late-copy-of-a-stopped-merge.md) | A very late copy of a stopped merge committed |
+| [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch cannot show or revert a commit that the rebase brought |

@@ -10,6 +10,6 @@
 
 **Ways not taken.** A date in the request would bound the records, but needs the client's clock or one more call, and helps no existing client. Keeping the receipts would make each merge read all earlier ones.
 
-**Cost.** One look-up and one small record for each merge, from cluster version 2 on. A request that committed nothing leaves no record, so a copy that late is still tried anew.
+**Cost.** One look-up and one small record for each merge, from cluster version 2 on. A request that committed nothing has [a row in the catalog](late-copy-of-a-stopped-merge.md) instead.
 
 **Test.** `LateMergeRequestTest`.

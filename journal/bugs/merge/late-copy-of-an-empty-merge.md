@@ -8,6 +8,6 @@
 
 **Fix.** Its result goes into the catalog, as that of a merge that [conflicts have stopped](stopped-merge-lands-later.md) does. A receipt would have made a commit of every empty merge.
 
-**Cost.** One more change of the catalog for each empty merge, and a row for ten minutes. A copy that comes later still, on a connection that still seems open, is tried anew.
+**Cost.** One more change of the catalog for each empty merge, and [a row](late-copy-of-a-stopped-merge.md).
 
 **Test.** `LateMergeRequestTest.mergeThatBroughtNothingDoesNotBringLaterWork`.

@@ -2,6 +2,7 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.sim.Seeds;
@@ -28,6 +29,28 @@ class LateMergeRequestTest {
           merges.run(merge);
 
           assertThat(site.graph("main")).isEqualTo(wanted);
+        });
+  }
+
+  @Test
+  void mergeThatAConflictStoppedDoesNotCommitMuchLater() {
+    Seeds.run(
+        2,
+        world -> {
+          Site site = new Site(world, SimSpec.of(1));
+          Merges merges = new Merges(site);
+          site.branch("main").fork("wet").write(tx -> tx.set("root", Map.of("flow", 1)));
+          long slip = site.branch("main").write(tx -> tx.set("root", Map.of("flow", 2)));
+          var merge = merges.request("wet", "main");
+          assertThat(merges.run(merge).getConflictCount()).isOne();
+          new Commits(site).revert("main", slip, Side.NEITHER);
+          world.sleep(800_000);
+          Graph wanted = site.graph("main");
+
+          ErrorCode refusal = ClientError.codeOf(() -> merges.run(merge));
+
+          assertThat(site.graph("main")).isEqualTo(wanted);
+          assertThat(refusal).isEqualTo(ErrorCode.INVALID_ARGUMENT);
         });
   }
 
