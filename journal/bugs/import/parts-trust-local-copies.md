@@ -1,11 +1,17 @@
-# The parts of an import can mix different copies of a table (open)
+# The parts of an import could mix different copies of a table
 
 **Found by** a model, while fixing [mixed exports](parts-mix-two-exports.md).
 
-**How it shows.** Two parts have files of the same names from different nights. The branch gets rows of both.
+**How it showed.** Two parts had files of the same names from different nights. The branch got rows of both.
 
-**Cause.** The parts agree on the names of the files, and on an export's mark, which other tables lack.
+**Cause.** The parts agreed on the names of the files, and on an export's mark, which other tables lack.
 
-**No fix was tried yet.** Checksums would make every part read all files. Sizes would miss many changes, and forbid mending a refused file.
+**Fix.** Each part already records the checksums of its own files. Once all have, and before it writes, a part compares those with the files as it sees them, and refuses if one differs.
+It skips the reading for a part whose files have the same sizes, times of writing and times of change as that part saw, which is so in a shared folder and not for a copy (`Copies`).
 
-**Test.** `PartsLikeWholeTest.partsDoNotMixDifferentCopiesOfATable` is expected to fail.
+**Weighed and dropped.** Checksums alone would have 600 parts read 30 TB each from a shared folder. Sizes miss a changed digit. The time of writing is kept by `cp -p`, and can be set. Inode numbers need not agree between two mounts.
+Two small copies can be written within one tick of the kernel's clock, so a share of up to 1 MiB is always read.
+
+**Cost.** A part with a local copy reads all of it once more, at each start. A shared file system that showed each machine another time of change would cost the same; only local folders were tried.
+
+**Test.** `PartsLikeWholeTest.partsDoNotMixDifferentCopiesOfATable`.

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.branchgraph.client.Branch;
@@ -84,6 +85,16 @@ abstract class Imports {
             .toArray(String[]::new);
     int code = Main.run(new PrintWriter(out), new PrintWriter(err), words);
     return new Cli(code, out.toString(), err.toString());
+  }
+
+  Cli untilItWaits(Object... command) {
+    return runWith(
+        line -> {
+          if (line.startsWith("waiting for")) {
+            throw new CancellationException();
+          }
+        },
+        command);
   }
 
   JsonNode succeed(Object... command) {

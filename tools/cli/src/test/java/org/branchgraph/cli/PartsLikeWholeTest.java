@@ -10,11 +10,9 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.CancellationException;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** An import in parts gives the graph of a whole one, or a refusal. */
@@ -125,9 +123,6 @@ class PartsLikeWholeTest extends Imports {
   }
 
   @Test
-  @KnownIssue(
-      cause = "parts compare only the names of tables",
-      failsWith = "nights that were loaded")
   void partsDoNotMixDifferentCopiesOfATable() throws IOException {
     List<String> ids = List.of("a", "b");
     for (String night : List.of("1", "2")) {
@@ -146,6 +141,21 @@ class PartsLikeWholeTest extends Imports {
     assertThat(ids.stream().flatMap(id -> entity(id).stream()).map(Entity::props).distinct())
         .as("nights that were loaded")
         .hasSizeLessThan(2);
+    assertThat(last.err()).contains("differs from the copy");
+  }
+
+  @Test
+  void bothWaysGoByTheRootThatTheBranchHas() {
+    for (String way : List.of(WHOLE, IN_PARTS)) {
+      takeEmptyBranch();
+      succeed("put root --type Basin km=1.5");
+      succeed(way, "--entities", file("id,type,km\nroot,Basin,3\n"));
+      assertThat(entity("root").orElseThrow().props()).containsEntry("km", 3.0);
+      takeEmptyBranch();
+      succeed("put root --type Basin");
+      assertThat(run(way, "--entities", file("id,type\nroot,Root\n")).err())
+          .contains("has the type 'Basin'");
+    }
   }
 
   private String randomTables(Random random) {
@@ -178,15 +188,5 @@ class PartsLikeWholeTest extends Imports {
     }
     assertThat(command.document().get("error").asText()).as(command.err()).isEqualTo("BadFile");
     return Optional.empty();
-  }
-
-  private Cli untilItWaits(Object... command) {
-    return runWith(
-        line -> {
-          if (line.startsWith("waiting for")) {
-            throw new CancellationException();
-          }
-        },
-        command);
   }
 }

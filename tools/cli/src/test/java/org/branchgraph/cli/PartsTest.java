@@ -135,8 +135,8 @@ class PartsTest {
     Consumer<String> whileWaiting =
         line -> {
           if (line.startsWith("waiting for")) {
-            assertDoesNotThrow(() -> write("entities/a.csv", "id\na\n"));
             assertDoesNotThrow(() -> runUntilItWaits(branch, options(), new Part(2, 2)));
+            assertDoesNotThrow(() -> write("entities/a.csv", "id\na\n"));
           }
         };
 

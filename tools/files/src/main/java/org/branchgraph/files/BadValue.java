@@ -12,6 +12,10 @@ final class BadValue extends RuntimeException {
     return String.valueOf(getMessage());
   }
 
+  static void raise(String cause) {
+    throw new BadValue("%s", cause);
+  }
+
   /** A piece of the file, fit for a message. */
   static String quote(String text) {
     return "'" + Ascii.truncate(text, 80, "...").replaceAll("[\\p{Cc}\\p{Cs}]", "?") + "'";

@@ -81,6 +81,7 @@ final class DelimitedFile implements Table {
     }
     String comment = options.comment == null && layout.isRdb() ? "#" : options.comment;
     var filled = new BitSet();
+    var loneTitles = new LoneTitles(layout.titles(), idColumns, file.nulls());
     Row last = null;
     try (var reader = new Cells(file, layout.dialect())) {
       for (Line line; (line = reader.next()) != null; ) {
@@ -93,6 +94,7 @@ final class DelimitedFile implements Table {
           continue;
         }
         check(line);
+        loneTitles.add(line);
         last = header.row(line.number());
         for (int i = 0; i < columns.size(); i++) {
           String cell = i < cells.size() ? cells.get(i) : "";
@@ -102,10 +104,17 @@ final class DelimitedFile implements Table {
         rows.accept(last);
       }
     }
+    if (options.header && !options.oneHeader && loneTitles.line().isPresent()) {
+      throw otherHeader(loneTitles.line().getAsLong());
+    }
     if (last != null) {
       checkForTotals(last);
       checkForEmptyEnd(filled);
     }
+  }
+
+  private BadFileException otherHeader(long line) {
+    return file.error(line, Layout.OTHER_HEADER + ", or --one-header if it is a row");
   }
 
   private void check(Line line) {
@@ -122,7 +131,7 @@ final class DelimitedFile implements Table {
     if (options.header
         && !options.oneHeader
         && (layout.resemblesHeader(line.cells()) || isOtherHeader(line.cells()))) {
-      throw file.error(line.number(), Layout.OTHER_HEADER + ", or --one-header if it is a row");
+      throw otherHeader(line.number());
     }
     if (!layout.fits(line)) {
       throw file.error(

@@ -1,12 +1,13 @@
 package org.branchgraph.files;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.LinkOrigin;
@@ -43,11 +44,14 @@ final class Edits {
     return props;
   }
 
-  static Edit put(Entity entity, Set<String> removed) {
-    var put = encode(entity).toBuilder();
-    removed.forEach(
-        name -> put.addPropsBuilder().setName(name).setValue(Value.getDefaultInstance()));
-    return Edit.newBuilder().setPut(put).build();
+  /** Sets the row's props as {@link #updated} has them, and removes those that this lacks. */
+  static Edit put(Entity stored, Entity row, Map<String, Object> updated, boolean setsType) {
+    Map<String, Object> given = Maps.filterKeys(updated, row.props()::containsKey);
+    var put =
+        encode(new Entity(row.id(), row.type(), given, row.content(), row.kept())).toBuilder();
+    Sets.difference(stored.props().keySet(), updated.keySet())
+        .forEach(name -> put.addPropsBuilder().setName(name).setValue(Value.getDefaultInstance()));
+    return Edit.newBuilder().setPut(put).setSetsType(setsType).build();
   }
 
   static Edit link(Link link) {

@@ -6,9 +6,7 @@ import static org.branchgraph.files.Graph.ROOT;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -168,16 +166,10 @@ final class EntityPlanner {
       write(subject, Edit.newBuilder().setCreate(Edits.encode(row)).build());
       return;
     }
-    // Every branch has a root, so its first type is no sign that an export means something else.
-    boolean copiesRoot =
-        subject.id.equals(ROOT)
-            && old.type().equals(Graph.ROOT_TYPE)
-            && subject.sheets.stream().anyMatch(sheet -> sheet.isExport);
-    if (!copiesRoot
-        && !subject.rows.isEmpty()
-        && EntityRows.retypes(old.type(), row.type(), options)) {
-      plan.refusals.offer(
-          subject.rows.getLast(), EntityRows.retyping(row, old.type(), "on the branch"));
+    boolean copiesRoot = subject.sheets.stream().anyMatch(sheet -> RowRules.copiesRoot(sheet, old));
+    if (!copiesRoot && !subject.rows.isEmpty()) {
+      RowRules.retyping(row, old.type(), "on the branch", options)
+          .ifPresent(cause -> plan.refusals.offer(subject.rows.getLast(), cause));
     }
     subject.rows.forEach(each -> plan.checkNulls(each, staging.sheet(each).entities, old.props()));
     Map<String, Object> props =
@@ -191,13 +183,7 @@ final class EntityPlanner {
         || !row.content().isEmpty()
         || ((copiesRoot || !row.type().isEmpty()) && !row.type().equals(old.type()))) {
       checkSize(subject, old.props(), props);
-      Map<String, Object> given = Maps.filterKeys(props, row.props()::containsKey);
-      Entity put = new Entity(row.id(), row.type(), given, row.content(), row.kept());
-      write(
-          subject,
-          Edits.put(put, Sets.difference(old.props().keySet(), props.keySet())).toBuilder()
-              .setSetsType(copiesRoot)
-              .build());
+      write(subject, Edits.put(old, row, props, copiesRoot));
     }
   }
 

@@ -111,22 +111,13 @@ final class EntityRows {
                     quote(entity.id()), quote(column.title));
               }
             });
-    if (!continues && retypes(type, entity.type(), staging.options)) {
-      throw new BadValue("%s", retyping(entity, type, "in an earlier file"));
+    if (!continues) {
+      RowRules.retyping(entity, type, "in an earlier file", staging.options)
+          .ifPresent(BadValue::raise);
     }
     type = continues || entity.type().isEmpty() ? Names.labels(type, entity.type()) : entity.type();
     content = entity.content().isEmpty() ? content : entity.content();
     kept |= entity.kept();
-  }
-
-  /** Two tables that number their rows apart would otherwise merge unrelated things. */
-  static boolean retypes(String before, String after, ImportOptions options) {
-    return !options.retype && !before.isEmpty() && !after.isEmpty() && !before.equals(after);
-  }
-
-  static String retyping(Entity row, String before, String where) {
-    return "%s has the type %s %s, and this row gives it the type %s; pass --retype if it is the same thing, or else give the rows other ids"
-        .formatted(quote(row.id()), quote(before), where, quote(row.type()));
   }
 
   /** A folder's files have no order that the user chose. */

@@ -56,11 +56,10 @@ final class FileLoader {
   long createEntities(LoneFile rows) {
     rows.entities(
         (entity, line) -> {
-          var encoded = Edits.encode(entity).toBuilder();
           if (entity.id().equals(ROOT)) {
-            workspace.commit(
-                List.of(Edit.newBuilder().setPut(encoded).setSetsType(rows.isExport()).build()));
+            workspace.commit(List.of(rows.editOfRoot(entity)));
           } else {
+            var encoded = Edits.encode(entity).toBuilder();
             add(Fact.place(entity.id()), Edit.newBuilder().setCreate(encoded.setKept(true)), line);
           }
         });
@@ -198,8 +197,8 @@ final class FileLoader {
     return rest;
   }
 
-  private void addLoneEnd(String id, long line) {
-    loneEnds.add(end(id, line));
+  private void addLoneEnd(Fact end) {
+    loneEnds.add(end);
     if (loneEnds.size() == PlanWriter.COMMIT_EDITS) {
       checkLoneEnds();
     }

@@ -89,8 +89,22 @@ final class Ledger {
                     return value;
                   }));
     } catch (AlreadyExistsException e) {
-      return value(Workspace.readLatest(marks, reader -> reader.get(name)).orElseThrow());
+      return require(name);
     }
+  }
+
+  /** The value of a mark that is known to be set. */
+  String require(String name) {
+    return value(latest(name));
+  }
+
+  /** As it was when the import began. */
+  Entity root() {
+    return latest(ROOT);
+  }
+
+  private Entity latest(String id) {
+    return Workspace.readLatest(marks, reader -> reader.get(id)).orElseThrow();
   }
 
   /** Does the work unless a mark says that it is done, and returns its count either way. */
@@ -100,13 +114,13 @@ final class Ledger {
   }
 
   /** Waits without limit for marks of {@link #once}, and says at which index it has to. */
-  long awaitSum(List<String> names, IntConsumer waitsFor) {
+  List<Long> await(List<String> names, IntConsumer waitsFor) {
     while (true) {
       List<Optional<Entity>> found =
           Retry.patiently(() -> marks.run(WEAK, reader -> reader.getMany(names, false)));
       int missing = found.indexOf(Optional.<Entity>empty());
       if (missing < 0) {
-        return found.stream().mapToLong(mark -> Long.parseLong(value(mark.orElseThrow()))).sum();
+        return found.stream().map(mark -> Long.parseLong(value(mark.orElseThrow()))).toList();
       }
       waitsFor.accept(missing);
       do {

@@ -3,12 +3,11 @@ package org.branchgraph.files;
 import static java.util.Objects.requireNonNull;
 import static org.branchgraph.files.BadValue.quote;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -18,13 +17,12 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
+import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Row.Cell;
 import org.branchgraph.files.Survey.Reading;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file that is read with no knowledge of the import's others.
@@ -37,32 +35,16 @@ final class LoneFile {
   /** Repeats that lie further apart are found only when they are written, or counted. */
   private static final int NAMES_REMEMBERED = 250_000;
 
-  /** The branch as it was when the import began. */
-  static final Graph EMPTY =
-      new Graph() {
-        @Override
-        public Map<String, Entity> entities(List<String> ids) {
-          return Map.of();
-        }
-
-        @Override
-        public void linksFrom(List<String> ids, Consumer<Link> links) {}
-
-        @Override
-        public void linksTo(List<String> ids, Consumer<Link> links) {}
-
-        @Override
-        public void scan(@Nullable String type, Predicate<Entity> goOn) {}
-      };
-
   private final InputFile file;
   private final Sheet sheet;
+  private final Entity root;
   private final StoredKeys storedKeys;
 
   /** A check that finds none spares the file a reading. */
   private boolean mayHaveUnkept = true;
 
-  LoneFile(InputFile file, StoredKeys storedKeys, Progress progress) {
+  LoneFile(InputFile file, EmptyGraph before, StoredKeys storedKeys, Progress progress) {
+    this.root = before.root();
     this.file = file;
     this.storedKeys = storedKeys;
     try {
@@ -71,7 +53,7 @@ final class LoneFile {
       throw new UncheckedIOException(e);
     }
     sheet.linkTable = file.kind().hasLinks() ? new LinkTable(sheet, 0) : null;
-    Typing.settle(List.of(sheet), EMPTY, progress);
+    Typing.settle(List.of(sheet), before, progress);
   }
 
   /** Checks every row, and returns the answers that all files must share, by their questions. */
@@ -105,35 +87,31 @@ final class LoneFile {
     return !entity.kept() && !entity.id().equals(Graph.ROOT);
   }
 
-  /** A row that lacks one end has no link, but its other end must be an entity all the same. */
-  void links(ObjLongConsumer<Link> links, ObjLongConsumer<String> loneEnds) {
+  void links(ObjLongConsumer<Link> links, Consumer<Fact> loneEnds) {
     read(
         (row, parsed) -> {
-          List<Link> own = linksOf(parsed);
-          own.forEach(link -> links.accept(link, row.line));
-          if (own.isEmpty()) {
-            Iterables.concat(parsed.sources, parsed.targets)
-                .forEach(id -> loneEnds.accept(id, row.line));
-          }
+          linksOf(parsed).forEach(link -> links.accept(link, row.line));
+          parsed.loneEnds(0).forEach(loneEnds);
         });
   }
 
-  boolean isExport() {
-    return sheet.isExport;
+  Edit editOfRoot(Entity row) {
+    Map<String, Object> props =
+        Edits.updated(root.props(), row.props(), sheet.entities::isOpen, _ -> false);
+    return Edits.put(root, row, props, RowRules.copiesRoot(sheet, root));
   }
 
-  private List<Link> linksOf(ParsedRow row) {
-    if (row.key == null) {
-      row.key = sheet.joinsOthers() ? row.id : LinkKeys.counted(0);
-    }
-    List<Link> links = new ArrayList<>();
-    for (String source : row.sources) {
-      for (String target : row.targets) {
-        Link link = row.link(source, target);
-        links.add(link.origins().size() < 2 ? link : Edits.withOrigins(link, link.origins()));
-      }
-    }
-    return links;
+  /** No two rows have the same link, so each is the first between its ends. */
+  private static List<Link> linksOf(ParsedRow row) {
+    return Lists.transform(
+        row.links(),
+        link -> {
+          Link keyed =
+              row.keying() == Fact.Tag.KEYLESS
+                  ? Edits.with(link, LinkKeys.counted(0), link.props())
+                  : link;
+          return link.origins().size() < 2 ? keyed : Edits.withOrigins(keyed, link.origins());
+        });
   }
 
   private void read(BiConsumer<Row, ParsedRow> rows) {
@@ -166,24 +144,22 @@ final class LoneFile {
       if (file.kind().hasEntities()) {
         Entity entity = parsed.entity();
         hasUnkept |= isUnkept(entity);
-        checkSize(Fact.of(entity, 0, row.line), entity.props());
-        if (repeats("entity " + entity.id())) {
+        RowRules.tooLarge(Map.of(), entity.props()).ifPresent(BadValue::raise);
+        if (repeats("entity " + Fact.of(entity, 0, row.line).name())) {
           throw new BadValue(
               "the id %s has a second row, and parts cannot join rows; make them one, or import without --part",
               quote(entity.id()));
         } else if (entity.id().equals(Graph.ROOT)) {
-          if (!sheet.isExport
-              && EntityRows.retypes(Graph.ROOT_TYPE, entity.type(), file.options())) {
-            throw new BadValue(
-                "%s. Parts cannot retype",
-                EntityRows.retyping(entity, Graph.ROOT_TYPE, "on the branch"));
+          if (!RowRules.copiesRoot(sheet, root)) {
+            RowRules.retyping(entity, root.type(), "on the branch", file.options())
+                .ifPresent(cause -> BadValue.raise(cause + ". Parts cannot retype"));
           }
           assumptions.put("the hash of root's row", hash(Edits.encode(entity)).toString());
         }
       }
       for (Link link : linksOf(parsed)) {
         Fact fact = Fact.of(link, Fact.Tag.KEYED, 0, row.line, -1);
-        checkSize(fact, link.props());
+        RowRules.tooLarge(Map.of(), link.props()).ifPresent(BadValue::raise);
         hasLinks = true;
         usesLinkType |= link.type().equals(file.options().linkType);
         if (repeats("link " + link.key().length() + " " + link.key() + fact.name())) {
@@ -196,14 +172,6 @@ final class LoneFile {
 
     private static HashCode hash(org.branchgraph.api.Entity entity) {
       return Hashing.murmur3_128().hashBytes(entity.toByteArray());
-    }
-
-    private static void checkSize(Fact row, Map<String, Object> props) {
-      if (props.size() > Plan.PROPS_MAX
-          || (row.body().byteSize() > Plan.PROPS_BYTES_MAX
-              && Plan.bytes(props) > Plan.PROPS_BYTES_MAX)) {
-        throw new BadValue("%s", Plan.tooLarge(props));
-      }
     }
 
     private boolean repeats(String name) {

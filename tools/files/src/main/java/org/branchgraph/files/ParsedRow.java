@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.BadValue.quote;
 import static org.branchgraph.files.Graph.ROOT;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.Link.Origin;
 import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.Row.Cell;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +29,10 @@ final class ParsedRow {
   private static final int CONTENT_BYTES_MAX = 16 << 20;
 
   String id = "";
-  final List<String> sources = new ArrayList<>();
-  final List<String> targets = new ArrayList<>();
 
-  @Nullable String key;
+  private final List<String> sources = new ArrayList<>();
+  private final List<String> targets = new ArrayList<>();
+  private @Nullable String key;
 
   private final Sheet sheet;
   private final Row row;
@@ -108,13 +110,35 @@ final class ParsedRow {
     return new Entity(id, requireNonNullElse(type, options.type), entityProps, row.content, kept);
   }
 
-  /** Its key is empty unless the row gives one. */
-  Link link(String source, String target) {
+  /** Where its links have their key from. */
+  Tag keying() {
+    return key != null ? Tag.KEYED : sheet.joinsOthers() ? Tag.KEYED_BY_ID : Tag.KEYLESS;
+  }
+
+  /** Those that are {@link Tag#KEYLESS} have an empty key. */
+  List<Link> links() {
+    List<Link> links = new ArrayList<>();
+    sources.forEach(source -> targets.forEach(target -> links.add(link(source, target))));
+    return links;
+  }
+
+  /** An outlet links to nothing, but must be an entity all the same. */
+  List<Fact> loneEnds(int file) {
+    if (!sources.isEmpty() && !targets.isEmpty()) {
+      return List.of();
+    }
+    Tag end = targets.isEmpty() ? Tag.SOURCE : Tag.TARGET;
+    return Lists.transform(
+        targets.isEmpty() ? sources : targets, each -> Fact.about(each, end, file, row.line, -1));
+  }
+
+  private Link link(String source, String target) {
     List<Origin> origins = requireNonNull(sheet.linkTable).origins(id);
     if (row.origins != null) {
       origins = Stream.concat(origins.stream(), row.origins.stream()).toList();
     }
-    return new Link(source, typeOfLink(), target, requireNonNullElse(key, ""), linkProps, origins);
+    String name = requireNonNullElse(key, keying() == Tag.KEYED_BY_ID ? id : "");
+    return new Link(source, typeOfLink(), target, name, linkProps, origins);
   }
 
   private String typeOfLink() {

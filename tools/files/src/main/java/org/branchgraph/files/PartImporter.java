@@ -5,6 +5,7 @@ import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -38,7 +39,8 @@ import org.branchgraph.pump.Workers;
  * <p>The parts go through the same steps, and wait for each other in the {@link Ledger} after each:
  *
  * <ol>
- *   <li>Check every row, and that all files read their columns alike.
+ *   <li>Check every row, that all files read their columns alike, and that all parts see the same
+ *       files.
  *   <li>Create the entities. All are kept, so the collector leaves them however long the rest
  *       takes.
  *   <li>Create the links, whose ends are all there by now.
@@ -72,6 +74,10 @@ public final class PartImporter {
       this(number, file, versionOf(file), Suppliers.memoize(file::checksum));
     }
 
+    String checksumMark() {
+      return CHECKED + "/file/" + number;
+    }
+
     /** The final count cannot tell, since it compares the branch with the rows that were read. */
     void requireUnchanged() {
       if (!version.equals(versionOf(file)) || !checksum.get().equals(file.checksum())) {
@@ -93,6 +99,7 @@ public final class PartImporter {
   private final Part part;
   private final Ledger ledger;
   private final List<Share> shares;
+  private final EmptyGraph before;
   private final StoredKeys storedKeys;
   private final Progress progress;
   private final Map<Integer, LoneFile> surveyed = new ConcurrentHashMap<>();
@@ -104,7 +111,8 @@ public final class PartImporter {
     this.part = part;
     this.ledger = Ledger.open(branch);
     this.shares = sharesOf(part, files);
-    this.storedKeys = new StoredKeys(LoneFile.EMPTY, scratch);
+    this.before = new EmptyGraph(ledger.root());
+    this.storedKeys = new StoredKeys(before, scratch);
     this.progress = progress;
   }
 
@@ -128,7 +136,7 @@ public final class PartImporter {
       var importer = new PartImporter(branch, part, files, scratch, new Progress(progressLines));
       importer.join(files, settings);
       importer.agreeOnExports(options);
-      importer.check(options);
+      importer.check(files, options);
       importer.refuseIfEndedAndChanged(options.attach ? COUNT_OF_LINKS : RELEASES);
       return importer.write(options);
     }
@@ -205,20 +213,38 @@ public final class PartImporter {
             .formatted(cause, ledger.name()));
   }
 
-  private void check(ImportOptions options) {
+  private void check(List<InputFile> files, ImportOptions options) {
+    long own = Copies.identity(Lists.transform(shares, Share::file));
     forEach(shares, "files checked", this::checkFile);
-    finishStep(CHECKED, shares::size);
+    List<Long> identities = awaitStep(CHECKED, () -> own);
+    List<Share> copies = new ArrayList<>();
+    for (int number = 1; number <= part.count(); number++) {
+      List<Share> theirs = sharesOf(new Part(number, part.count()), files);
+      if (number != part.number()
+          && !Copies.areTheVeryFiles(
+              Lists.transform(theirs, Share::file), identities.get(number - 1))) {
+        copies.addAll(theirs);
+      }
+    }
+    forEach(copies, "copies of other parts' files compared", this::compareCopy);
     for (String column : options.optionalColumns()) {
       if (!Boolean.parseBoolean(ledger.propose(columnMark(column), "false"))) {
-        throw mustStartAnew(
-            "no file has the column %s that an option names".formatted(quote(column)));
+        throw mustStartAnew(RowRules.unseenColumn(column));
       }
+    }
+  }
+
+  private void compareCopy(Share copy) {
+    if (!ledger.require(copy.checksumMark()).equals(copy.checksum().get())) {
+      throw mustStartAnew(
+          copy.file().path()
+              + " differs from the copy that another part has checked; give all parts the same files");
     }
   }
 
   private void checkFile(Share share) {
     InputFile file = share.file();
-    String mark = CHECKED + "/file/" + share.number();
+    String mark = share.checksumMark();
     String checksum = share.checksum().get();
     String checked = ledger.get(mark).orElse(null);
     if (checked == null) {
@@ -294,8 +320,12 @@ public final class PartImporter {
 
   /** Waits until all parts have finished the step, and returns the sum of their counts. */
   private long finishStep(String step, LongSupplier work) {
+    return awaitStep(step, work).stream().mapToLong(Long::longValue).sum();
+  }
+
+  private List<Long> awaitStep(String step, LongSupplier work) {
     ledger.once(mark(step, part.number()), work);
-    return ledger.awaitSum(
+    return ledger.await(
         marksOfAll(step),
         index ->
             progress.note(
@@ -350,7 +380,7 @@ public final class PartImporter {
   private LoneFile rowsOf(Share share) {
     LoneFile rows = surveyed.get(share.number());
     if (rows == null) {
-      rows = new LoneFile(share.file(), storedKeys, progress);
+      rows = new LoneFile(share.file(), before, storedKeys, progress);
       surveyed.put(share.number(), rows);
     }
     return rows;

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.api.Edit;
-import org.branchgraph.api.Prop;
 import org.branchgraph.client.Link;
-import org.branchgraph.client.Values;
 import org.branchgraph.files.Fact.Tag;
 import org.branchgraph.files.ImportOptions.Existing;
 
@@ -18,9 +16,6 @@ import org.branchgraph.files.ImportOptions.Existing;
  * alone, so a plan that is made after an interrupted one was partly written holds just the rest.
  */
 final class Plan {
-  static final int PROPS_MAX = 50_000;
-  static final int PROPS_BYTES_MAX = 16 << 20;
-
   final Staging staging;
   final Outline outline;
   final Premises premises;
@@ -156,18 +151,8 @@ final class Plan {
     }
   }
 
-  /** Refuses now what a node would refuse midway. What is past a limit already may not grow. */
   void checkSize(Fact row, Map<String, Object> before, Map<String, Object> after) {
-    long bytes = bytes(after);
-    if (after.size() > Math.max(PROPS_MAX, before.size())
-        || (bytes > PROPS_BYTES_MAX && bytes > bytes(before))) {
-      refusals.offer(row, tooLarge(after));
-    }
-  }
-
-  static String tooLarge(Map<String, Object> props) {
-    return "this row makes %s props of %s bytes, and the limits are 50,000 and 16 MiB; split them over entities"
-        .formatted(Progress.number(props.size()), Progress.number(bytes(props)));
+    RowRules.tooLarge(before, after).ifPresent(cause -> refusals.offer(row, cause));
   }
 
   /** Refuses to replace props if a null of the row's file leaves in doubt which of them go. */
@@ -182,10 +167,6 @@ final class Plan {
                               + " give that prop a field too, or write the table as CSV")
                           .formatted(BadValue.quote(prop))));
     }
-  }
-
-  static long bytes(Map<String, Object> props) {
-    return Values.encode(props).stream().mapToLong(Prop::getSerializedSize).sum();
   }
 
   private void refuse(Fact at, String cause) {

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An input file, with what a first reading has shown of its columns. */
 final class Sheet {
-  private static final int IDS_SAMPLED = 1_000;
-  private static final int TYPES_SAMPLED = 100;
+  static final int IDS_SAMPLED = 1_000;
 
   /** The file's columns that describe its entities, or those that describe its links. */
   static final class Side {
@@ -38,7 +37,10 @@ final class Sheet {
     /** How to read those, once {@link Typing} has settled it. */
     final Map<String, Reading> readings = new HashMap<>();
 
-    // Some of the rows' types, and some of their ids or sources.
+    /** Those with a cell that the branch's type could change, unlike a JSON string. */
+    final Set<String> adaptable = new HashSet<>();
+
+    // The rows' types, and some of their ids or sources.
     final Set<String> types = new HashSet<>();
     final Set<String> ids = new LinkedHashSet<>();
 
@@ -294,6 +296,9 @@ final class Sheet {
       if (text != null && !file.nulls().isProp(text)) {
         survey.add(text, cell.form() == Form.QUOTED, file, line);
       }
+      if (text != null || (Held.of(cell.value()) instanceof Held typed && typed.isNumber())) {
+        side.adaptable.add(column.name);
+      }
     }
   }
 
@@ -303,7 +308,7 @@ final class Sheet {
     }
     if ((role == Role.ID || role == Role.SOURCE) && side.ids.size() < IDS_SAMPLED) {
       IdSpelling.candidates(cell).forEach(side.ids::add);
-    } else if ((role == Role.TYPE || role == Role.LABEL) && side.types.size() < TYPES_SAMPLED) {
+    } else if (role == Role.TYPE || role == Role.LABEL) {
       side.types.add(cell.value().toString());
     }
   }

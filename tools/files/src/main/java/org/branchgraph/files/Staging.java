@@ -1,7 +1,6 @@
 package org.branchgraph.files;
 
 import static java.util.Objects.requireNonNull;
-import static org.branchgraph.files.BadValue.quote;
 import static org.branchgraph.files.Graph.ROOT;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -74,9 +73,7 @@ final class Staging {
       sheets.add(Sheet.of(file, progress));
     }
     if (!unseenColumns.isEmpty()) {
-      throw error(
-          "no file has the column %s that an option names"
-              .formatted(quote(unseenColumns.iterator().next())));
+      throw error(RowRules.unseenColumn(unseenColumns.iterator().next()));
     }
     Sheet.pool(sheets);
     findTables();
@@ -260,28 +257,17 @@ final class Staging {
 
   private void addLinks(ParsedRow row, int file, long line, long firstNumber) {
     Sheet sheet = sheets.get(file);
-    if (row.sources.isEmpty() || row.targets.isEmpty()) {
-      // An outlet links to nothing, but is an entity.
-      row.sources.forEach(id -> byId.add(Fact.about(id, Tag.SOURCE, file, line, -1)));
-      row.targets.forEach(id -> byId.add(Fact.about(id, Tag.TARGET, file, line, -1)));
-      return;
-    }
-    boolean joins = row.key == null && sheet.joinsOthers();
-    Tag tag = joins ? Tag.KEYED_BY_ID : row.key == null ? Tag.KEYLESS : Tag.KEYED;
-    row.key = joins ? row.id : row.key;
+    row.loneEnds(file).forEach(byId::add);
     long number = firstNumber;
-    for (String source : row.sources) {
-      for (String target : row.targets) {
-        Link link = row.link(source, target);
-        Fact fact = Fact.of(link, tag, file, line, number);
-        byEnds.add(sheet.joinsOthers() ? fact.forReach(row.id) : fact);
-        Fact from = Fact.about(source, Tag.SOURCE, file, line, number);
-        Fact to = Fact.about(target, Tag.TARGET, file, line, number++);
-        byId.add(sheet.isOwnEnd(Role.SOURCE) ? from.naming(link) : from);
-        byId.add(sheet.isOwnEnd(Role.TARGET) ? to.naming(link) : to);
-        noteLinkType(sheet, link.type());
-        fingerprint.add(HashCommon.murmurHash3((long) fact.name().hashCode()));
-      }
+    for (Link link : row.links()) {
+      Fact fact = Fact.of(link, row.keying(), file, line, number);
+      byEnds.add(sheet.joinsOthers() ? fact.forReach(row.id) : fact);
+      Fact from = Fact.about(link.source(), Tag.SOURCE, file, line, number);
+      Fact to = Fact.about(link.target(), Tag.TARGET, file, line, number++);
+      byId.add(sheet.isOwnEnd(Role.SOURCE) ? from.naming(link) : from);
+      byId.add(sheet.isOwnEnd(Role.TARGET) ? to.naming(link) : to);
+      noteLinkType(sheet, link.type());
+      fingerprint.add(HashCommon.murmurHash3((long) fact.name().hashCode()));
     }
   }
 

@@ -71,7 +71,6 @@ class LateFaultsTest extends RiverTables {
   }
 
   @Test
-  @KnownIssue(cause = "the branch's type of a prop is judged from a sample", failsWith = "km.=3L")
   void aRarePropOfLinksDecidesItsColumnsType() throws IOException {
     IntStream.range(0, 2_000).forEach(i -> graph.put("m" + i, "", Map.of()));
     graph.put("z", "", Map.of());
@@ -89,10 +88,48 @@ class LateFaultsTest extends RiverTables {
   }
 
   @Test
-  @KnownIssue(cause = "such a header has the bytes of a row", failsWith = "the refusal")
   void aSecondHeaderThatRepeatsNoTitleIsRefused() throws IOException {
     options.entities = files("id,name\ng1,Mill\ndam,county\nd1,Burnet\n");
     assertThat(catchThrowable(() -> graph.load(options, 0))).as("the refusal").isNotNull();
+  }
+
+  @Test
+  void aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows() throws IOException {
+    for (String rows :
+        List.of(
+            "r1,mill\nsea,outlet\nr2,weir",
+            "s1,Mill\nbay,Outlet\ns2,Weir",
+            "t1,Mill\nt2,Weir\ngulf,outlet",
+            "u1,Mill\nlake,lake\nu2,Weir",
+            "oak,Mill\nelm,outlet\nv2,Weir")) {
+      options.entities = files("id,name\n" + rows);
+      assertThat(graph.load(options, 0)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  @KnownIssue(cause = "such a header has the bytes of a row", failsWith = "the refusal")
+  void aSecondHeaderThatLooksLikeTheRowsIsRefused() throws IOException {
+    options.entities = files("id,name\nmill,old\ndam,county\nweir,kent\n");
+    assertThat(catchThrowable(() -> graph.load(options, 0))).as("the refusal").isNotNull();
+  }
+
+  @Test
+  void aRarePropOfEntitiesDecidesItsColumnsType() throws IOException {
+    IntStream.range(0, 100_000).forEach(i -> graph.put("m" + i, "Gauge", Map.of()));
+    graph.put("z", "Gauge", Map.of("code", "007"));
+    options.entities = files("id,type,code\nnew,Gauge,13\n");
+    graph.load(options, Long.MAX_VALUE);
+    assertThat(graph.entities.get("new").props()).containsEntry("code", "13");
+  }
+
+  @Test
+  void soDoesThePropOfATypeThatOnlyALateRowsEntityHas() throws IOException {
+    graph.put("late", "Gauge", Map.of());
+    graph.put("z", "Gauge", Map.of("km", 1.5));
+    options.entities = files("id,km\n" + rows(1_000, "n%s,1\n") + "late,3\n");
+    graph.load(options, Long.MAX_VALUE);
+    assertThat(graph.entities.get("late").props()).containsEntry("km", 3.0);
   }
 
   private static String rows(int count, String form) {

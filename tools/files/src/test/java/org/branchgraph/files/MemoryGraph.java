@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -83,7 +82,10 @@ final class MemoryGraph implements Graph {
   }
 
   void put(String id, String type, Map<String, Object> props) {
-    apply(Edits.put(new Entity(id, type, props, ByteString.EMPTY, true), Set.of()));
+    apply(
+        Edit.newBuilder()
+            .setPut(Edits.encode(new Entity(id, type, props, ByteString.EMPTY, true)))
+            .build());
   }
 
   void link(Link link) {

@@ -20,7 +20,8 @@ record Staged(Map<String, Entity> entities, List<Link> links, List<String> notes
     var staged = new Staged(new LinkedHashMap<>(), new ArrayList<>(), graph.notes);
     try (var scratch = new Scratch()) {
       var staging =
-          new Staging(options, LoneFile.EMPTY, LoneFile.EMPTY, scratch, new Progress(_ -> {}));
+          new Staging(
+              options, new MemoryGraph(), new MemoryGraph(), scratch, new Progress(_ -> {}));
       MemoryGraph.all(staging.byId).stream()
           .filter(fact -> fact.tag() == Tag.ROW)
           .forEach(row -> staged.entities.put(row.name(), graph.entities.get(row.name())));

@@ -1,0 +1,52 @@
+package org.branchgraph.files;
+
+import static org.branchgraph.files.BadValue.quote;
+
+import java.util.Map;
+import java.util.Optional;
+import org.branchgraph.api.Prop;
+import org.branchgraph.client.Entity;
+import org.branchgraph.client.Values;
+
+/** Why a row is refused, by a whole import and by one in parts alike. */
+final class RowRules {
+  private static final int PROPS_MAX = 50_000;
+  private static final int PROPS_BYTES_MAX = 16 << 20;
+
+  private RowRules() {}
+
+  /** What a node would refuse midway. What is past a limit already may not grow. */
+  static Optional<String> tooLarge(Map<String, Object> before, Map<String, Object> after) {
+    long bytes = bytes(after);
+    return after.size() > Math.max(PROPS_MAX, before.size())
+            || (bytes > PROPS_BYTES_MAX && bytes > bytes(before))
+        ? Optional.of(
+            "this row makes %s props of %s bytes, and the limits are 50,000 and 16 MiB; split them over entities"
+                .formatted(Progress.number(after.size()), Progress.number(bytes)))
+        : Optional.empty();
+  }
+
+  /** Two tables that number their rows apart would otherwise merge unrelated things. */
+  static Optional<String> retyping(Entity row, String before, String where, ImportOptions options) {
+    return options.retype || before.isEmpty() || row.type().isEmpty() || before.equals(row.type())
+        ? Optional.empty()
+        : Optional.of(
+            "%s has the type %s %s, and this row gives it the type %s; pass --retype if it is the same thing, or else give the rows other ids"
+                .formatted(quote(row.id()), quote(before), where, quote(row.type())));
+  }
+
+  /** Every branch has a root, so its first type is no sign that an export means something else. */
+  static boolean copiesRoot(Sheet sheet, Entity stored) {
+    return sheet.isExport
+        && stored.id().equals(Graph.ROOT)
+        && stored.type().equals(Graph.ROOT_TYPE);
+  }
+
+  static String unseenColumn(String name) {
+    return "no file has the column %s that an option names".formatted(quote(name));
+  }
+
+  private static long bytes(Map<String, Object> props) {
+    return Values.encode(props).stream().mapToLong(Prop::getSerializedSize).sum();
+  }
+}
