@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -29,6 +30,9 @@ final class Memtable extends Shared {
 
   /** A reader sorts so many changes for itself alone. */
   private static final int UNSORTED_MAX = 1024;
+
+  /** Once readers have sorted so many alone, sorting once for all costs less than going on. */
+  private static final int SORTED_ALONE_MAX = 128 << 10;
 
   /** Sorting this many takes a few milliseconds, which a lane may have to wait. */
   private static final int SEGMENT_CHANGES = 32 << 10;
@@ -56,6 +60,7 @@ final class Memtable extends Shared {
   private final long firstSequence;
   private final Consumer<ChangeLog> recycler;
   private final Queue<Cleared> clears = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger sortedAlone = new AtomicInteger();
   private volatile Extent extent = new Extent(0, 0);
 
   /** Newest first, with no gaps. */
@@ -130,7 +135,8 @@ final class Memtable extends Shared {
     }
     List<Segment> sorted = segments;
     found.clear();
-    if (gather(range, end(sorted), seen.changes(), found)) {
+    if (gather(range, end(sorted), seen.changes(), found)
+        && sortedAlone.addAndGet(found.size()) <= SORTED_ALONE_MAX) {
       add(log.sorted(found.toIntArray()), range, seen, reading);
     } else {
       sorted = sorted();
@@ -188,6 +194,7 @@ final class Memtable extends Shared {
   }
 
   private synchronized List<Segment> sorted() {
+    sortedAlone.set(0);
     int to = extent.changes();
     int from = end(segments);
     if (from < to) {

@@ -252,6 +252,15 @@ class ImportBesideOthersTest extends Imports {
     assertThat(acted).isTrue();
   }
 
+  @Test
+  void theSameFilesWithOtherOptionsAreAnotherImport() {
+    String command = command("id,km\nnew,1\na,2\n");
+    JsonNode done =
+        documentOf(runBetweenCommits(() -> succeed(command, "--rename km=miles"), command));
+    assertThat(run("revert", rangeOf(done)).err()).contains("other commits");
+    assertThat(entity("new").orElseThrow().props()).containsKey("miles");
+  }
+
   private JsonNode importInTwoRuns(String entities) {
     String command = command(entities);
     Cli stopped =

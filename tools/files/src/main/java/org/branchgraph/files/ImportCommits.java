@@ -19,8 +19,8 @@ import org.branchgraph.client.Transaction;
 
 /**
  * The commits of one import, over all its runs. Each is marked with the stamp at which the import
- * began to write. Until it ends, a tag that is named after the files' bytes holds that stamp for
- * the next run. Any thread may commit.
+ * began to write. Until it ends, a tag that is named after the files' bytes and their meaning holds
+ * that stamp for the next run. Any thread may commit.
  */
 final class ImportCommits {
   /** The commits lie above the first stamp, and the last of them has the second. */
@@ -39,6 +39,7 @@ final class ImportCommits {
         .map(InputFile::checksum)
         .sorted()
         .forEach(files::putUnencodedChars);
+    files.putUnencodedChars(options.meaning());
     this.branch = branch;
     this.message = options.message;
     this.tag = "unfinished-import-of-" + files.hash();

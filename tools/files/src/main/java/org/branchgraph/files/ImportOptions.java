@@ -3,11 +3,14 @@ package org.branchgraph.files;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +145,34 @@ public final class ImportOptions {
     Stream.of(ignoredColumns, linkColumns).forEach(names::addAll);
     Stream.of(typeColumn, linkTypeColumn).filter(Objects::nonNull).forEach(names::add);
     return names;
+  }
+
+  /**
+   * Equal for options that make the same entities and links of a file. It leaves out those that
+   * answer a refusal, which the second run of an import may have to add.
+   */
+  String meaning() {
+    return Arrays.asList(
+            entities.isEmpty(),
+            links.isEmpty(),
+            idColumn,
+            sourceColumn,
+            targetColumn,
+            typeColumn,
+            linkTypeColumn,
+            new TreeMap<>(renames),
+            new TreeSet<>(ignoredColumns),
+            new TreeSet<>(linkColumns),
+            new TreeSet<>(nulls),
+            columns,
+            header,
+            propCase,
+            table,
+            type,
+            linkType,
+            skipLines,
+            comment)
+        .toString();
   }
 
   boolean namesColumn(String title) {

@@ -53,7 +53,11 @@ record ImportRange(
     if (began != 0) {
       refuseAny(
           "other commits along with the import",
-          find(Math.max(before, began), commit -> commit.getImportBegan() != began));
+          find(
+              Math.max(before, began),
+              commit ->
+                  commit.getImportBegan() != began
+                      || !commit.getAuthor().equals(newest.getAuthor())));
     } else if (!((newest.getStamp() == range.getLast() || isTagged(range.getLast()))
         && beginsAtTagOrCommit())) {
       // Release 0.4.0 marked no commits, and reported the bare moments around an import.

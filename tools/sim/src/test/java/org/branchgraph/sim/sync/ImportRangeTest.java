@@ -76,12 +76,28 @@ class ImportRangeTest {
         });
   }
 
+  @Test
+  void anotherUsersCommitIsNotTheImportsThoughItHasItsMark() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          var olga =
+              SimUser.create(site.client, "olga", TokenRole.WRITER).via(site.cluster.nodes());
+          long began = main.latestStamp();
+          long other = link(olga.branch("main"), "other", ImportMarks.marked("", began));
+          long last = link(main, "last", ImportMarks.marked("", began));
+          assertThatThrownBy(() -> revert(site, began, last, false))
+              .hasMessageContaining(other + " by olga");
+        });
+  }
+
   private static void play(Consumer<Site> script) {
     Seeds.run(2, world -> script.accept(new Site(world, SimSpec.of(3).withRetention(10_000))));
   }
 
   private static long link(SimBranch branch, String type, String message) {
-    SimTransaction tx = branch.begin(Begin.newBuilder().setMessage(message));
+    SimTransaction tx =
+        branch.begin(Begin.newBuilder().setMessage(message).setAfter(branch.latestStamp()));
     tx.link("root", type, "root");
     return tx.commit();
   }
