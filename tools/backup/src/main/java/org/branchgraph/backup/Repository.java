@@ -23,9 +23,16 @@ import org.branchgraph.pump.Workers;
 import org.jspecify.annotations.Nullable;
 
 /** The backups of one cluster, and of those that were restored from it. */
-public record Repository(ObjectStore store, Workers workers, InstantSource clock) {
+public record Repository(ObjectStore store, Workers workers, InstantSource clock, long heapBytes) {
   /** How long a cluster keeps the snapshots of a backup that has not finished. */
   private static final Duration PINS_LAST = Duration.ofDays(1);
+
+  /** Twice what was measured for one branch of one backup, while a restore is planned. */
+  private static final int HEAP_BYTES_PER_ENTRY = 4096;
+
+  public Repository(ObjectStore store, Workers workers, InstantSource clock) {
+    this(store, workers, clock, Runtime.getRuntime().maxMemory());
+  }
 
   /** Oldest first. */
   public List<Backup> list() {
@@ -57,6 +64,7 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     boolean goesOn =
         !chain.isEmpty()
             && problems.isEmpty()
+            && mayGrow(earlier)
             && chain.getFirst().time().isAfter(chainStart)
             && chains.isOpen(chain.getLast().stamp());
 
@@ -79,6 +87,12 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
     Pump.Result written = upload.run(pump, progress);
     enter(upload, earlier, chains, pump);
     return new Pump.Backup(written, upload.manifest());
+  }
+
+  /** Each backup lists every branch, changed or not, and a command holds the whole chain. */
+  private boolean mayGrow(List<BackupIndex> chain) {
+    return chain.stream().mapToLong(each -> each.manifest().getBranchesCount()).sum()
+        < heapBytes / HEAP_BYTES_PER_ENTRY;
   }
 
   /** The newest unfinished backup that could follow the chain, or replace it. */

@@ -357,6 +357,22 @@ class RepositoryFaultsTest {
         });
   }
 
+  @Test
+  void aChainEndsBeforeItOutgrowsTheCommandsHeap() {
+    play(
+        (site, store) -> {
+          site.branch("main")
+              .forkMany(IntStream.range(0, 100).mapToObj(i -> "night-" + i).toList(), 0);
+          Repository small = new Repository(store, site.workers, () -> LATER, 1 << 20);
+          for (int i = 0; i < 5; i++) {
+            small.backUp(new Pump(site.client.remote(), site.workers), Instant.MIN, moved -> {});
+          }
+          assertThat(small.list())
+              .map(Backup::isFull)
+              .containsExactly(true, false, false, true, false);
+        });
+  }
+
   private static void await(Site site, AtomicBoolean condition) {
     for (int i = 0; i < 1000 && !condition.get(); i++) {
       site.world.sleep(100);
