@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_bolt_faults.py`, `test_a_batch_is_not_crowded_out_by_its_own_message`.
+**Test.** `test_scenarios.py`, `test_a_large_batch_fits_an_idle_node`.

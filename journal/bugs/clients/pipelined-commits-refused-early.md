@@ -14,6 +14,12 @@ commits after an eighth of their timeout.
 half a second has been paced by the queue, so the call queues again for as long as it has time. The
 same two runs then committed everything, in 3.2 s. `./test` now repeats the failures' names at its end.
 
+**Checked again.** The fix was later switched off and on in turn, three times each, for 1,000 pipelined
+adds with a timeout of 4 s on such nodes. Without it, 0, 486 and 99 were refused, all within 2.1 s. With
+it, two runs committed everything, and in one that took 7 s, eight failed. The failed run's log is gone,
+so its test cannot be named. The likeliest is the manual's example of 1,000 commits: it has the default
+timeout, where the tests' own cluster has 30 s, and leaves all errors unread after the first.
+
 **Cost.** Under a lasting overload, a Python call fails near its timeout instead of early.
 
 **Test.** `test_a_call_that_has_waited_in_a_queue_keeps_the_rest_of_its_time`.
