@@ -25,6 +25,7 @@ class Stub:
         self.problem: graph_pb2.Problem | None = None
         self.partners: list[str] = []
         self.queued_millis = 0
+        self.cut_off = False
         self.server = StubServer(self._session)
         self.address = self.server.address
 
@@ -36,6 +37,9 @@ class Stub:
         for batch in batches:
             if batch.requests:
                 self.batches.append(batch)
+            if self.cut_off:
+                yield Replies(cut_off=True)
+                continue
             result = {"problem": self.problem, "committed": Committed(stamp=1)}
             del result["committed" if self.problem else "problem"]
             replies = [Reply(id=request.id, **result) for request in batch.requests]  # type: ignore[arg-type]
@@ -157,3 +161,8 @@ def test_the_time_is_shared_among_nodes_that_have_not_failed(stubs: list[Stub]) 
 def test_a_timeout_that_is_too_short_for_two_attempts_goes_whole_to_one(stubs: list[Stub]) -> None:
     attempts = Attempts(led_by_first(stubs)._nodes, timeout=0.08)
     assert attempts.attempt_deadline() == attempts.deadline
+
+
+def test_a_strong_query_leaves_a_node_that_is_cut_off(stubs: list[Stub]) -> None:
+    stubs[0].cut_off = True
+    assert list(led_by_first(stubs).transaction("strong").query("MATCH (n) RETURN n")) == []

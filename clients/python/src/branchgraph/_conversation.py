@@ -446,6 +446,12 @@ class Conversation:
                 patience = attempts.patience()
         last.timeout_millis = millis_for_node(deadline)
         waiter = session.send(last, blocking)
+        # Having all the time, it would wait that out at a node which can do nothing for it.
+        waiter.leaves_if_cut_off = (
+            not (small or self._observed or operation is _COMMIT)
+            and self._begin.strong
+            and attempts.may_move()
+        )
         return _Attempt(attempts, node, session, last, waiter, deadline, patience)
 
     def _finish(self, attempt: _Attempt) -> Reply:

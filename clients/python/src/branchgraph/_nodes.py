@@ -389,11 +389,15 @@ class Attempts:
 
         The first two leave time for other nodes, since a broken link spoils both of its ends.
         """
-        others = self._stale_node is None and len(self.nodes) > len(self._failed_nodes) + 1
-        if not others or self._failures > 1:
+        if not self.may_move():
             return self.deadline
         early = self.share(1 / 2 if self._failures else 1 / 4)
         return early if self.deadline - early > _RESERVE else self.deadline
+
+    def may_move(self) -> bool:
+        """Whether an attempt may be given up early for another node's sake."""
+        others = self._stale_node is None and len(self.nodes) > len(self._failed_nodes) + 1
+        return others and self._failures < 2
 
     def share(self, fraction: float) -> float:
         """The moment at which this share of the remaining time is over."""

@@ -57,12 +57,13 @@ class Cluster(Protocol):
 class Waiter:
     """Hands a reply to the calling thread. A bare lock costs a fraction of an Event."""
 
-    __slots__ = ("listens", "number", "ready", "refusal", "reply", "size")
+    __slots__ = ("leaves_if_cut_off", "listens", "number", "ready", "refusal", "reply", "size")
 
     def __init__(self, number: int, size: int = 0, listens: bool = False) -> None:
         self.number = number
         self.listens = listens
         """Its thread may read the socket."""
+        self.leaves_if_cut_off = False
         self.size = size
         self.reply: Reply | None = None
         self.refusal: Error | None = None
@@ -186,7 +187,7 @@ class Session:
                     )
                 if waiter.reply is None:
                     self._stream.call_reader()
-                    self._await(waiter.wait, deadline, patience)
+                    self._await(waiter.wait, deadline, patience, waiter.leaves_if_cut_off)
                 caller.released()
         finally:
             self._waiters.pop(waiter.number, None)
@@ -225,17 +226,8 @@ class Session:
             raise self._end_error()
         done = threading.Event()
         future.add_done_callback(lambda _: done.set())
-        slow_at = monotonic() + SLOW * patience / SILENT_AFTER
-
-        def wait(seconds: float) -> bool:
-            if done.wait(seconds):
-                return True
-            if self._cut_off and monotonic() > slow_at and self._has_alternative():
-                raise NodeLost.at(self.address, "it is cut off from the other nodes")
-            return False
-
         try:
-            self._await(wait, deadline, patience)
+            self._await(done.wait, deadline, patience, leaves_if_cut_off=True)
             return reply.FromString(future.result())
         except (grpc.RpcError, NodeLost) as failure:
             error = failure if isinstance(failure, NodeLost) else self._translate(failure)
@@ -265,7 +257,14 @@ class Session:
             return NodeLost.slow(self.address)
         return NodeLost.at(self.address, "the time ran out")
 
-    def _await(self, wait: Callable[[float], bool], deadline: float, patience: float) -> None:
+    def _await(
+        self,
+        wait: Callable[[float], bool],
+        deadline: float,
+        patience: float,
+        leaves_if_cut_off: bool = False,
+    ) -> None:
+        slow_at = monotonic() + SLOW * patience / SILENT_AFTER
         deadline -= 0.02  # The error is due within the timeout, not just after it.
         while not wait(max(0, min(deadline - monotonic(), _WAIT_SLICE))):
             now = monotonic()
@@ -273,6 +272,8 @@ class Session:
                 raise self._timed_out()
             if patience != STAYS and self._is_frozen(patience):
                 raise NodeLost.at(self.address, "it fell silent")
+            if leaves_if_cut_off and self._cut_off and now > slow_at and self._has_alternative():
+                raise NodeLost.at(self.address, "it is cut off from the other nodes")
             self._ping_if_due()
             self._check_alive()
 

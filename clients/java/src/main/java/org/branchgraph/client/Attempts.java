@@ -94,11 +94,16 @@ final class Attempts {
    * since a broken link spoils both of its ends.
    */
   long attemptDeadline() {
-    if (search != null || nodes.count() <= failedNodes.size() + 1) {
+    if (!mayMove()) {
       return deadline;
     }
-    long early = failures == 0 ? share(1, 4) : failures == 1 ? share(1, 2) : deadline;
+    long early = failures == 0 ? share(1, 4) : share(1, 2);
     return deadline - early > RESERVE ? early : deadline;
+  }
+
+  /** Whether an attempt may be given up early for another node's sake. */
+  boolean mayMove() {
+    return search == null && nodes.count() > failedNodes.size() + 1 && failures < 2;
   }
 
   /** Whether a node besides the one just chosen might have a fresh snapshot. */

@@ -27,6 +27,9 @@ abstract class Call {
   /** Whether its caller does nothing else until it has ended. */
   boolean blocks;
 
+  /** Whether it leaves a node that says that it is cut off, once it has waited a moment. */
+  boolean leavesIfCutOff;
+
   /** Whether the node may have received the request. */
   boolean sent;
 

@@ -234,6 +234,9 @@ final class Conversation {
         database.nameCommit(request.getCommitBuilder().setOwnLast(route.ownLast()));
       }
       var piece = new Piece(target.node(), request, deadline(request, whole), last);
+      // Having all the time, it would wait that out at a node which can do nothing for it.
+      piece.leavesIfCutOff =
+          !(whole || observed || request.hasCommit()) && begin.getStrong() && attempts.mayMove();
       held = null;
       attempts.sentOn(target);
       target.send(piece);

@@ -429,6 +429,11 @@ final class Session implements Connection.Listener {
       abandon(
           call -> call.deadline - now < TICK || (move && outlasts(call.patience)),
           () -> move ? new NodeLostException(node.address(), "it fell silent") : timedOut());
+      if (cutOff && node.hasAlternative()) {
+        abandon(
+            call -> call.leavesIfCutOff && now - call.madeAt > Attempts.SLOW,
+            () -> new NodeLostException(node.address(), "it is cut off from the other nodes"));
+      }
     }
     if (backlog.holdsBack()) {
       tendBacklog(now);

@@ -47,6 +47,7 @@ final class ScriptedNode implements AutoCloseable {
   volatile int queuedMillis;
   final AtomicBoolean hasNoQueueOnce = new AtomicBoolean();
   volatile boolean draining;
+  volatile boolean cutOff;
   volatile List<String> peers = List.of();
   volatile List<String> partners = List.of();
   private volatile boolean frozen;
@@ -101,6 +102,7 @@ final class ScriptedNode implements AutoCloseable {
         Replies.newBuilder()
             .setNow(42)
             .setDraining(draining)
+            .setCutOff(cutOff)
             .setQueuedMillis(hasNoQueueOnce.getAndSet(false) ? 0 : queuedMillis)
             .addAllNodes(peers)
             .addAllPartners(partners);
