@@ -310,6 +310,7 @@ class Bare:
         message = b""
         while (size := struct.unpack(">H", self.stream.read(2))[0]) or not message:
             message += self.stream.read(size)
+        self.last_answer = message
         return message[1]
 
     def ask(self, message: bytes) -> int:

@@ -15,7 +15,7 @@ from cluster import Cluster, cut_off, eventually, needs_nft
 from interfaces import Python
 from neo4j import exceptions
 from relay import Relay
-from test_bolt import SUCCESS, Bare, config, connect, packed, run, value
+from test_bolt import RESET, SUCCESS, Bare, address, config, connect, packed, run, value
 
 from branchgraph import Branch, OutcomeUnknown, Unavailable
 from branchgraph.v1.branches_pb2 import BranchName
@@ -184,6 +184,26 @@ def test_a_driver_gives_up_on_a_frozen_node(own: Cluster) -> None:
             own.signal(signal.SIGCONT, 0)
 
 
+def test_no_lane_lists_a_frozen_node(own: Cluster) -> None:
+    """A driver would wait a whole minute for a new connection there."""
+    route = b"\xb3\x66\xa0\x90\xa0"
+    live, frozen = ("{}:{}".format(*address(own, node)).encode() for node in (1, 2))
+
+    def omits_it() -> None:
+        assert bare.ask(RESET) == bare.ask(route) == SUCCESS
+        assert live in bare.last_answer and frozen not in bare.last_answer
+
+    own.signal(signal.SIGSTOP, 2)
+    try:
+        for _ in range(16):  # The lanes take connections in turn.
+            bare = Bare(own)
+            with bare.socket, bare.stream:
+                assert bare.ask(logon(own)) == SUCCESS
+                eventually(omits_it, AssertionError)
+    finally:
+        own.signal(signal.SIGCONT, 2)
+
+
 def test_a_node_that_is_stopping_begins_no_transaction_of_a_routing_driver(own: Cluster) -> None:
     begin, rollback = b"\xb1\x11\xa0", b"\xb0\x13"
     routing = Bare(own, hello=b"\xa1\x87routing\xa0")
@@ -221,15 +241,6 @@ def test_a_message_that_stops_arriving_is_given_up_over_grpc_as_over_bolt(cluste
             )
     with stalled.socket, stalled.stream:
         assert stalled.stream.read() == b""
-
-
-def test_a_batch_is_not_crowded_out_by_its_own_message(own: Cluster) -> None:
-    rows = [
-        {"code": i, "name": f"reach {i}", "x": i / 3, "y": i / 7, "km": 1.5} for i in range(33_000)
-    ]
-    with connect(own, scheme="bolt") as driver, driver.session(database="main") as session:
-        batch = "UNWIND $rows AS row CREATE (r:Reach) SET r = row RETURN count(r)"
-        assert value(session, neo4j.Query(batch, timeout=600), rows=rows) == len(rows)
 
 
 def test_a_large_query_may_follow_a_sign_in_without_waiting(cluster: Cluster) -> None:

@@ -18,6 +18,7 @@
 | [bolt-stale-shard](bolt-stale-shard.md) | Over Bolt, a node that lacked only a shard's majority served an old snapshot |
 | [bolt-stale-though-fresh-nodes-answer](bolt-stale-though-fresh-nodes-answer.md) | Weak reads over Bolt gave a cut-off node's old snapshot |
 | [bolt-steady-reader](bolt-steady-reader.md) | Bolt ended a steady reader after a minute |
+| [bolt-table-lists-a-frozen-node](bolt-table-lists-a-frozen-node.md) | Routing tables went on listing a frozen node |
 | [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [call-meets-a-redial](call-meets-a-redial.md) | A call that met another thread's redial threw a foreign exception |
@@ -55,6 +56,7 @@
 | [python-stops-renewing](python-stops-renewing.md) | Python stopped renewing after one failed call |
 | [python-swallows-a-handlers-error](python-swallows-a-handlers-error.md) | Python swallowed a signal handler's OSError |
 | [query-frame-written-back](query-frame-written-back.md) | A query's frame lost NaNs and integers when written back |
+| [query-waits-at-a-cut-off-node](query-waits-at-a-cut-off-node.md) | A strong query waited out its timeout at a node that was cut off |
 | [resolve-after-close](resolve-after-close.md) | `resolve()` could not answer once the database was closed |
 | [run-async-repeats-on-the-io-thread](run-async-repeats-on-the-io-thread.md) | In runAsync, a query threw once the function was repeated |
 | [run-counts-computing-as-waiting](run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |

@@ -160,6 +160,11 @@ final class EchoNode {
     }
 
     @Override
+    public List<String> answering() {
+      return List.of();
+    }
+
+    @Override
     public void meterWith(Session.Meter meter) {}
 
     @Override

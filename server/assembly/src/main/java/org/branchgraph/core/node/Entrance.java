@@ -92,6 +92,11 @@ final class Entrance implements Frontend {
     }
 
     @Override
+    public List<String> answering() {
+      return sessions.answering();
+    }
+
+    @Override
     public void close() {
       visits.remove(this);
       session.close();

@@ -2,6 +2,7 @@ package org.branchgraph.core.node;
 
 import io.grpc.MethodDescriptor;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.api.Caller;
@@ -52,6 +53,9 @@ public interface Frontend {
 
     /** The branch is 0 if none matters. For any other it may wait a moment, in a fiber. */
     Surroundings surroundings(int branch);
+
+    /** As {@link Surroundings#reached}, without those that fail a ping. It waits, in a fiber. */
+    List<String> answering();
 
     void close();
   }

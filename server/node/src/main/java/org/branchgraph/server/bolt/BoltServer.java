@@ -39,7 +39,11 @@ public final class BoltServer {
    * @param tls null to serve in the clear
    */
   record Setting(
-      Address address, String agent, @Nullable SSLContext tls, HeapBudget heap, Searches searches) {
+      Address address,
+      String agent,
+      @Nullable SSLContext tls,
+      HeapBudget heap,
+      DriverSearches searches) {
     Socket secure(Socket accepted) throws IOException {
       return tls == null
           ? accepted
@@ -73,7 +77,7 @@ public final class BoltServer {
             "Branchgraph/" + release,
             identity == null ? null : tls(identity),
             heap,
-            new Searches());
+            new DriverSearches());
     InetSocketAddress address = node.boltSocket();
     ServerSocket listener = new ServerSocket();
     try {

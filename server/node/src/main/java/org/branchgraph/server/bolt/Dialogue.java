@@ -3,6 +3,7 @@ package org.branchgraph.server.bolt;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.branchgraph.api.Query;
@@ -181,7 +182,9 @@ final class Dialogue implements AutoCloseable {
 
   private Map<String, ?> routes(Map<?, ?> extra) {
     Terms terms = Terms.of(extra, session());
-    return Map.of("rt", routing.table(terms, session().surroundings(terms.branch().getId())));
+    List<String> answering = session().answering();
+    return Map.of(
+        "rt", routing.table(terms, session().surroundings(terms.branch().getId()), answering));
   }
 
   private Map<String, ?> begin(Map<?, ?> extra) {

@@ -7,6 +7,7 @@ import io.grpc.MethodDescriptor;
 import java.io.EOFException;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -159,6 +160,10 @@ final class LaneSession implements AutoCloseable {
       exchange(Requests.getDefaultInstance(), 0, CALL_MILLIS, () -> {});
     }
     return CommitId.newBuilder().setClient(client).setSequence(++sequence).setSent(now).build();
+  }
+
+  List<String> answering() {
+    return onLane(_ -> stream.answering());
   }
 
   Surroundings surroundings() {

@@ -35,7 +35,7 @@ final class Routing {
   private final String self;
   private final InetAddress machine;
 
-  private final Searches all;
+  private final DriverSearches all;
 
   /** The databases for which the driver was last sent to the others. */
   private final Map<String, Stopwatch> searches = new HashMap<>();
@@ -45,7 +45,7 @@ final class Routing {
 
   private boolean driverRoutes;
 
-  Routing(Address self, InetAddress machine, Searches all) {
+  Routing(Address self, InetAddress machine, DriverSearches all) {
     this.self = self.forClients();
     this.machine = machine;
     this.all = all;
@@ -55,22 +55,22 @@ final class Routing {
     driverRoutes = BoltRequest.option(extra, "routing", Map.class).isPresent();
   }
 
-  Map<String, ?> table(Terms terms, Surroundings around) {
+  Map<String, ?> table(Terms terms, Surroundings around, List<String> answering) {
     String database = terms.database();
     searches.values().removeIf(search -> search.elapsed().compareTo(TABLE_OF_OTHERS) >= 0);
     Stopwatch search = searches.remove(database);
     List<String> here = List.of(self);
-    List<String> side = joined(here, around.reached());
+    List<String> side = joined(here, answering);
     List<String> others = others(around);
     if (others.isEmpty() || (isLeaving(around) && !around.cutOff())) {
-      List<String> nodes = isLeaving(around) ? around.reached() : joined(around.reached(), here);
+      List<String> nodes = isLeaving(around) ? answering : joined(answering, here);
       return table(database, USUAL_TABLE, nodes, nodes, nodes);
     }
-    Searches.Seeker seeker = seeker(terms, around);
+    DriverSearches.Seeker seeker = seeker(terms, around);
     if (search != null) {
       all.strand(seeker, search.elapsed());
     }
-    Searches.Refusals refusals = all.refusalsOf(seeker);
+    DriverSearches.Refusals refusals = all.refusalsOf(seeker);
     if (around.cutOff() && all.isStranded(seeker)) {
       return table(database, USUAL_TABLE, here, here, joined(others, here));
     } else if (around.cutOff()) {
@@ -170,8 +170,8 @@ final class Routing {
   }
 
   /** The others may have failed a driver just because this side holds some of the branch. */
-  private Searches.Seeker seeker(Terms terms, Surroundings around) {
+  private DriverSearches.Seeker seeker(Terms terms, Surroundings around) {
     boolean alike = around.cutOff() && !around.cut().leavesShards();
-    return new Searches.Seeker(machine, alike ? 0 : terms.branch().getId());
+    return new DriverSearches.Seeker(machine, alike ? 0 : terms.branch().getId());
   }
 }

@@ -15,10 +15,9 @@ import java.util.function.Consumer;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Problem;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.Replies;
-import org.branchgraph.api.Reply;
-import org.branchgraph.api.Request;
 import org.branchgraph.api.Requests;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.node.Frontend;
@@ -27,6 +26,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.transaction.read.ReplyBatch;
+import org.branchgraph.core.transaction.read.ReplyDraft;
 import org.branchgraph.core.transaction.session.Session;
 import org.branchgraph.core.transaction.session.Surroundings;
 import org.branchgraph.core.transaction.snapshot.Fallbacks;
@@ -89,7 +89,9 @@ class ExpiryTest {
         terms,
         new LaneSession(new Expiring(), "", () -> {}),
         new Routing(
-            Address.parse("127.0.0.1:7400"), InetAddress.getLoopbackAddress(), new Searches()),
+            Address.parse("127.0.0.1:7400"),
+            InetAddress.getLoopbackAddress(),
+            new DriverSearches()),
         new HeapBudget(1 << 30));
   }
 
@@ -99,14 +101,14 @@ class ExpiryTest {
 
     @Override
     public void receive(Requests requests, Runnable started) {
-      Request request = requests.getRequests(0);
-      Reply.Builder reply = Reply.newBuilder().setId(request.getId());
-      if (expiries.getAndDecrement() > 0) {
-        reply.getProblemBuilder().setCode(ErrorCode.EXPIRED);
-      } else {
-        reply.getQueryBuilder().addColumns("level");
-      }
-      replies.accept(ReplyBatch.of(Replies.newBuilder().addReplies(reply).build()));
+      long id = requests.getRequests(0).getId();
+      ReplyDraft page = new ReplyDraft(id);
+      page.more().getQueryBuilder().addColumns("level");
+      Problem expired = Problem.newBuilder().setCode(ErrorCode.EXPIRED).build();
+      ReplyBatch batch = new ReplyBatch();
+      batch.add(expiries.getAndDecrement() > 0 ? ReplyDraft.of(id, expired) : page);
+      batch.finish(1, Replies.getDefaultInstance());
+      replies.accept(batch);
     }
 
     @Override
@@ -144,6 +146,11 @@ class ExpiryTest {
     @Override
     public Surroundings surroundings(int branch) {
       return new Surroundings(false, false, List.of(), List.of(), Fallbacks.Cut.NONE, 0);
+    }
+
+    @Override
+    public List<String> answering() {
+      return List.of();
     }
 
     @Override

@@ -60,6 +60,12 @@ public final class Relays {
         : callVia(via, node, slot, method, request, deadline);
   }
 
+  /** By the direct way. */
+  public Promise<Empty> ping(String node, long millis) {
+    return rpc.call(
+        node, Exchange.CONTROL_SLOT, PING, Empty.getDefaultInstance(), lane.deadline(millis));
+  }
+
   /** To be told when a node has not answered, although another has heard from it. Does not wait. */
   public void consider(String node, String via) {
     if (!node.equals(rpc.self())
@@ -85,7 +91,7 @@ public final class Relays {
   private boolean isOnlyWay(String node, String via) {
     Empty ping = Empty.getDefaultInstance();
     Promise<Done> answeredDirectly = new Promise<>();
-    rpc.call(node, Exchange.CONTROL_SLOT, PING, ping, lane.deadline(2 * PING_MILLIS))
+    ping(node, 2 * PING_MILLIS)
         .onDone(
             reply -> {
               if (reply.failure() == null) {

@@ -2,6 +2,7 @@ package org.branchgraph.core.transaction.session;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.log.Member;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.read.ReplyDraft;
@@ -31,6 +33,7 @@ import org.branchgraph.core.transaction.snapshot.Fallbacks;
 public final class Referrals {
   static final long PERIOD_NANOS = 5_000_000_000L;
   private static final int NODES_NAMED = 8;
+  private static final long PING_MILLIS = 250;
 
   private final Rpc rpc;
   private final Router router;
@@ -141,10 +144,33 @@ public final class Referrals {
     return new Surroundings(
         draining,
         isCutOff(),
-        nodes(map, node -> !node.equals(rpc.self()) && rpc.reaches(node) && !router.isSilent(node)),
+        nodes(map, this::seemsInReach),
         nodes(map, node -> !rpc.reaches(node)),
         branch == 0 ? Fallbacks.Cut.NONE : fallbacks.cutThrough(branch),
         ClusterVersion.of(map));
+  }
+
+  /**
+   * Of the nodes that seem to be in reach, those that answer now: a lane notices that one is frozen
+   * only if it calls it. If none does, this node may be the slow one, and it names them all.
+   */
+  List<String> answering() {
+    CatalogView map = catalog.view();
+    List<String> named = nodes(map, this::seemsInReach);
+    Map<String, Promise<?>> pings = new LinkedHashMap<>();
+    map.rows(CatalogTable.NODES, "")
+        .forEach(
+            (node, row) -> {
+              if (named.contains(row.getClientAddress())) {
+                pings.put(row.getClientAddress(), rpc.relays().ping(node, PING_MILLIS));
+              }
+            });
+    pings.values().removeIf(ping -> ping.settle() != null);
+    return pings.isEmpty() ? named : List.copyOf(pings.keySet());
+  }
+
+  private boolean seemsInReach(String node) {
+    return !node.equals(rpc.self()) && rpc.reaches(node) && !router.isSilent(node);
   }
 
   /** Those that follow this node by address, so that the clients of a large cluster spread out. */

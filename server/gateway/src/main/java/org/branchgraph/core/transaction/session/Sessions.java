@@ -120,6 +120,10 @@ public final class Sessions {
     return referrals.surroundings(branch);
   }
 
+  public List<String> answering() {
+    return referrals.answering();
+  }
+
   /** Tells clients to begin their next transactions elsewhere. */
   public void drain() {
     referrals.drain();

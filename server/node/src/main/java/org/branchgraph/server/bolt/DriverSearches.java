@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** How far each machine's drivers have come in looking for a fresh snapshot. Thread-safe. */
-final class Searches {
+final class DriverSearches {
   private static final Duration STRANDED_MIN = Duration.ofMinutes(1);
 
   /** A driver spends at most one part in so many of its time on trying the others. */
