@@ -2,6 +2,7 @@ package org.branchgraph.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class Attempts {
   /** The one pool that connects to lanes: a second connection to a lane would halve its batches. */
   private final Nodes lanes;
 
+  private final Ticker clock;
   private final long deadline;
   private List<Node> failedNodes = List.of();
   private List<Session> sentOn = List.of();
@@ -33,10 +35,11 @@ final class Attempts {
   private int slowFailures;
   private boolean outlastsCrashes;
 
-  Attempts(Nodes nodes, Nodes lanes, long deadline) {
+  Attempts(Nodes nodes, Nodes lanes, Ticker clock, long timeoutNanos) {
     this.nodes = nodes;
     this.lanes = lanes;
-    this.deadline = deadline;
+    this.clock = clock;
+    deadline = clock.read() + timeoutNanos;
   }
 
   long deadline() {
@@ -148,7 +151,11 @@ final class Attempts {
       }
       slowFailures++;
     }
-    return deadline - now > RESERVE;
+    return hasTimeLeft();
+  }
+
+  private boolean hasTimeLeft() {
+    return deadline - clock.read() > RESERVE;
   }
 
   /** For a call of bounded size, which crashes are not blamed on. */
@@ -201,7 +208,7 @@ final class Attempts {
   /** Has the same node tried again after a pause, and returns whether there is time for that. */
   boolean postponed() {
     failures += 2;
-    return deadline - System.nanoTime() > RESERVE;
+    return hasTimeLeft();
   }
 
   /** Completes when the next attempt may start. The first change of node is immediate. */

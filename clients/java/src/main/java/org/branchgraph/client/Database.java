@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -76,6 +77,7 @@ public final class Database implements AutoCloseable {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Config config;
+  private final Ticker retryClock;
   private final long timeoutNanos;
   private final List<Loop> loops = new CopyOnWriteArrayList<>();
   private int connections;
@@ -86,7 +88,15 @@ public final class Database implements AutoCloseable {
   private final AtomicLong sequence = new AtomicLong();
 
   private Database(Config config) {
+    this(config, Ticker.systemTicker());
+  }
+
+  /**
+   * @param retryClock decides when a call stops trying; never behind {@link System#nanoTime}
+   */
+  Database(Config config, Ticker retryClock) {
     this.config = config;
+    this.retryClock = retryClock;
     this.timeoutNanos = config.timeout().toNanos();
 
     this.pools =
@@ -424,7 +434,7 @@ public final class Database implements AutoCloseable {
 
   Attempts newAttempts(long nanos) {
     Nodes pool = pools.get(ThreadLocalRandom.current().nextInt(pools.size()));
-    return new Attempts(pool, pools.get(0), System.nanoTime() + nanos);
+    return new Attempts(pool, pools.get(0), retryClock, nanos);
   }
 
   LinkCache links() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.common.base.Ticker;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -32,6 +33,9 @@ import org.junit.jupiter.api.Test;
 
 /** A node that loses its first answer, and refuses all later calls. */
 class LostChangeTest extends BranchesGrpc.BranchesImplBase {
+  private static final Duration FAILURE_TIME = Duration.ofMinutes(1);
+  private static final int TRIES = 10;
+
   private final AtomicInteger calls = new AtomicInteger();
   private final AtomicInteger questions = new AtomicInteger();
   private volatile String refusal = "UNAVAILABLE";
@@ -65,12 +69,17 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
   @BeforeEach
   void start() throws IOException {
     node = new ScriptedNode(this, new Tickets());
-    db = connect(node.address());
-    // Loading the classes and connecting must not count against a test's short timeout.
-    db.call(
-        ChangesGrpc.getBeginChangeMethod(),
-        BeginChangeRequest.getDefaultInstance(),
-        Duration.ofMinutes(1));
+    // Failures use up the timeout. A real one could end during a try, whose outcome is then
+    // unknown.
+    Ticker clock =
+        new Ticker() {
+          @Override
+          public long read() {
+            return System.nanoTime() + calls.get() * FAILURE_TIME.toNanos();
+          }
+        };
+    Config config = Config.of(List.of(node.address()), "t");
+    db = new Database(config.withTimeout(FAILURE_TIME.multipliedBy(TRIES)), clock);
   }
 
   private static Database connect(String address) {
@@ -135,10 +144,7 @@ class LostChangeTest extends BranchesGrpc.BranchesImplBase {
     refusal = "CONFLICT";
 
     assertThatThrownBy(() -> db.deleteBranch("wet")).isInstanceOf(UnavailableException.class);
-    assertThat(copies)
-        .extracting(BranchName::getTicket)
-        .hasSizeGreaterThan(1)
-        .doesNotHaveDuplicates();
+    assertThat(copies).extracting(BranchName::getTicket).hasSize(TRIES).doesNotHaveDuplicates();
     assertThat(copies)
         .extracting(BranchName::getRequestId)
         .containsOnly(copies.get(0).getRequestId());

@@ -34,10 +34,15 @@ final class Peer implements Identity, Network.Listener {
   volatile long retiredKey = -1;
 
   Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
+    this(address, certificates, lanes, handshakesMax, Sockets.SILENCE_MILLIS_MAX);
+  }
+
+  Peer(String address, Path certificates, int lanes, int handshakesMax, int silenceMillisMax)
+      throws IOException {
     group = new MultiThreadIoEventLoopGroup(lanes, EpollIoHandler.newFactory());
     loops = Stream.generate(group::next).limit(lanes).toList();
     keys = Certificates.load(certificates);
-    transport = new Transport(address, keys, loops, budget, handshakesMax);
+    transport = new Transport(address, keys, loops, budget, handshakesMax, silenceMillisMax);
     transport.network().listen(this);
   }
 

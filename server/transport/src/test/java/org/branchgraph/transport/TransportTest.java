@@ -65,8 +65,8 @@ class TransportTest {
 
   @Test
   void framesOfAnySizeArriveInOrderAndAreAnswered() throws Exception {
-    Peer a = start("one", freeAddress("127.0.0.1"));
-    Peer b = start("one", freeAddress("127.0.0.1"));
+    Peer a = startPatient();
+    Peer b = startPatient();
     Random random = new Random(1);
     List<byte[]> sent = new ArrayList<>();
     for (int i = 0; i < 3000; i++) {
@@ -84,9 +84,33 @@ class TransportTest {
   }
 
   @Test
-  void eachLanesFramesKeepTheirOrderThoughTheSocketFills() throws Exception {
+  void aReceiverThatStopsReadingALargeFrameIsReportedLost() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     Peer b = start("one", freeAddress("127.0.0.1"));
+    a.send(b.address(), (byte) 1);
+    b.frames.take();
+    CountDownLatch freed = new CountDownLatch(1);
+    CountDownLatch stopped = new CountDownLatch(LANES);
+    Runnable stop =
+        () -> {
+          stopped.countDown();
+          Uninterruptibles.awaitUninterruptibly(freed);
+        };
+    b.loops.forEach(loop -> loop.execute(stop));
+    stopped.await();
+
+    try {
+      a.send(b.address(), new byte[100 << 20]);
+      assertThat(a.losses.take()).isEqualTo(b.address());
+    } finally {
+      freed.countDown();
+    }
+  }
+
+  @Test
+  void eachLanesFramesKeepTheirOrderThoughTheSocketFills() throws Exception {
+    Peer a = startPatient();
+    Peer b = startPatient();
     b.transport.network(Traffic.LOG).listen(b);
     Network log = a.transport.network(Traffic.LOG);
     log.send(b.address(), new byte[0]);
@@ -519,6 +543,13 @@ class TransportTest {
   private Peer start(Path certificates, String address, int lanes, int handshakesMax)
       throws IOException {
     peers.add(new Peer(address, certificates, lanes, handshakesMax));
+    peers.getLast().open();
+    return peers.getLast();
+  }
+
+  /** Its connections outlast a receiver that a busy machine holds up. */
+  private Peer startPatient() throws IOException {
+    peers.add(new Peer(freeAddress("127.0.0.1"), issue("one"), LANES, HANDSHAKES_MAX, 60_000));
     peers.getLast().open();
     return peers.getLast();
   }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.TokenRole;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
@@ -76,7 +78,9 @@ class IndexRightsTest {
           cluster.client().branch("main").weak().query(CREATE);
           for (String command : List.of(DROP, "CREATE INDEX other FOR (r:Reach) ON (r.x)")) {
             SimNode far = cluster.bystander();
-            SimUser user = SimUser.create(cluster.client(), "leaver", TokenRole.ADMIN);
+            // Not through the far node, behind whose cut no revocation could be made.
+            SimClient admin = cluster.client(cluster.leaderOf(0));
+            SimUser user = SimUser.create(admin, "leaver", TokenRole.ADMIN);
             SimTransaction open = user.via(List.of(far)).branch("main").weak();
             open.query("RETURN 1");
             assertThat(afterUnheardRevocation(cluster, user, far, () -> open.query(command)))
@@ -93,10 +97,18 @@ class IndexRightsTest {
     cluster.isolate(List.of(far));
     Promise<Done> revocation = world.start(() -> codeOf(user::revoke));
     world.sleep(500);
+    assertThat(knowsOfRevocation(cluster.leaderOf(0), user)).as("the catalog knows").isTrue();
+    assertThat(knowsOfRevocation(far, user)).as("the far node knows").isFalse();
     world.lane().schedule(100, world.network()::heal);
     ErrorCode outcome = codeOf(call);
     revocation.await();
     return outcome;
+  }
+
+  private static boolean knowsOfRevocation(SimNode node, SimUser user) {
+    CatalogView catalog = node.gateway().catalog().view();
+    return catalog.rows(CatalogTable.TOKENS, user.token().getId()).values().stream()
+        .anyMatch(row -> row.getInfo().getRevoked());
   }
 
   @Test

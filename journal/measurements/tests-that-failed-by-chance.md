@@ -1,0 +1,12 @@
+# Tests that failed by chance
+
+In each of these the system was right, and the test had not staged what it assumed.
+
+| Test | How often | Cause | Replacement |
+| --- | --- | --- | --- |
+| `IndexRightsTest.aRevokedToken…` | 34 of 100 seeds | The admin used any node, also the one that the test cut off. The token was then still good when the command ran. | The admin uses the catalog's leader. The test also asserts that the leader knows of the revocation and the far node does not. 200 seeds pass. |
+| `LastCopyTest.aDiskThatHasLostWrites…` | 2 of 100 seeds | It demanded that `status` asks for `retire --lost`. But an old disk that no witness finds out just catches up, and the cluster was healthy. | `status` must ask if the node has set its data aside, and must not otherwise. All data must be there either way. 200 seeds pass. |
+| `LostChangeTest` | Twice on a saturated machine | The client retried until a real timeout of 3 s. If that ended during a try, the outcome was rightly unknown. | Each failure takes a minute on a clock that the test gives the client, so the tries end after exactly ten. |
+| `TransportTest.framesOfAnySize…` | Once on a saturated machine | The kernel drops a connection whose receiver reads nothing for 2 s. A new test shows that with the same large frame. That this befell the failed run is likely, but was not recorded. | Its peers allow 60 s, as do those of the test that fills its sockets. The assertions are the same. A handshake must still end within 10 s. |
+
+The first guess for `LostChangeTest` had been the time for loading classes. Connecting beforehand did not help, since the race is at the end of the timeout.
