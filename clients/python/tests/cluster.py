@@ -60,9 +60,10 @@ class Cluster:
         """Waits until the cluster is healthy."""
         return eventually(lambda: self.ask("status", "--all"), subprocess.CalledProcessError)
 
-    def shard_of(self, fork: branchgraph.Branch) -> Any:
-        position = fork._route.branch << 32
-        return next(s for s in self.status()["shards"] if s["from"] <= position < s["to"])
+    def shards_of(self, *forks: branchgraph.Branch) -> list[Any]:
+        shards = self.status()["shards"]
+        positions = (fork._route.branch << 32 for fork in forks)
+        return [next(s for s in shards if s["from"] <= each < s["to"]) for each in positions]
 
     def index_of(self, name: str) -> int:
         return [node["name"] for node in self.nodes].index(name)

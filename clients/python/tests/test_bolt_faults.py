@@ -108,7 +108,8 @@ def test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node(own: Clust
 @needs_nft
 def test_nodes_that_hear_the_catalog_send_a_driver_to_a_shards_majority(tmp_path: Path) -> None:
     patient: Any = {"max_transaction_retry_time": 300, "retry_delay_multiplier": 1}
-    with Cluster(tmp_path / "five", "--own-addresses", "--jvm-option=-Xmx512m", size=5) as five:
+    small = ["--jvm-option=-Xmx512m", "--jvm-option=-XX:ActiveProcessorCount=2"]
+    with Cluster(tmp_path / "five", "--own-addresses", *small, size=5) as five:
         set_level(five, 1)
         name, pair = fork_apart_from_the_catalog(five)
         first = min(set(range(5)) - set(pair))
@@ -139,8 +140,9 @@ def fork_apart_from_the_catalog(cluster: Cluster) -> tuple[str, list[int]]:
     """A fork's name, and two nodes that are a majority of its shard and not of the catalog."""
     catalog = cluster.status()["shards"][0]
     with cluster.connect() as db:
-        for fork in db.branch("main").fork_many([f"fork-{i}" for i in range(20)]):
-            shard = cluster.shard_of(fork)
+        # A lane takes 48 before the next gets any, so this many reach every node.
+        forks = db.branch("main").fork_many([f"fork-{i}" for i in range(500)])
+        for fork, shard in zip(forks, cluster.shards_of(*forks), strict=True):
             pair = sorted(shard["replicas"], key=catalog["replicas"].count)[:2]
             if pair[0] not in catalog["replicas"]:
                 return fork.name, [cluster.index_of(node) for node in pair]

@@ -34,7 +34,7 @@ class Stage:
         with self.fork.transaction() as tx:
             for kind in interfaces.ALL:
                 tx.create(kind.__name__, "Gauge", {"level": 0}, kept=True)
-        self.leader = cluster.index_of(cluster.shard_of(self.fork)["leader"])
+        self.leader = cluster.index_of(cluster.shards_of(self.fork)[0]["leader"])
 
     def connect(self, kind: type[Interface], only: interfaces.Address | None = None) -> Interface:
         return self.cleanup.enter_context(closing(kind(self.cluster, only)))
