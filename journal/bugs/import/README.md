@@ -5,14 +5,15 @@
 | [aligned-name-fills-next-column](aligned-name-fills-next-column.md) | An aligned name with a space filled the next column |
 | [binary-file-gets-encoding-advice](binary-file-gets-encoding-advice.md) | A GeoPackage was refused as text in the wrong encoding |
 | [blind-writes](blind-writes.md) | An import overwrote what others committed while it ran |
-| [busy-hub-starves-an-import](busy-hub-starves-an-import.md) | An import of a hub's links can stall while others keep adding links to that hub (open) |
+| [busy-hub-starves-an-import](busy-hub-starves-an-import.md) | An import of a hub's links stalled while others kept adding links to that hub |
 | [carriage-return-swallows-row](carriage-return-swallows-row.md) | A carriage return in a quoted last cell swallowed the next row |
-| [clients-undo-other-commits](clients-undo-other-commits.md) | Reverting an import's range can undo others' commits within it (open) |
+| [clients-undo-other-commits](clients-undo-other-commits.md) | A client's revert of an import's range undid others' commits within it |
 | [code-spelled-with-exponent](code-spelled-with-exponent.md) | `--text-column` made the code 12345678 into 1.2345678E7 |
 | [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [correction-under-a-first-name](correction-under-a-first-name.md) | A correction under a table's first name forked the river |
 | [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name kept the old link beside the new one |
+| [corrections-remove-each-others-link](corrections-remove-each-others-link.md) | Two corrections at once could each remove the link that the other listed |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [deleted-hub-stalls-an-import](deleted-hub-stalls-an-import.md) | An import that deleted a hub did not end |
 | [edited-link-with-a-hashed-key](edited-link-with-a-hashed-key.md) | An old import's link outlived its row once a program had changed its props |
@@ -41,6 +42,7 @@
 | [links-saved-by-columns](links-saved-by-columns.md) | Links that were saved by columns joined every source to every target |
 | [live-prop-stops-an-import](live-prop-stops-an-import.md) | One prop that a live feed kept setting failed a whole import |
 | [madrid-is-no-header](madrid-is-no-header.md) | The row of Madrid was refused as a second header |
+| [mark-shortens-the-message](mark-shortens-the-message.md) | An import refused a message just under the limit |
 | [missing-key-merges-links](missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
 | [moved-key-among-many](moved-key-among-many.md) | A key with a new target passed among 10,000 links |
 | [na-as-type-and-end](na-as-type-and-end.md) | R's `NA` became a type and an entity |
@@ -52,11 +54,12 @@
 | [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
+| [parts-assume-a-new-root](parts-assume-a-new-root.md) | An import in parts took `root` to be as in a new cluster |
 | [parts-mix-two-exports](parts-mix-two-exports.md) | The parts of an import loaded half each of two exports |
 | [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
 | [parts-pass-an-unknown-outlet](parts-pass-an-unknown-outlet.md) | An import in parts passed over an outlet that is no entity |
 | [parts-skip-a-cell-with-two-ends](parts-skip-a-cell-with-two-ends.md) | An import in parts cut a river at a cell with two ends |
-| [parts-trust-local-copies](parts-trust-local-copies.md) | The parts of an import can mix different copies of a table (open) |
+| [parts-trust-local-copies](parts-trust-local-copies.md) | The parts of an import could mix different copies of a table |
 | [parts-vouch-for-missing-rows](parts-vouch-for-missing-rows.md) | Imports in parts reported success with rows missing |
 | [pipes-overwrite-junctions](pipes-overwrite-junctions.md) | Pipes overwrote the junctions that had their numbers |
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
@@ -67,15 +70,16 @@
 | [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
 | [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
 | [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row |
-| [second-header-repeats-nothing](second-header-repeats-nothing.md) | A second header that repeats too few titles is loaded as a row (open) |
+| [second-header-repeats-nothing](second-header-repeats-nothing.md) | A second header that repeats no title was loaded as a row (fixed as far as it can be) |
 | [second-header-with-other-ids](second-header-with-other-ids.md) | A second header with another title for its ids loaded as a row |
 | [several-ends-in-one-cell](several-ends-in-one-cell.md) | A cell with several ends was one id, and the advice gave a wrong river |
 | [sparse-json-field-in-another-case](sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
 | [stale-files-in-a-folder](stale-files-in-a-folder.md) | A folder gave rows from backups and from files that Delta Lake had removed |
 | [two-ends-among-many-missing](two-ends-among-many-missing.md) | A cell with two ends passed after 100,000 missing ends |
+| [two-imports-share-a-mark](two-imports-share-a-mark.md) | Undoing an import undid another import of the same file |
 | [two-rivers-share-a-link](two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named |
 | [typed-default-name](typed-default-name.md) | `--table links` removed the links of other tables |
-| [types-from-a-sample](types-from-a-sample.md) | The type of a rare prop is missed (open) |
+| [types-from-a-sample](types-from-a-sample.md) | The type of a rare prop was missed |
 | [undo-leaves-the-first-run](undo-leaves-the-first-run.md) | Undoing a resumed import left what its first run wrote |
 | [undo-takes-other-commits](undo-takes-other-commits.md) | Undoing an import undid other users' commits |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |

@@ -10,14 +10,14 @@
 
 - Its newest commit is an import's, and something else was committed since that import began. The command had compared both stamps with the reported ones, but a client names the first commit instead, and a user may give a tag.
 - It has several authors, and an end that is neither a commit nor a tag. That is all that shows a range which 0.4.0 reported.
-- The log does not cover it.
+- Its newest commit is an import's, and the log no longer has the beginning.
 
 **Weighed and dropped.**
 
 - Refusing every range that has an import anywhere in it would read the whole log of each range, and stop those that users pick from the log on purpose.
 - A time cannot be told from a stamp that 0.4.0 reported by its low bits: both usually come from the clock. So a range of times with several authors needs `--all` too.
-- A tag could store whether it ends an import, so that other tags would work beyond retention as before. Existing tags lack that, and so would restored ones, so the refusal would be needed anyway.
+- The first fix refused every range that the log no longer covers. A tester showed that this broke reverts between old tags, which 0.4.0 promises, and for which its clients have no `--all`. Such a range counts as the user's own again. A tag could store whether it ends an import, but existing and restored tags would lack that.
 
-**Cost.** A revert between tags beyond retention or from before a restore needs `--all`, which it did not in 0.4.0. A revert of several commits reads one or two entries of the log, and all of the range in the first two cases. What the importing user committed during an import by 0.4.0 looks like the import, and is undone with it.
+**Cost.** Whoever tags an import's two stamps, and reverts them beyond retention, still undoes all between them. A revert of several commits reads one or two entries of the log, and all of the range in the first two cases. What the importing user committed during an import by 0.4.0 looks like the import, and is undone with it.
 
 **Test.** `ImportBesideOthersTest.aClientThatUndoesAnImportSparesOtherCommits` and `ImportRangeTest`.

@@ -18,6 +18,6 @@ and stops and lists any commit without that mark. `--all` undoes the range whole
 
 **A wrong guess.** The first test had the other user commit while the import planned. After the fix that commit lay before the range, and the revert rightly succeeded. The test now commits between two commits of the import.
 
-**Cost.** A node of 0.4.0 shows the mark in the log. The check has since [moved into the nodes](clients-undo-other-commits.md), which also covers clients, unmarked imports and ranges beyond retention.
+**Cost.** A node of 0.4.0 shows the mark in the log. The check has since [moved into the nodes](clients-undo-other-commits.md), which also covers clients and unmarked imports.
 
 **Test.** `ImportBesideOthersTest`: `undoingAnImportStopsAtOtherCommits`, `undoingAnImportThatWroteNothingChangesNothing` and `aRangeOfTheUsersOwnIsUndoneWhole`.

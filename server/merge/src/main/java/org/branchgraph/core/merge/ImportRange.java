@@ -33,31 +33,40 @@ record ImportRange(
   private static final int COMMITS_SHOWN = 20;
   private static final int PAGE = 1000;
 
-  /** Refuses a range that is an import's, or may be, unless the log shows no other commit in it. */
+  /** Refuses a range that is an import's, or may be, and has other commits in it. */
   void requireNoOthers() {
     try {
       logs.newest(branch, 0, range.getLast(), 1, deadline).getCommitsList().stream()
           .findFirst()
-          .ifPresentOrElse(this::checkUpTo, this::requireOneAuthor);
+          .ifPresent(this::checkUpTo);
+    } catch (Failure failure) {
+      if (failure.kind() != EXPIRED) {
+        throw failure;
+      }
+      // Only tags reach beyond the log, and whoever set them means all that lies between.
+    }
+  }
+
+  private List<CommitInfo> othersDuring(CommitInfo last) {
+    long began = last.getImportBegan();
+    try {
+      return find(
+          Math.max(before, began),
+          commit ->
+              commit.getImportBegan() != began || !commit.getAuthor().equals(last.getAuthor()));
     } catch (Failure failure) {
       throw failure.kind() != EXPIRED
           ? failure
           : INVALID_ARGUMENT.because(
-              "nothing was changed, since the log no longer shows whether this range is an import's with"
-                  + " others' commits in it; to undo all in it, pass --all, or `all` in a client");
+              "nothing was changed, since the log no longer shows whether others committed during"
+                  + " this import; to undo the whole range, pass --all, or `all` in a client");
     }
   }
 
   private void checkUpTo(CommitInfo newest) {
     long began = newest.getImportBegan();
     if (began != 0) {
-      refuseAny(
-          "other commits along with the import",
-          find(
-              Math.max(before, began),
-              commit ->
-                  commit.getImportBegan() != began
-                      || !commit.getAuthor().equals(newest.getAuthor())));
+      refuseAny("other commits along with the import", othersDuring(newest));
     } else if (!((newest.getStamp() == range.getLast() || isTagged(range.getLast()))
         && beginsAtTagOrCommit())) {
       // Release 0.4.0 marked no commits, and reported the bare moments around an import.

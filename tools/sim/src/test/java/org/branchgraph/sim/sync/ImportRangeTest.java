@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Which ranges a node undoes only when it is told to undo all. */
 class ImportRangeTest {
   @Test
-  void anImportsRangeIsStillRefusedOnceOnlyTagsKeepIt() {
+  void anImportsRangeIsRefusedUntilOnlyTagsKeepIt() {
     play(
         site -> {
           SimBranch main = site.branch("main");
@@ -31,12 +31,10 @@ class ImportRangeTest {
           assertThatThrownBy(() -> revert(site, began, last, false))
               .hasMessageContaining(other + " by ");
 
-          site.age();
-          assertThatThrownBy(() -> revert(site, began, last, false))
-              .hasMessageContaining("no longer shows");
           assertThat(site.graph("main").links()).hasSize(3);
 
-          revert(site, began, last, true);
+          site.age();
+          revert(site, began, last, false);
           assertThat(site.graph("main").links()).isEmpty();
         });
   }

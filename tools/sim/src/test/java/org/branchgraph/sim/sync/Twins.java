@@ -186,8 +186,7 @@ final class Twins {
           branch,
           (site, request) -> {
             CommitRange range = site.equals(plain) ? made.twin() : made.range();
-            return (reverts ? request.setRevert(range).setRevertAll(true) : request.setPick(range))
-                .setPrefer(prefer);
+            return (reverts ? request.setRevert(range) : request.setPick(range)).setPrefer(prefer);
           });
     }
   }

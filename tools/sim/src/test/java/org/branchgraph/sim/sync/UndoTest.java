@@ -145,7 +145,7 @@ class UndoTest {
 
           assertThat(
                   new Commits(site)
-                      .run("main", "main", request -> request.setRevert(range).setRevertAll(true))
+                      .run("main", "main", request -> request.setRevert(range))
                       .getConflictsList())
               .isEmpty();
           assertThat(site.graph("main")).isEqualTo(whole);
