@@ -8,8 +8,12 @@
 
 **What was weighed.** The key alone could stand for the reach, wherever it is an entity's id. But keys such as `0` are ids too, and a preference would then [drop unrelated links](additions-that-share-a-key.md).
 
-**Fix.** `MovedLinks` asks for more. Both sides have removed the one link, no other link at its ends had its key, and each side has added just one link of that type and key. That is a `route` conflict.
+**Fix.** `MovedLinks` asks for more. Both sides have removed the one link, no other link at its ends had its key, and each side has added just one link of that type and key at one of those ends. That is a `route` conflict.
+
+**What failed.** I first took a new link anywhere in the graph. A model that tested it showed two unrelated links with the key `1`, beside an entity `1`, of which a preference dropped one.
+
+**Still open.** Where a side moves both ends, or the reach's id is `0`, the three snapshots are record for record those of that unrelated case. No merge can be right for both, so it keeps both links, which loses nothing.
 
 **Cost.** A merge that meets a link whose key is an entity's id reads the source's changed links once more. If both sides have removed such a link, it reads both sides' again.
 
-**Test.** `MergeRouteDisputesTest.reachWithoutATableKeepsOneLinkThoughItsPropsNameOtherEnds`, and the one after it.
+**Test.** `MergeRouteDisputesTest.reachWithoutATableKeepsOneLinkThoughItsPropsNameOtherEnds`, and the three after it. The last is marked as expected to fail.

@@ -8,6 +8,7 @@ import org.branchgraph.core.catalog.BranchRef;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.GetRequest;
@@ -65,7 +66,7 @@ public final class BranchReader {
   }
 
   public static boolean mayBeErased(Branch row, CatalogView map) {
-    return row.getDeletedAt() != 0 && row.getDeletedAt() < map.horizon();
+    return Rebases.mayBeErased(row, map);
   }
 
   public GetRequest.Builder own(long stamp, int limit, boolean content) {

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the links of reaches between junctions that neither store a table nor are named by their
  * reach's props. Such a link has the reach's id as its key, and no other link at its ends has that
- * key. If each side has replaced it by just one link of its type and key, both have moved it.
+ * key. If each side has replaced it by just one link of its type and key that keeps an end, both
+ * have moved it.
  *
  * <p>One merge's fibers share an instance.
  */
@@ -79,6 +81,7 @@ final class MovedLinks {
               .filter(link -> link.after() == null && link.remainsAfter().isEmpty())
               .flatMap(link -> LinkClaim.on(link.key(), link.before()).stream())
               .filter(claim -> !claim.hasTable() && !Keys.ends(claim.link()).contains(key(claim)))
+              .filter(claim -> !Replacements.isCounted(claim))
               .toList();
       Set<String> noIds =
           new HashSet<>(sides.source().missing(Lists.transform(claims, MovedLinks::key)));
@@ -101,12 +104,15 @@ final class MovedLinks {
           .filter(link -> link.before() == null)
           .flatMap(link -> LinkClaim.on(link.key(), link.after()).stream())
           .filter(claim -> !claim.hasTable() || claim.origin().getRow().equals(key(claim)))
-          .filter(
-              claim ->
-                  removed.get(key(claim)).stream().anyMatch(old -> type(old).equals(type(claim))))
+          .filter(claim -> removed.get(key(claim)).stream().anyMatch(old -> mayReplace(claim, old)))
           .forEach(claim -> remember(claim, added));
     }
     return added;
+  }
+
+  private static boolean mayReplace(LinkClaim claim, LinkClaim old) {
+    return type(old).equals(type(claim))
+        && !Collections.disjoint(Keys.ends(old.link()), Keys.ends(claim.link()));
   }
 
   /** Two are enough to show that a key is shared. */

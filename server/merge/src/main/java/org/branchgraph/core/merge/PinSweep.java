@@ -25,6 +25,7 @@ import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Purges;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.sync.lineage.Descents;
@@ -268,6 +269,6 @@ final class PinSweep {
   /** Deleted, and past restoring. */
   private boolean isGone(int id) {
     Branch branch = catalog.branch(id);
-    return branch == null || Purges.isPastRestoring(branch, catalog);
+    return branch == null || Rebases.mayBeErased(branch, catalog);
   }
 }

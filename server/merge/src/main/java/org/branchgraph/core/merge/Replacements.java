@@ -94,7 +94,7 @@ final class Replacements {
     return byTable.computeIfAbsent(claim.origin(), _ -> new Group());
   }
 
-  private static boolean isCounted(LinkClaim claim) {
+  static boolean isCounted(LinkClaim claim) {
     return COUNTED.matcher(key(claim.link())).matches();
   }
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.RevivedMirrors;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
@@ -54,7 +55,7 @@ final class StoredSnapshots {
   }
 
   boolean holds(Branch branch, long stamp) {
-    boolean erasable = branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon();
+    boolean erasable = Rebases.mayBeErased(branch, catalog);
     return erasable ? retained.isPinned(branch, stamp) : retained.holds(branch, stamp);
   }
 

@@ -20,12 +20,6 @@ public final class Purges {
     return branch.getDeletedAt() == DELETED_AT;
   }
 
-  /** Whether it is deleted, and past restoring. A new cluster has no horizon yet. */
-  public static boolean isPastRestoring(Branch branch, CatalogView catalog) {
-    return covers(branch)
-        || (branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon());
-  }
-
   /** Has the collector erase what it can, without waiting for the horizon to rise. */
   public static void callForBurial(Catalog.Update update) {
     Figure.PURGES.set(update, Figure.PURGES.in(update) + 1);

@@ -230,7 +230,9 @@ public final class Rebases {
   }
 
   public static boolean mayBeErased(Branch branch, CatalogView catalog) {
-    return branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon();
+    // A new cluster has no horizon yet.
+    return Purges.covers(branch)
+        || (branch.getDeletedAt() != 0 && branch.getDeletedAt() < catalog.horizon());
   }
 
   /** Before it was forked, a branch shows its parent, whose name may have meant another then. */

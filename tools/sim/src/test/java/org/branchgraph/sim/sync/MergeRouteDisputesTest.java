@@ -12,6 +12,7 @@ import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Graph.Arc;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A route in dispute is settled whole, however many links lie around it, and nothing else is. */
@@ -131,6 +132,34 @@ class MergeRouteDisputesTest {
 
           assertThat(site.graph("main").arcsAt("b", true, "flows")).hasSize(3);
         });
+  }
+
+  @Test
+  void soDoThoseThatShareNoEndWithTheRemovedOne() {
+    play(site -> assertThat(linksLeftOfTwoFarApart(site)).hasSize(2));
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "it is stored just as two unrelated links are",
+      failsWith = "Expected size: 1 but was: 2")
+  void reachWithoutATableOrPropsKeepsOneLinkThoughBothEndsMove() {
+    play(site -> assertThat(linksLeftOfTwoFarApart(site)).hasSize(1));
+  }
+
+  private static List<Arc> linksLeftOfTwoFarApart(Site site) {
+    site.branch("main").write(tx -> tx.link("a", "flows", "b", "pipe", Map.of()));
+    site.branch("main").fork("study");
+    for (String side : List.of("study", "main")) {
+      site.branch(side)
+          .write(
+              tx -> {
+                tx.unlink("a", "flows", "b", "pipe");
+                tx.link(side.equals("main") ? "c" : "d", "flows", "e", "pipe", Map.of());
+              });
+    }
+    new Merges(site).merge("study", "main", preferred(site));
+    return site.graph("main").arcsAt("e", true, "flows");
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.branchgraph.core.catalog.DamagedStretches;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PlanPins;
 import org.branchgraph.core.catalog.Purges;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.RecordedSweeps;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.collector.fence.Milestone;
@@ -119,7 +120,7 @@ public final class Burials {
   }
 
   private static boolean isUnneeded(Branch branch, CatalogView catalog, long givenUp) {
-    return Purges.isPastRestoring(branch, catalog)
+    return Rebases.mayBeErased(branch, catalog)
         && (Purges.covers(branch) || !PlanPins.hold(catalog, branch.getId(), givenUp))
         && catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty();
   }
@@ -152,7 +153,7 @@ public final class Burials {
   /** False if another coordinator has finished the job meanwhile. */
   private static boolean isBuried(CatalogView catalog, int layer) {
     Branch branch = catalog.branch(layer);
-    return branch != null && Purges.isPastRestoring(branch, catalog);
+    return branch != null && Rebases.mayBeErased(branch, catalog);
   }
 
   private void tellShards(int layer, LayerState.Life life) {
