@@ -13,6 +13,9 @@ and `FormerLinks` removes the link only where the base and the target both got i
 
 **What failed.** I first dated a sweep by the stamp of its remains. A revert writes those again, so the new entity seemed the older. The name of the sweep keeps its stamp.
 
+A model that tested the fix then showed that stamps are not enough. A branch that had kept the old link wrote it again after the sweep, was merged, and so became the base. It then lost the link.
+The base must now be one of the source's own snapshots, or have the sweep in its past, and the link's entity must be later than the sweep too. Otherwise the link stays, even if it is the one that was undone.
+
 **Cost.** A look-up of the mark for each collected entity that a merge reads. A link's remains can have a name, which release 0.4.0 reads and ignores.
 
 **Test.** `UndoneEditsOverRemainsTest`.

@@ -73,7 +73,11 @@ final class Bygones {
     return Stream.concat(bases.stream(), Stream.of(source, target)).toList();
   }
 
-  long partedAt() {
+  boolean sourceDescendsFromBases() {
+return bases.stream().allMatch(source::descendsFrom);
+}
+
+long partedAt() {
     return partedAt;
   }
 

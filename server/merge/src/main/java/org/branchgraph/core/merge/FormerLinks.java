@@ -1,5 +1,6 @@
 package org.branchgraph.core.merge;
 
+import java.util.function.UnaryOperator;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
@@ -26,12 +27,12 @@ import org.branchgraph.core.graph.Version;
 final class FormerLinks {
   private final MergeKind kind;
   private final StoredSides stored;
-  private final long partedAt;
+  private final Bygones bygones;
   private final WalkMemory memory;
   private final Set<ByteString> removed = new LinkedHashSet<>();
 
-  FormerLinks(MergeKind kind, StoredSides stored, long partedAt, WalkMemory memory) {
-    this.partedAt = partedAt;
+  FormerLinks(MergeKind kind, StoredSides stored, Bygones bygones, WalkMemory memory) {
+this.bygones = bygones;
     this.kind = kind;
     this.stored = stored;
     this.memory = memory;
@@ -47,27 +48,18 @@ final class FormerLinks {
   /** Those of the links that the source counts as having removed. */
   Set<ByteString> removedAmong(List<ByteString> links) {
     Map<ByteString, Version> found = stored.source().newest(links);
-    if (kind == MergeKind.MERGE || kind == MergeKind.PICK) {
-      Set<String> revived = revivedInABase(found.keySet());
-      found
-          .values()
-          .removeIf(
-              link ->
-                  Remains.sweep(link) == null
-                      && (link.getStamp() > partedAt
-                          || revived.contains(Keys.entity(link.getKey()))));
-    }
-    if (kind == MergeKind.MERGE) {
-      for (MergeSide side : Iterables.concat(stored.bases(), List.of(stored.target()))) {
-        Map<ByteString, Version> live = side.shown().newest(List.copyOf(found.keySet()));
-        found
-            .values()
-            .removeIf(
-                link ->
-                    live.get(link.getKey()) instanceof Version theirs
-                        && theirs.getStamp() <= Remains.sweptAt(link));
-      }
-    }
+if (kind == MergeKind.MERGE || kind == MergeKind.PICK) {
+// A base on another line may have the old link, unless the sweep lies in its past too.
+boolean basesAreOwn = kind == MergeKind.PICK || bygones.sourceDescendsFromBases();
+Set<String> revived = revivedInABase(found.keySet());
+found.values().removeIf(link -> !(basesAreOwn && Remains.sweep(link) != null) && (Remains.sweptAt(link) > bygones.partedAt() || revived.contains(Keys.entity(link.getKey()))));
+}
+if (kind == MergeKind.MERGE) {
+for (MergeSide side : Iterables.concat(stored.bases(), List.of(stored.target()))) {
+spareOlder(found, side, link -> link);
+spareOlder(found, side, link -> Keys.header(Keys.entity(link)));
+}
+}
     // A rebase copies all of its source's remains as they are.
     if (kind != MergeKind.REBASE) {
       found.values().stream()
@@ -78,7 +70,13 @@ final class FormerLinks {
     return found.keySet();
   }
 
-  private Set<String> revivedInABase(Set<ByteString> links) {
+  /** Takes out the links for which the side has had a record since before their sweep. */
+private static void spareOlder(Map<ByteString, Version> links, MergeSide side, UnaryOperator<ByteString> record) {
+Map<ByteString, Version> live = side.shown().newest(links.keySet().stream().map(record).toList());
+links.values().removeIf(link -> live.get(record.apply(link.getKey())) instanceof Version theirs && theirs.getStamp() <= Remains.sweptAt(link));
+}
+
+private Set<String> revivedInABase(Set<ByteString> links) {
     List<ByteString> marks =
         links.stream().map(link -> Rebirth.revival(Keys.entity(link))).toList();
     return stored.bases().stream()

@@ -343,7 +343,7 @@ final class Merge {
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (WalkMemory memory = new WalkMemory(heap)) {
-      FormerLinks undone = new FormerLinks(kind(), stored, bygones.partedAt(), memory);
+      FormerLinks undone = new FormerLinks(kind(), stored, bygones, memory);
       uncollected.removeFormerLinks(undone::removedAmong);
 
       ThreeWay threeWay =

@@ -72,7 +72,11 @@ final class Party {
     return sweep.getStamp() <= line.getOrDefault(GlobalBranch.of(sweep), 0L);
   }
 
-  /** Whether a partner that had these remains has been forgotten, so that others may lack them. */
+  boolean descendsFrom(Party earlier) {
+return earlier.line.entrySet().stream().allMatch(each -> descendsFrom(each.getKey().at(each.getValue())));
+}
+
+/** Whether a partner that had these remains has been forgotten, so that others may lack them. */
   boolean mayKeepAlone(GlobalSnapshot sweep) {
     return sweep.getStamp() <= forgottenUntil.get();
   }

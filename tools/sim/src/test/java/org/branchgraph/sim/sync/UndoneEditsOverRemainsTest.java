@@ -34,7 +34,25 @@ class UndoneEditsOverRemainsTest {
   }
 
   @Test
-  void namesakeThatIsUndoneAndRedoneStillConflictsWithAnother() {
+  void norDoesItEraseAnOldLinkThatWasWrittenAgainSinceTheSweep() {
+play(site -> {
+Merges merges = new Merges(site);
+merges.draw("study", "root>dam");
+undo(site, "main", site.branch("main").write(tx -> {
+tx.put("dam", "Weir", Map.of(), ByteString.EMPTY);
+tx.link("dam", "to", "turbine", "k", Map.of("km", 1));
+}));
+merges.merge("main", "study");
+undo(site, "study", site.branch("study").write(SLIPS.getLast()));
+
+merges.merge("study", "main");
+
+assertThat(site.graph("main").arcsAt("dam", false, "to")).hasSize(1);
+});
+}
+
+@Test
+void namesakeThatIsUndoneAndRedoneStillConflictsWithAnother() {
     play(
         site -> {
           site.branch("study")
