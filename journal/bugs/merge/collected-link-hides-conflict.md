@@ -15,4 +15,7 @@ The twin histories never delete an entity that garbage links to, and so missed i
 than the sweep, none of its records is older, and it has no mark of a return. That errs towards a conflict if the entity was only retyped and has lost all its old links and props. Having the deletion remove the links' remains would be exact,
 but would cost every deletion a read, and a hub's any number of writes. A link that the fork has not changed still comes back with its source.
 
+**A false conflict from that.** `MergeIdentitiesTest` later met a fork that made such a link again, and conflicted with a parent that had not changed. The far end had been made again before they parted. A link that is severed in every base too is no longer taken for the target's removal.
+The test is `ReplaysOverRemainsTest.linkThatIsMadeAgainDoesNotConflictWithAnUnchangedParent`.
+
 **Test.** `MergeCollectionTest.changeToACollectedLink…`, and the two after it.

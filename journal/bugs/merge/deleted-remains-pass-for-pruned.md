@@ -8,6 +8,7 @@
 
 **Fix.** Such a deletion leaves a mark, `Rebirth.deletion`. It has the form of a prop's remains, so syncs, backups and pruning already treat it as they would have treated the remains. `Party` reads it as a tombstone.
 A merge also writes it where the source has collected what the target has deleted, since the target then holds the sweep without its remains.
+A user who deletes an entity that a merge has revived leaves it too, as seed 22037 of `withAPartner` showed to be needed.
 
 **Cost.** One small record for each such entity, kept while an older fork, tag or base exists, and in a fork for as long as that lives. It is written from cluster version 2 on, so earlier deletions stay as they were.
 

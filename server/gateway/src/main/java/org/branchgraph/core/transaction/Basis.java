@@ -60,9 +60,13 @@ final class Basis implements RecordSource {
   }
 
   @Override
+  public boolean marksDeletions() {
+    return ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, layers.catalog().view());
+  }
+
+  @Override
   public List<String> linkedByRemains(List<String> ids) {
-    if (ids.isEmpty()
-        || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, layers.catalog().view())) {
+    if (ids.isEmpty() || !marksDeletions()) {
       return List.of();
     }
     // One page of each, so a hub counts as linked.

@@ -74,10 +74,10 @@ final class Bygones {
   }
 
   boolean sourceDescendsFromBases() {
-return bases.stream().allMatch(source::descendsFrom);
-}
+    return bases.stream().allMatch(source::descendsFrom);
+  }
 
-long partedAt() {
+  long partedAt() {
     return partedAt;
   }
 

@@ -1,12 +1,12 @@
 package org.branchgraph.core.merge;
 
-import java.util.function.UnaryOperator;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.graph.Keys;
@@ -32,7 +32,7 @@ final class FormerLinks {
   private final Set<ByteString> removed = new LinkedHashSet<>();
 
   FormerLinks(MergeKind kind, StoredSides stored, Bygones bygones, WalkMemory memory) {
-this.bygones = bygones;
+    this.bygones = bygones;
     this.kind = kind;
     this.stored = stored;
     this.memory = memory;
@@ -48,18 +48,24 @@ this.bygones = bygones;
   /** Those of the links that the source counts as having removed. */
   Set<ByteString> removedAmong(List<ByteString> links) {
     Map<ByteString, Version> found = stored.source().newest(links);
-if (kind == MergeKind.MERGE || kind == MergeKind.PICK) {
-// A base on another line may have the old link, unless the sweep lies in its past too.
-boolean basesAreOwn = kind == MergeKind.PICK || bygones.sourceDescendsFromBases();
-Set<String> revived = revivedInABase(found.keySet());
-found.values().removeIf(link -> !(basesAreOwn && Remains.sweep(link) != null) && (Remains.sweptAt(link) > bygones.partedAt() || revived.contains(Keys.entity(link.getKey()))));
-}
-if (kind == MergeKind.MERGE) {
-for (MergeSide side : Iterables.concat(stored.bases(), List.of(stored.target()))) {
-spareOlder(found, side, link -> link);
-spareOlder(found, side, link -> Keys.header(Keys.entity(link)));
-}
-}
+    if (kind == MergeKind.MERGE || kind == MergeKind.PICK) {
+      // A base on another line may have the old link, unless the sweep lies in its past too.
+      boolean basesAreOwn = kind == MergeKind.PICK || bygones.sourceDescendsFromBases();
+      Set<String> revived = revivedInABase(found.keySet());
+      found
+          .values()
+          .removeIf(
+              link ->
+                  !(basesAreOwn && Remains.sweep(link) != null)
+                      && (Remains.sweptAt(link) > bygones.partedAt()
+                          || revived.contains(Keys.entity(link.getKey()))));
+    }
+    if (kind == MergeKind.MERGE) {
+      for (MergeSide side : Iterables.concat(stored.bases(), List.of(stored.target()))) {
+        spareOlder(found, side, link -> link);
+        spareOlder(found, side, link -> Keys.header(Keys.entity(link)));
+      }
+    }
     // A rebase copies all of its source's remains as they are.
     if (kind != MergeKind.REBASE) {
       found.values().stream()
@@ -71,12 +77,19 @@ spareOlder(found, side, link -> Keys.header(Keys.entity(link)));
   }
 
   /** Takes out the links for which the side has had a record since before their sweep. */
-private static void spareOlder(Map<ByteString, Version> links, MergeSide side, UnaryOperator<ByteString> record) {
-Map<ByteString, Version> live = side.shown().newest(links.keySet().stream().map(record).toList());
-links.values().removeIf(link -> live.get(record.apply(link.getKey())) instanceof Version theirs && theirs.getStamp() <= Remains.sweptAt(link));
-}
+  private static void spareOlder(
+      Map<ByteString, Version> links, MergeSide side, UnaryOperator<ByteString> record) {
+    Map<ByteString, Version> live =
+        side.shown().newest(links.keySet().stream().map(record).toList());
+    links
+        .values()
+        .removeIf(
+            link ->
+                live.get(record.apply(link.getKey())) instanceof Version theirs
+                    && theirs.getStamp() <= Remains.sweptAt(link));
+  }
 
-private Set<String> revivedInABase(Set<ByteString> links) {
+  private Set<String> revivedInABase(Set<ByteString> links) {
     List<ByteString> marks =
         links.stream().map(link -> Rebirth.revival(Keys.entity(link))).toList();
     return stored.bases().stream()

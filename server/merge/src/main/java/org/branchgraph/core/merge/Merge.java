@@ -438,13 +438,7 @@ final class Merge {
         views.stream().anyMatch(view -> !view.withUnkeptImports(catalog.view()).isEmpty());
     Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
     return new Sides(
-        bases,
-        inSource.side(),
-        inTarget.side(),
-        stored.target(),
-        inSource,
-        inTarget,
-        request.getPrefer());
+        bases, inSource.side(), inTarget.side(), stored, inSource, inTarget, request.getPrefer());
   }
 
   private void carry(Repeats repeats, View source, List<View> bases, Picks picks) {

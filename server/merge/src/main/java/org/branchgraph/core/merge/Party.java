@@ -73,10 +73,11 @@ final class Party {
   }
 
   boolean descendsFrom(Party earlier) {
-return earlier.line.entrySet().stream().allMatch(each -> descendsFrom(each.getKey().at(each.getValue())));
-}
+    return earlier.line.entrySet().stream()
+        .allMatch(each -> descendsFrom(each.getKey().at(each.getValue())));
+  }
 
-/** Whether a partner that had these remains has been forgotten, so that others may lack them. */
+  /** Whether a partner that had these remains has been forgotten, so that others may lack them. */
   boolean mayKeepAlone(GlobalSnapshot sweep) {
     return sweep.getStamp() <= forgottenUntil.get();
   }

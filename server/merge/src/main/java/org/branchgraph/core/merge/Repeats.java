@@ -39,7 +39,7 @@ record Repeats(
 
   private void carryLinks(List<RecordChange> all) {
     Map<ByteString, Version> stored =
-        sides.storedTarget().newest(Lists.transform(all, RecordChange::key));
+        sides.stored().target().newest(Lists.transform(all, RecordChange::key));
     List<RecordChange> links =
         all.stream()
             .filter(

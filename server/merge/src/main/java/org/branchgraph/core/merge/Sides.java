@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
  * The three snapshots of a merge as if nothing had been collected, and whose word counts where they
  * conflict.
  *
- * @param storedTarget the target with its tombstones
+ * @param stored the same with their tombstones
  */
 record Sides(
     Bases base,
     MergeSide source,
     MergeSide target,
-    MergeSide storedTarget,
+    StoredSides stored,
     MissingRecords sourceAbsences,
     MissingRecords targetAbsences,
     MergeRequest.Side prefer) {
@@ -91,7 +91,7 @@ record Sides(
   }
 
   Sides withTarget(MergeSide later) {
-    return new Sides(base, source, later, storedTarget, sourceAbsences, targetAbsences, prefer);
+    return new Sides(base, source, later, stored, sourceAbsences, targetAbsences, prefer);
   }
 
   /** Those of the entities that have the same state in both lists. */

@@ -288,7 +288,12 @@ final class ThreeWay {
         byFarEnd.put(Keys.link(changes.get(i).key()).getTarget(), i);
       }
     }
-    for (String deleted : sides.target().missing(byFarEnd.keySet())) {
+    List<String> absent = sides.target().missing(byFarEnd.keySet());
+    // What was so in the base is no change of the target's.
+    for (String id : sides.base().missing(absent)) {
+      byFarEnd.get(id).removeIf(i -> Objects.equals(changes.get(i).before(), values.get(i)));
+    }
+    for (String deleted : absent) {
       byFarEnd.removeAll(deleted).forEach(i -> values.set(i, null));
     }
     Map<ByteString, Integer> withNewProps = new LinkedHashMap<>();
@@ -298,9 +303,13 @@ final class ThreeWay {
         withNewProps.put(changes.get(i).key(), i);
       }
     }
-    Maps.filterKeys(
-            withNewProps,
-            new SeveredLinks(sides.storedTarget()).among(withNewProps.keySet())::contains)
+    Set<ByteString> severed =
+        new SeveredLinks(sides.stored().target()).among(withNewProps.keySet());
+    Set<ByteString> inBases = severed;
+    for (MergeSide base : sides.stored().bases()) {
+      inBases = new SeveredLinks(base).among(inBases);
+    }
+    Maps.filterKeys(withNewProps, Sets.difference(severed, inBases)::contains)
         .values()
         .forEach(i -> values.set(i, null));
     return values;

@@ -8,14 +8,13 @@ import org.branchgraph.api.Edit;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.sim.client.Edits;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.sim.world.World;
 
 /**
  * Random work on so few ids, values and keys that much of it repeats what has been collected.
  *
  * @param puts whether entities are also made by {@code put}
  */
-record Churn(Site site, boolean puts, List<String> steps) {
+record Churn(Site site, Choices choices, boolean puts, List<String> steps) {
   private static final List<String> IDS = List.of("a", "b", "c", "d");
 
   void note(String step) {
@@ -36,21 +35,20 @@ record Churn(Site site, boolean puts, List<String> steps) {
 
   /** Commits, undoes some of that, tags, and lets the collector run. */
   void work(String branch) {
-    World world = site.world;
-    for (int left = world.random().nextInt(1, 5); left > 0; left--) {
+    for (int left = choices.random().nextInt(1, 5); left > 0; left--) {
       long before = site.branch(branch).latestStamp();
       long stamp = commit(branch);
-      if (world.chance(0.1)) {
+      if (choices.chance(0.1)) {
         note("revert");
         new Commits(site).revert(branch, stamp, Side.NEITHER);
-      } else if (world.chance(0.1)) {
+      } else if (choices.chance(0.1)) {
         note("reset");
         new Commits(site).reset(branch, before);
-      } else if (world.chance(0.3)) {
+      } else if (choices.chance(0.3)) {
         note("tag");
         site.tag(branch, "t" + steps.size(), stamp);
       }
-      if (world.chance(0.5)) {
+      if (choices.chance(0.5)) {
         note("age");
         site.age();
       }
@@ -82,14 +80,13 @@ record Churn(Site site, boolean puts, List<String> steps) {
   }
 
   private void edit(Edits editor) {
-    World world = site.world;
-    String id = world.pick(IDS);
-    String from = world.chance(0.3) ? "root" : world.pick(IDS);
-    String type = world.pick(List.of("", "Dam"));
+    String id = choices.pick(IDS);
+    String from = choices.chance(0.3) ? "root" : choices.pick(IDS);
+    String type = choices.pick(List.of("", "Dam"));
     Map<String, Object> props =
-        world.pick(List.of(Map.of(), Map.of("x", 1), Map.of("x", 2), Map.of("y", 1)));
-    ByteString content = ByteString.copyFromUtf8(world.pick(List.of("", "", "log")));
-    int dice = world.random().nextInt(puts ? 0 : 2, 17);
+        choices.pick(List.of(Map.of(), Map.of("x", 1), Map.of("x", 2), Map.of("y", 1)));
+    ByteString content = ByteString.copyFromUtf8(choices.pick(List.of("", "", "log")));
+    int dice = choices.random().nextInt(puts ? 0 : 2, 17);
     switch (dice) {
       case 0, 1 -> editor.put(id, type, props, content);
       case 2, 3, 4 -> editor.create(id, type, props, content);
@@ -100,7 +97,9 @@ record Churn(Site site, boolean puts, List<String> steps) {
       case 14 -> editor.setContent(id, content);
       case 15 ->
           editor.edit(
-              (world.chance(0.3) ? Edit.newBuilder().setKeep(id) : Edit.newBuilder().setRelease(id))
+              (choices.chance(0.3)
+                      ? Edit.newBuilder().setKeep(id)
+                      : Edit.newBuilder().setRelease(id))
                   .build());
       default -> editor.delete(id);
     }

@@ -31,7 +31,7 @@ class MergeIdentitiesTest {
           churn.note("revert");
           MergeResult undone = new Commits(site).revert("main", stamp, Side.NEITHER);
           assertGives(undone, site.graph("main"), before);
-          if (site.world.chance(0.5)) {
+          if (churn.choices().chance(0.5)) {
             churn.note("revert the revert");
             MergeResult redone = new Commits(site).revert("main", undone.getStamp(), Side.NEITHER);
             assertGives(redone, site.graph("main"), after);
@@ -47,7 +47,7 @@ class MergeIdentitiesTest {
           site.branch("main").fork(fork);
           long stamp = churn.commit("main");
           assertPickGivesMain(churn, stamp, fork);
-          if (site.world.chance(0.5)) {
+          if (churn.choices().chance(0.5)) {
             churn.note("revert");
             stamp = new Commits(site).revert("main", stamp, Side.NEITHER).getStamp();
             assertPickGivesMain(churn, stamp, fork);
@@ -135,7 +135,7 @@ class MergeIdentitiesTest {
         24,
         world -> {
           Site site = new Site(world, SimSpec.of(1).withRetention(3000));
-          Churn churn = new Churn(site, puts, new ArrayList<>());
+          Churn churn = new Churn(site, new Choices(world.seed()), puts, new ArrayList<>());
           if (world.seed() % 12 == 1) {
             churn.makeHub("main");
           }

@@ -7,7 +7,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.world.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Collection, syncs and restores have no bearing on what a history merges to. */
 class MergeTwinsTest {
@@ -42,9 +42,9 @@ class MergeTwinsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1133, 2047, 2075, 2089, 8186})
-  void historiesThatOnceDiffered(long seed) {
-    World.run(seed, world -> play(new Twins(world, true, false), true, true));
+  @CsvSource({"1133,true", "2047,true", "2075,true", "2089,true", "8186,true", "22037,false"})
+  void historiesThatOnceDiffered(long seed, boolean replays) {
+    World.run(seed, world -> play(new Twins(world, true, false), replays, replays));
   }
 
   private static void play(boolean withPartner, boolean varied) {

@@ -162,6 +162,32 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
+  void linkThatIsMadeAgainDoesNotConflictWithAnUnchangedParent() {
+    for (boolean puts : List.of(false, true)) {
+      play(
+          site -> {
+            makeRiverAnew(site);
+            site.branch("main")
+                .fork("wet")
+                .write(
+                    tx -> {
+                      if (puts) {
+                        tx.put("gauge", "Gauge", Map.of(), ByteString.EMPTY);
+                      } else {
+                        tx.create("gauge", "Gauge", Map.of());
+                      }
+                      tx.link("gauge", "to", "river", "k", Map.of("km", 1));
+                    });
+
+            assertThat(new Merges(site).merge("wet", "main").getConflictsList())
+                .as("put: " + puts)
+                .isEmpty();
+            assertThat(site.graph("main").links()).isEqualTo(site.graph("wet").links());
+          });
+    }
+  }
+
+  @Test
   void norDoesItAfterARestore() {
     play(
         site -> {

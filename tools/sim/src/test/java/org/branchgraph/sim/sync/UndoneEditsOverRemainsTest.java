@@ -35,24 +35,30 @@ class UndoneEditsOverRemainsTest {
 
   @Test
   void norDoesItEraseAnOldLinkThatWasWrittenAgainSinceTheSweep() {
-play(site -> {
-Merges merges = new Merges(site);
-merges.draw("study", "root>dam");
-undo(site, "main", site.branch("main").write(tx -> {
-tx.put("dam", "Weir", Map.of(), ByteString.EMPTY);
-tx.link("dam", "to", "turbine", "k", Map.of("km", 1));
-}));
-merges.merge("main", "study");
-undo(site, "study", site.branch("study").write(SLIPS.getLast()));
+    play(
+        site -> {
+          Merges merges = new Merges(site);
+          merges.draw("study", "root>dam");
+          undo(
+              site,
+              "main",
+              site.branch("main")
+                  .write(
+                      tx -> {
+                        tx.put("dam", "Weir", Map.of(), ByteString.EMPTY);
+                        tx.link("dam", "to", "turbine", "k", Map.of("km", 1));
+                      }));
+          merges.merge("main", "study");
+          undo(site, "study", site.branch("study").write(SLIPS.getLast()));
 
-merges.merge("study", "main");
+          merges.merge("study", "main");
 
-assertThat(site.graph("main").arcsAt("dam", false, "to")).hasSize(1);
-});
-}
+          assertThat(site.graph("main").arcsAt("dam", false, "to")).hasSize(1);
+        });
+  }
 
-@Test
-void namesakeThatIsUndoneAndRedoneStillConflictsWithAnother() {
+  @Test
+  void namesakeThatIsUndoneAndRedoneStillConflictsWithAnother() {
     play(
         site -> {
           site.branch("study")

@@ -34,6 +34,11 @@ public interface RecordSource {
     return Collections.nCopies(keys.size(), Version.getDefaultInstance());
   }
 
+  /** Whether a deletion may leave its mark for merges. */
+  default boolean marksDeletions() {
+    return false;
+  }
+
   /** Those of the entities to which collected links may lead. A source may know of none. */
   default List<String> linkedByRemains(List<String> ids) {
     return List.of();

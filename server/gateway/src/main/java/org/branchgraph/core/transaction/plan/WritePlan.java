@@ -419,6 +419,9 @@ public final class WritePlan {
                 .formatted(id, link.getSource(), link.getType()));
       }
     }
+    if (part == Part.PROP && Rebirth.isRevival(key) && source.marksDeletions()) {
+      write(Rebirth.deleted(id));
+    }
     for (ByteString gone : Keys.goingWith(key)) {
       deleteBytes -= gone.size() + BYTES_PER_DELETED;
       write(Records.detached(Records.tombstone(gone)));
