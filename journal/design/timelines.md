@@ -125,7 +125,7 @@ Its first version found nothing in 7 of 8 seeds, because the node's copy of the 
 ## What it does not cover
 
 - A partner whose nodes are all resumed with their memory, from different moments. No era begins, so a lane may remember a mark that the shard no longer has.
-- Snapshots with no sync or backup between them. Writable branches are [quarantined only where a mark is missing](../bugs/disks/snapshots-show-half-a-commit.md).
+- Snapshots with no sync or backup between them. Writable branches are then [quarantined only if a commit is left in part](../bugs/disks/snapshots-show-half-a-commit.md).
 
 ## Tests
 

@@ -1,13 +1,15 @@
 # A disk that comes back waits for a peer that has a new one
 
-**Still open. Found by** a model, testing independently.
+**Found by** a model, testing independently.
 
 **How it shows.** C starts once on an empty folder and then on its own disk, while B gets a new disk. All nodes run, but their shards have no leader until `retire B --lost`. `status` said to start B, and now says to start it on the disk that it had.
 
 **Cause.** The start on the empty folder replaced C's tally, so its disk is doubted.
 
-**Why the wait is needed.** Say that B and C held a commit which A lacks, that C's disk comes back as an older copy, and that B's is only unmounted. With the tally gone, all three see the same as in the harmless case, and going on would lose the commit.
+**Fix.** A node that starts on a new folder keeps the tally that it displaces, with the new folder's lineage after it. While that lineage is the last, the kept tally vouches for the former folder's log, and its members go on with a majority. The seal still counts as broken, so the node accepts no token until it has heard the catalog: it may have confirmed a revocation on the empty folder.
 
-**No fix has been attempted.** A tally for each folder would tell the two apart. It would need a second doubt, for tokens alone, since the node may have confirmed a revocation on the empty folder.
+**Wrong guess.** The wait was first thought to be needed, since C's disk might be an older copy. That holds only once the tally is gone. Simply keeping a tally for each folder would be unsafe, because a copy that has run since would leave the original's tally good. Tying the kept tally to its successor ends it as soon as any other folder starts, also under an earlier release.
 
-**Test.** `StallsTest.aShardGoesOnWithADiskThatWasUnmountedForOneStartWhileAnotherIsReplaced`, marked as expected to fail.
+**Cost.** One more file of 24 bytes in memory. A disk that was away for two new folders in a row, or over a boot, still waits.
+
+**Test.** `StallsTest.aShardGoesOnWithADiskThatWasUnmountedForOneStartWhileAnotherIsReplaced` and `SealTest.onlyTheCurrentFolderIsVouchedForAfterAStartOnAnEmptyOne`. Two cases of `LastCopyTest` demanded the wait and gave the command. They now demand the same whole cluster without it.

@@ -8,10 +8,14 @@
 
 **Fix.** **In part.** A missing mark now quarantines every branch on that shard, and the forks that inherit from them, at the last mark that the shard has.
 
-Two gaps are open. Without a sync or backup between the snapshots, or if the catalog's snapshot is the older one, no mark is missing. And the check comes with the next sync, backup or merge of a study, or about a minute after the start, so earlier reads pass. To close both, each shard would have to store the last commit that it shared with each other shard, and compare with all of them before it serves after a full stop. That was not attempted.
+That missed snapshots with no sync or backup between them. So one participant of a commit now also stores its id for each of the others, and they for that one (`SharedCommits`). After a full stop, those shards are asked for the last such commits, and one that lacks any is quarantined at the stamp up to which it had all. Storing the id for every other participant was the first plan, and would have made a wide commit cost the square of its shards. The second was a ring, which passed the test on two nodes and was wrong: only the keepers of a wide commit know all its participants.
+
+Comparing stamps alone would not do. A shard may rightly have had only the prepare when it stopped, and shards enter an era at different moments. So a stamp above the shard's former end only raises the question, and its prepares and its journal answer it. A revived shard is not asked, or its branches would be quarantined again just after an admin had accepted them.
+
+**Still open.** The shards serve before they are compared, so reads of the first seconds can show the part. To hold them back would make every shard wait for all others after a power cut. Merges that are written in pieces have no prepares, and are covered only by the marks.
 
 **What did not work.** The first plan was to call the revival's code as it is. Reading it showed a loss: it takes back every rebase above the kept stamp. A survivor ends at that stamp, but a mark can be a day older than its shard, so whole rebases and all commits after them would have been hidden.
 
-**Cost.** A shard that was only idle between the snapshots is quarantined too. Syncs, backups and the rescue of lost commits then wait for `revive --accept-branch`.
+**Cost.** A shard that was only idle between the snapshots is quarantined too. Syncs, backups and the rescue of lost commits then wait for `revive --accept-branch`. A commit on several shards writes one more small row on each, from version 2 on. That was not timed.
 
-**Test.** `OlderShardsTest`. What is open is in `UnseenRollbacksTest.snapshotsOfDifferentMomentsShowNoPartOfACommit`, marked as expected to fail. Three tests of `RunningCopiesTest` and one of `MirrorChecksTest` used such branches at once; they now meet the quarantine, accept, and make their former checks.
+**Test.** `OlderShardsTest`. Also `UnseenRollbacksTest.snapshotsOfDifferentMomentsShowNoPartOfACommit`. What is open is in `norDoTheyInTheirFirstSeconds`, marked as expected to fail. Three tests of `RunningCopiesTest` and one of `MirrorChecksTest` used such branches at once; they now meet the quarantine, accept, and make their former checks.

@@ -6,6 +6,8 @@
 
 **Cause.** A lost catalog's rows may be out of date, so it is [revived with all shards or not at all](../../design/revival.md).
 
-**No fix has been attempted.** It would found such a shard empty, and quarantine its branches and their forks without a kept stamp.
+**Tried, and taken out.** I let the catalog be revived, and left the rows of such shards as they were. The command then succeeded, but the cluster was worse off. When the lost nodes were started after all, they set their whole folders aside, and six shards still had no leader 90 s later, though all their replicas had come back. Two tests of `MissedByRevivalTest` failed too, in which a row without a replica is only out of date, and the shard lives on other nodes. The refusal is what sends the operator to those.
+
+**What a fix needs.** A way for the operator to give up named shards, which would be founded empty, with their branches quarantined without a kept stamp.
 
 **Test.** `LimitsOfRevivalTest.theCatalogIsRevivedThoughAShardHasNoReplicaLeft`, marked as expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** Two nodes that were down together, and start beside a frozen third, serve after 30 s in place of 1.5 s. `retire --lost` or a kill of the third ends the wait.
 
-**Test.** `LostNodesReturnTest.lostNodesThatStartWhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased` had been changed to boot the nodes. It only kills them again, and failed on 4 of 4 seeds without the wait. `RevivalOfShardsTest` had been given 5 s after the heal, and `soDoesItForAClientThatWritesAsSoonAsTheCutHeals` is its form without them. That one and `LimitsOfRevivalTest.lostNodesThatWereOnlyCutOffAcknowledgeNothingThatIsSetAside` are marked as expected to fail.
+**Test.** `LostNodesReturnTest.lostNodesThatStartWhileTheSurvivorIsSlowAcknowledgeNothingThatIsErased` had been changed to boot the nodes. It only kills them again, and failed on 4 of 4 seeds without the wait. `RevivalOfShardsTest` had been given 5 s after the heal, and `soDoesItForAClientThatWritesAsSoonAsTheCutHeals` is its form without them. Left to chance, that lost commits on 1 of 10 seeds, and after other changes on none of 30, since the news now travels in milliseconds. So it freezes the nodes that know for a second. That one and `LimitsOfRevivalTest.lostNodesThatWereOnlyCutOffAcknowledgeNothingThatIsSetAside` are marked as expected to fail.

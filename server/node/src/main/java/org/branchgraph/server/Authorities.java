@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.branchgraph.api.TextFiles;
 import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.transport.Certificates;
 
@@ -43,7 +44,7 @@ public final class Authorities {
     StringBuilder pem = new StringBuilder();
     for (Path authority : List.of(current, next, former)) {
       if (Files.exists(authority)) {
-        pem.append(Files.readString(authority.resolve(Certificates.AUTHORITY)));
+        pem.append(TextFiles.read(authority.resolve(Certificates.AUTHORITY)));
       }
     }
     return pem.toString();

@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.branchgraph.api.TextFiles;
 import org.branchgraph.core.access.Tokens;
 import org.branchgraph.raft.wal.Disk;
 import org.branchgraph.server.front.TlsIdentity;
@@ -94,7 +95,7 @@ public final class Credentials {
     }
     Path config = dir.resolve("client.json");
     if (Files.exists(config)) {
-      JsonObject client = JsonParser.parseString(Files.readString(config)).getAsJsonObject();
+      JsonObject client = JsonParser.parseString(TextFiles.read(config)).getAsJsonObject();
       if (client.has("ca")) {
         client.addProperty("ca", authorities.trusted());
         replaceSecret(config, JSON.toJson(client));
@@ -117,9 +118,9 @@ public final class Credentials {
     Path hash = hostFolder.resolve(TOKEN_HASH);
     Path secret = hostFolder.resolve(SECRET_TOKEN);
     if (Files.exists(hash)) {
-      return Files.readString(hash).strip();
+      return TextFiles.read(hash).strip();
     } else if (Files.exists(secret)) {
-      return Tokens.hash(Files.readString(secret).strip());
+      return Tokens.hash(TextFiles.read(secret).strip());
     }
     throw new IOException(
         "the first seed founds the cluster, and needs %s, which `certs` gave to the first host"
@@ -187,7 +188,7 @@ public final class Credentials {
     String ca =
         nodes.getFirst().isLoopback()
             ? ""
-            : Files.readString(authority.resolve(Certificates.AUTHORITY));
+            : TextFiles.read(authority.resolve(Certificates.AUTHORITY));
     List<String> addresses = nodes.stream().map(Address::forClients).toList();
     writeClientJson(dir.resolve("client.json"), addresses, token, ca);
   }

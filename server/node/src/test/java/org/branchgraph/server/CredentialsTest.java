@@ -91,6 +91,19 @@ class CredentialsTest {
     assertThat(new LiveCredentials(host).forPeers.number()).isNotZero();
   }
 
+  @Test
+  void aByteOrderMarkMakesNoDifference() throws Exception {
+    for (String name : List.of("admin.sha256", "ca.pem", "node.pem", "node-key.pem")) {
+      Files.writeString(
+          host.resolve(name), Character.toString(0xFEFF) + Files.readString(host.resolve(name)));
+    }
+
+    assertThat(Credentials.adminTokenHash(host)).isEqualTo(Tokens.hash(adminToken()));
+    assertThat(Certificates.isIssuedBy(dir.resolve("authority"), host)).isTrue();
+    assertThat(new LiveCredentials(host).forPeers.number()).isNotZero();
+    Certificates.requireConsistent(host);
+  }
+
   private String adminToken() throws IOException {
     String client = Files.readString(dir.resolve("client.json"));
     return JsonParser.parseString(client).getAsJsonObject().get("token").getAsString();

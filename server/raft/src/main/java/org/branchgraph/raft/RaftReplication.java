@@ -127,11 +127,13 @@ public final class RaftReplication implements Replication, Closeable {
       log.finishReplay();
       new SnapshotSpool(host, log.ledger()).recover();
     }
-    if (host.wal().seal().isBroken()) {
+    if (host.wal().seal().wasOnlyAway()) {
+      host.doubts().raise(true);
+    } else if (host.wal().seal().isBroken()) {
       LOG.info(
           "This folder cannot be shown to be current, as after a boot or a restore. So each replica"
               + " votes only once all its peers have answered");
-      host.doubts().raise();
+      host.doubts().raise(false);
     }
   }
 
@@ -239,6 +241,11 @@ public final class RaftReplication implements Replication, Closeable {
         reader.accept(proposal.toByteArray());
       }
     }
+  }
+
+  @Override
+  public long lastTerm(int group) {
+    return log(group).termAt(log(group).lastIndex());
   }
 
   @Override

@@ -21,12 +21,18 @@ final class SuspectMembers {
   /** An old folder may have forgotten even that it had a member, so each that opens is doubted. */
   private volatile boolean coversNewMembers;
 
-  void raise() {
+  private volatile boolean logsAreWhole;
+
+  /**
+   * @param wholeLogs if so, only the node's copy of the catalog has to catch up
+   */
+  void raise(boolean wholeLogs) {
+    logsAreWhole = wholeLogs;
     coversNewMembers = true;
   }
 
   void noteOpened(int group) {
-    if (coversNewMembers) {
+    if (coversNewMembers && !logsAreWhole) {
       groups.add(group);
     }
   }

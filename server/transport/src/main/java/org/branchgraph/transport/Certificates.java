@@ -12,8 +12,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
-import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringReader;
 import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.channels.Channels;
@@ -60,6 +61,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.branchgraph.api.TextFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +133,7 @@ public final class Certificates {
   }
 
   public static Certificates load(Path nodeFolder) throws IOException {
-    File authority = existing(nodeFolder.resolve(AUTHORITY));
+    Path authority = existing(nodeFolder.resolve(AUTHORITY));
     try {
       X509Certificate node = certificate(nodeFolder);
       PrivateKey key = key(nodeFolder);
@@ -174,7 +176,7 @@ public final class Certificates {
     if (!proof.verify(signed)) {
       throw new GeneralSecurityException("the key is not the certificate's");
     }
-    var pem = new ByteArrayInputStream(Files.readAllBytes(nodeFolder.resolve(AUTHORITY)));
+    InputStream pem = open(nodeFolder.resolve(AUTHORITY));
     if (CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
         .map(authority -> ((X509Certificate) authority).getSubjectX500Principal())
         .noneMatch(node.getIssuerX500Principal()::equals)) {
@@ -215,10 +217,10 @@ public final class Certificates {
     return client.newEngine(ByteBufAllocator.DEFAULT);
   }
 
-  private static SslContext trusting(File authority, SslContextBuilder builder) throws IOException {
+  private static SslContext trusting(Path authority, SslContextBuilder builder) throws IOException {
     return builder
         .sslProvider(SslProvider.OPENSSL)
-        .trustManager(authority)
+        .trustManager(open(authority))
         .endpointIdentificationAlgorithm(null)
         .protocols("TLSv1.3")
         .build();
@@ -296,19 +298,23 @@ public final class Certificates {
   }
 
   private static byte[] der(Path pem) throws IOException {
-    String text = Files.readString(existing(pem).toPath());
+    String text = TextFiles.read(existing(pem));
     return Base64.getMimeDecoder().decode(text.replaceAll("-----.*?-----", ""));
   }
 
-  private static File existing(Path file) throws NoSuchFileException {
+  private static InputStream open(Path pem) throws IOException {
+    return new ByteArrayInputStream(TextFiles.read(pem).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static Path existing(Path file) throws NoSuchFileException {
     if (!Files.isRegularFile(file)) {
       throw new NoSuchFileException(file.toString(), null, "the node's certificates are missing");
     }
-    return file.toFile();
+    return file;
   }
 
   private static <T> T read(Path file, Class<T> type) throws IOException {
-    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+    try (PEMParser parser = new PEMParser(new StringReader(TextFiles.read(file)))) {
       Object parsed = parser.readObject();
       if (!type.isInstance(parsed)) {
         throw new IOException(file + " is not part of a cluster's authority");

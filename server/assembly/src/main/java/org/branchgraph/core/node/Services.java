@@ -11,6 +11,7 @@ import org.branchgraph.core.cluster.ClusterApi;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.Membership;
 import org.branchgraph.core.cluster.Upgrades;
+import org.branchgraph.core.cluster.recovery.TornCommits;
 import org.branchgraph.core.collector.CollectorApi;
 import org.branchgraph.core.commits.BranchLog;
 import org.branchgraph.core.commits.CommitsApi;
@@ -27,6 +28,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.ActivityService;
 import org.branchgraph.core.shard.CommitService;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.shard.SharedCommitService;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.sync.SyncApi;
 import org.branchgraph.core.sync.SyncJanitor;
@@ -59,7 +61,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new BranchApi(catalog, clock, router, views, reader).register(api);
     new SettingsApi(catalog, clock, router).register(api);
     new IndexApi(catalog, clock).register(api, views);
-    new Upgrades(catalog, router).register(api);
+    new Upgrades(catalog, router, membership).register(api);
     new TokenApi(rpc, catalog, clock, host.secrets(), host.store(), host.replication())
         .register(api);
     new ChangeApi(catalog, clock, router, host.secrets()).register(api);
@@ -68,6 +70,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     new ActivityApi(rpc, clientLanes, catalog, gateway.sessions().tabs()).register(api);
     CollectorApi.register(api, rpc, catalog, router);
     new ActivityService(replicas, clock).serve(rpc);
+    new SharedCommitService(replicas).serve(rpc);
     long lanesHeap = host.heap().heapBytes() / host.lanes().size();
     replicas.typeLists().allow(lanesHeap / TYPE_LISTS_SHARE);
     ChangeService.serve(rpc, host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
@@ -94,7 +97,8 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   void registerOnControlLane() {
     Duties duties = membership.duties();
     new Janitor(gateway.catalog(), gateway.clock(), gateway.router()).register(duties);
-    new Upgrades(gateway.catalog(), gateway.router()).register(duties);
+    new Upgrades(gateway.catalog(), gateway.router(), membership).register(duties);
+    new TornCommits(gateway.catalog(), gateway.router()).register(duties);
     SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
     new MergeJanitor(gateway.catalog(), gateway.clock(), gateway.router(), merges())
         .register(duties);

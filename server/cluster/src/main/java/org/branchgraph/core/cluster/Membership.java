@@ -369,6 +369,7 @@ public final class Membership {
             .setDiskUse(diskUse())
             .addAllRivals(rejoining.rivals())
             .addAllUnderRepair(hosting.underRepair())
+            .setNewestVersion(parts.spoken().newest())
             .setKnownOld(parts.replication().isKnownOld())
             .addAllDoubted(parts.replication().doubted())
             .addAllWithoutRoom(parts.replication().withoutRoom(lane.nanos()))

@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 import com.google.protobuf.UInt32Value;
 import java.util.List;
 import org.branchgraph.api.FinishUpgradeRequest;
+import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.api.UpgradeResult;
 import org.branchgraph.core.api.Api;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Raises the {@link ClusterVersion}: first in the catalog, and then in every shard's log. */
-public record Upgrades(Catalog catalog, Router router) {
+public record Upgrades(Catalog catalog, Router router, Membership membership) {
   private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
   private static final long RETRY_MILLIS = 30_000;
   private static final int SHARDS_AT_ONCE = 128;
@@ -59,13 +60,16 @@ public record Upgrades(Catalog catalog, Router router) {
   }
 
   private UpgradeResult finish(Caller caller, FinishUpgradeRequest request, Deadline deadline) {
-    int version = catalog.update(deadline, update -> raise(update, caller, request.getVersion()));
+    List<NodeStatus> nodes = membership.status(router.lane()).getNodesList();
+    int version =
+        catalog.update(deadline, update -> raise(update, caller, request.getVersion(), nodes));
     LOG.info("User '{}' has finished the upgrade to version {}", caller.user(), version);
     tellShards(deadline);
     return UpgradeResult.newBuilder().setVersion(version).build();
   }
 
-  private static int raise(Catalog.Update update, Caller caller, int version) {
+  private static int raise(
+      Catalog.Update update, Caller caller, int version, List<NodeStatus> nodes) {
     if (version <= ClusterVersion.of(update)) {
       return ClusterVersion.of(update);
     }
@@ -80,9 +84,22 @@ public record Upgrades(Catalog catalog, Router router) {
           "%s of the nodes last ran a release without version %s, among them %s; upgrade or retire them first"
               .formatted(behind.size(), version, behind.getFirst()));
     }
+    requireAllSpeak(version, nodes);
     Revoked.guardAgainst(update, caller.token());
     setVersion(update, version);
     return version;
+  }
+
+  /** A node can go back to the earlier release without the catalog hearing of it. */
+  private static void requireAllSpeak(int version, List<NodeStatus> nodes) {
+    for (NodeStatus node : nodes) {
+      if (node.getState() == NodeStatus.State.DOWN
+          || (node.getState() != NodeStatus.State.RETIRED && node.getNewestVersion() < version)) {
+        throw UNAVAILABLE.because(
+            "%s has not confirmed that it still runs a release with version %s; start it on one, or retire it"
+                .formatted(node.getName(), version));
+      }
+    }
   }
 
   private void tellShards(Deadline deadline) {

@@ -49,6 +49,10 @@ final class FileSeal implements Seal {
       return new Tally(bytes.getLong(), bytes.getLong());
     }
 
+    byte[] followedBy(long nextLineage) {
+      return ByteBuffer.allocate(BYTES + Long.BYTES).put(toBytes()).putLong(nextLineage).array();
+    }
+
     byte[] toBytes() {
       return ByteBuffer.allocate(BYTES).putLong(batch).putLong(lineage).array();
     }
@@ -60,6 +64,7 @@ final class FileSeal implements Seal {
   private final Path shortMark;
 
   private final long idleMillis;
+  private final boolean onlyAway;
   private final boolean wasShort;
   private @Nullable Path onDisk;
 
@@ -80,6 +85,7 @@ final class FileSeal implements Seal {
             : 0;
     batch = lastBatch;
     lineage = provenLineage(log);
+    onlyAway = log.tallies().inMemory() instanceof Path memory && followAbsence(memory);
     wasShort = isBroken() && Files.exists(shortMark);
     Tally tally = new Tally(batch, lineage);
     Files.write(synced, tally.toBytes(), CREATE, WRITE, SYNC);
@@ -113,6 +119,26 @@ final class FileSeal implements Seal {
     }
     boolean trusted = remembered == null && log.tallies().trustsDiskAfterBoot();
     return related || trusted ? own.lineage() : UNPROVEN;
+  }
+
+  /**
+   * A new folder keeps the tally that it displaces, with its own lineage after it. While that
+   * lineage is the last, the kept tally vouches for a folder that was only unmounted.
+   */
+  private boolean followAbsence(Path memory) throws IOException {
+    Path displaced = memory.resolveSibling(memory.getFileName() + ".displaced");
+    Tally own = Tally.read(synced);
+    Tally remembered = Tally.read(memory);
+    if (remembered == null || remembered.lineage() == UNPROVEN) {
+      return false;
+    } else if (own == null) {
+      Files.write(displaced, remembered.followedBy(lineage));
+      return false;
+    }
+    return Tally.read(displaced) instanceof Tally kept
+        && kept.lineage() == own.lineage()
+        && kept.batch() <= batch
+        && Arrays.equals(Files.readAllBytes(displaced), kept.followedBy(remembered.lineage()));
   }
 
   /** A new file, so that no other process has it mapped, and only its owner can read it. */
@@ -150,6 +176,11 @@ final class FileSeal implements Seal {
   @Override
   public boolean isShort() {
     return wasShort && isBroken();
+  }
+
+  @Override
+  public boolean wasOnlyAway() {
+    return onlyAway;
   }
 
   @Override

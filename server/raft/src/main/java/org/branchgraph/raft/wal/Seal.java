@@ -20,4 +20,7 @@ public interface Seal extends Closeable {
 
   /** How long before this start it was last renewed, by the machine's clock. */
   long idleMillis();
+
+  /** Whether it is broken only because the node has since run on a new, empty folder. */
+  boolean wasOnlyAway();
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -143,6 +144,28 @@ class SealTest {
     shell("rm tally");
     try (Wal wal = open()) {
       assertThat(wal.seal().isShort()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mv original node,true", "mv old node,false", "mv original node; rm tally,false"})
+  void onlyTheCurrentFolderIsVouchedForAfterAStartOnAnEmptyOne(String mount, boolean vouched)
+      throws Exception {
+    live();
+    shell(SAVE);
+    live();
+    shell("mv node original");
+    live();
+    live();
+    shell("rm -r node; " + mount + "; cp -a node again");
+
+    try (Wal wal = open()) {
+      assertThat(wal.seal().wasOnlyAway()).isEqualTo(vouched);
+      write(wal);
+    }
+    shell("rm -r node; mv again node");
+    try (Wal wal = open()) {
+      assertThat(wal.seal().wasOnlyAway()).isFalse();
     }
   }
 

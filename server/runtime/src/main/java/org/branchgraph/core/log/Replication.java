@@ -32,6 +32,9 @@ public interface Replication {
    */
   void forEachUnapplied(int group, StateMachine machine, Consumer<byte[]> reader);
 
+  /** Of the last entry in this node's log. Call it on the member's lane. */
+  long lastTerm(int group);
+
   /** Every member that a current catalog expects here is open, so no other log will be used. */
   void noteAllOpen();
 

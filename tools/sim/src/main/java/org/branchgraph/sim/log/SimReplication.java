@@ -100,6 +100,11 @@ public final class SimReplication {
       }
 
       @Override
+      public long lastTerm(int group) {
+        return replication.lastTerm(group);
+      }
+
+      @Override
       public void noteAllOpen() {
         replication.noteAllOpen();
       }

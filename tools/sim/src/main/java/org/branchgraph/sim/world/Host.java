@@ -100,10 +100,14 @@ public final class Host {
     SimStore realStore = store;
     SimSetAside realSetAside = setAside;
     wipe();
+    SimFolder interim = folder;
     return () -> {
       crash();
+      if (!folder.equals(interim)) {
+        interim.breakSeal();
+      }
+      realFolder.returnAfter(interim);
       folder = realFolder;
-      folder.breakSeal();
       store = realStore;
       setAside = realSetAside;
     };

@@ -35,6 +35,8 @@ public final class SimFolder implements Folder, Seal {
   private long tally;
 
   private boolean foundShort;
+  private boolean hasFirstLineage = true;
+  private boolean onlyAway;
   private long renewedMillis;
   private long idleMillis;
   private long usableBytes = Long.MAX_VALUE;
@@ -112,9 +114,18 @@ public final class SimFolder implements Folder, Seal {
     usableBytes = bytes;
   }
 
+  /** It is mounted again, in place of the new folder that had displaced its tally. */
+  void returnAfter(SimFolder interim) {
+    boolean vouched = !broken && interim.hasFirstLineage;
+    breakSeal();
+    onlyAway = vouched;
+  }
+
   /** The tally in its machine's memory is gone, or is another folder's. That loses nothing. */
   void breakSeal() {
+    hasFirstLineage = false;
     tally = 0;
+    onlyAway = false;
     broken = true;
   }
 
@@ -140,12 +151,18 @@ public final class SimFolder implements Folder, Seal {
   public void renew() {
     broken = false;
     foundShort = false;
+    onlyAway = false;
     renewedMillis = world.millis();
   }
 
   @Override
   public boolean isShort() {
     return foundShort;
+  }
+
+  @Override
+  public boolean wasOnlyAway() {
+    return onlyAway;
   }
 
   @Override
@@ -200,6 +217,7 @@ public final class SimFolder implements Folder, Seal {
       syncedBatch = batch;
       broken = true;
       restored = true;
+      onlyAway = false;
     };
   }
 

@@ -339,7 +339,6 @@ class LastCopyTest {
           mount.run();
           cluster.replication().releaseAll();
           cluster.nodes().forEach(SimNode::start);
-          declareLostWhenAsked(cluster, cluster.node(1));
 
           assertWhole(cluster);
         });
@@ -383,13 +382,6 @@ class LastCopyTest {
           assertThat(cluster.waitsFor(cluster.node(1))).isTrue();
           mount.run();
           cluster.node(1).start();
-          world.sleep(10_000);
-          // The old disk is set aside only if the witness had counted one of its lost writes.
-          boolean setAside = cluster.node(0).host().disksLost() > 0;
-          assertThat(cluster.waitsFor(cluster.node(0))).isEqualTo(setAside);
-          if (setAside) {
-            cluster.declareLost(cluster.node(0));
-          }
 
           assertWhole(cluster);
         });

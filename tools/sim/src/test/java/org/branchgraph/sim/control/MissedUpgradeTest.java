@@ -16,7 +16,6 @@ import org.branchgraph.core.store.Column;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A node is away while an upgrade is finished. */
@@ -31,10 +30,13 @@ class MissedUpgradeTest {
           List<SimNode> others = Outages.offTheCatalog(cluster);
           SimNode survivor = others.getFirst();
           List<SimNode> lost = others.subList(1, 3);
-          survivor.crash();
+          cluster
+              .replication()
+              .groups()
+              .forEach(group -> cluster.replication().hold(group, survivor.address()));
           cluster.client().call(SettingsGrpc.getFinishUpgradeMethod(), finish);
           lost.forEach(SimNode::crash);
-          survivor.start();
+          cluster.replication().releaseAll();
           world.sleep(15_000);
           List<Revival> revived = Admin.at(cluster).revive(lost).getRevivalsList();
           world.sleep(65_000);
@@ -45,9 +47,6 @@ class MissedUpgradeTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "the catalog's row of a silent node names the release that it ran last",
-      failsWith = "knows only up to")
   void itGoesOnIfItHasGoneBackToTheEarlierRelease() {
     Seeds.run(
         1,

@@ -47,7 +47,7 @@ class RevivalOfShardsTest {
         40,
         world ->
             loseTwoNodesUnderLoad(
-                world, Fate.values()[(int) (world.seed() % Fate.values().length)], 5000));
+                world, Fate.values()[(int) (world.seed() % Fate.values().length)], true));
   }
 
   @Test
@@ -55,10 +55,10 @@ class RevivalOfShardsTest {
       cause = "nodes that were only cut off commit until they hear of the revival",
       failsWith = "Expecting all elements of")
   void soDoesItForAClientThatWritesAsSoonAsTheCutHeals() {
-    Seeds.run(30, world -> loseTwoNodesUnderLoad(world, Fate.RECONNECTED, 0));
+    Seeds.run(6, world -> loseTwoNodesUnderLoad(world, Fate.RECONNECTED, false));
   }
 
-  private static void loseTwoNodesUnderLoad(World world, Fate fate, long millisAfterHeal) {
+  private static void loseTwoNodesUnderLoad(World world, Fate fate, boolean waitsAfterHeal) {
     SimSpec spec = SimSpec.of(world.pick(List.of(3, 3, 5)));
     SimCluster cluster = SimCluster.start(world, spec.withRules(rules -> rules.setBalance(false)));
     List<SimNode> nodes = new ArrayList<>(cluster.nodes());
@@ -106,10 +106,17 @@ class RevivalOfShardsTest {
       case RECONNECTED -> {
         // What they commit is given up until they have heard of the revival.
         world.network().heal();
-        world.sleep(millisAfterHeal);
+        if (waitsAfterHeal) {
+          world.sleep(5000);
+        } else {
+          holdBackTheNews(world, List.of(left));
+        }
       }
     }
-    Writer later = new Writer(cluster, main, 1, 200);
+    Writer later =
+        waitsAfterHeal
+            ? new Writer(cluster, main, 1, 200)
+            : new Writer(cluster, main, 4, 200, lost.getFirst());
     world.sleep(10_000);
     Checks.awaitSettled(
         cluster,
@@ -120,12 +127,7 @@ class RevivalOfShardsTest {
     later.stopAndCheck();
     writer.settle();
 
-    long kept =
-        plan.stream()
-            .filter(revival -> revival.getBranchesList().contains("main"))
-            .mapToLong(Revival::getKeptStamp)
-            .min()
-            .orElse(Long.MAX_VALUE);
+    long kept = keptStampOfMain(plan);
     List<String> promised = stamps.keySet().stream().filter(id -> stamps.get(id) <= kept).toList();
     assertThat(promised).isNotEmpty();
     for (SimNode node : cluster.nodes().stream().filter(SimNode::isUp).toList()) {
@@ -334,5 +336,23 @@ class RevivalOfShardsTest {
       SimCluster cluster, SimNode[] through, List<SimNode> lost, boolean acceptLoss) {
     Admin operator = Admin.at(cluster, through);
     return (acceptLoss ? operator.reviveAndAccept(lost) : operator.plan(lost)).getRevivalsList();
+  }
+
+  private static long keptStampOfMain(List<Revival> plan) {
+    return plan.stream()
+        .filter(revival -> revival.getBranchesList().contains("main"))
+        .mapToLong(Revival::getKeptStamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Or it would depend on the seed whether a commit or the news of the revival comes first. */
+  private static void holdBackTheNews(World world, List<SimNode> knowing) {
+    knowing.forEach(SimNode::pause);
+    world.start(
+        () -> {
+          world.sleep(1000);
+          knowing.forEach(SimNode::resume);
+        });
   }
 }

@@ -31,9 +31,6 @@ class StallsTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a disk that comes back looks like an old copy of itself",
-      failsWith = "in vain for: a leader")
   void aShardGoesOnWithADiskThatWasUnmountedForOneStartWhileAnotherIsReplaced() {
     Seeds.run(
         1,

@@ -67,27 +67,37 @@ class UnseenRollbacksTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "only a sync or backup between the snapshots leaves a mark to miss",
-      failsWith = "all of the commit or none")
   void snapshotsOfDifferentMomentsShowNoPartOfACommit() {
+    readAfterUnequalSnapshots(10_000);
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the shards serve before they have been compared",
+      failsWith = "all of the commit or none")
+  void norDoTheyInTheirFirstSeconds() {
+    readAfterUnequalSnapshots(0);
+  }
+
+  private static void readAfterUnequalSnapshots(long millisAfterStart) {
     Seeds.run(
-        1,
+        4,
         world -> {
           SimSpec spec =
-              SimSpec.of(2)
+              SimSpec.of(4)
                   .withShards(4, 1)
                   .withRules(rules -> rules.setReplicas(1).setBalance(false));
           SimCluster cluster = SimCluster.start(world, spec);
           world.sleep(5000);
-          Runnable earlier = cluster.node(0).host().backUp();
+          int older = (int) (world.seed() % 4);
+          Runnable earlier = cluster.node(older).host().backUp();
           Checks.create(cluster.client().branch("main"), "e", 40);
           world.sleep(5000);
-          cluster.node(1).host().backUp().run();
+          cluster.nodes().forEach(node -> node.host().backUp().run());
           earlier.run();
           cluster.replication().forgetHistory();
           cluster.nodes().forEach(SimNode::start);
-          world.sleep(100_000);
+          world.sleep(millisAfterStart);
           codeOf(
               () ->
                   assertThat(Checks.entities(cluster.client().branch("main")))

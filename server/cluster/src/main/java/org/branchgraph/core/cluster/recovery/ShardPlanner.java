@@ -35,9 +35,12 @@ final class ShardPlanner {
     }
   }
 
-  /** The later of two replicas of a group is the greater. */
+  /**
+   * The later of two replicas of a group is the greater. A later term has replaced what it lacks.
+   */
   static final Comparator<ReplicaInventory> PROGRESS =
-      Comparator.comparingLong(ReplicaInventory::getAppliedIndex)
+      Comparator.comparingLong(ReplicaInventory::getLastTerm)
+          .thenComparingLong(ReplicaInventory::getAppliedIndex)
           .thenComparingInt(ReplicaInventory::getUnappliedEntries);
 
   private final CatalogView view;
@@ -167,6 +170,7 @@ final class ShardPlanner {
         .clearVoters()
         .addAllVoters(child.getMembersList())
         .clearAppliedIndex()
+        .clearLastTerm()
         .clearUnborn()
         .build();
   }

@@ -106,6 +106,7 @@ public final class StatusReport {
       List<ReplicaReport> replicas = report.getReplicasList();
       timings.mergeFrom(report.getTimings());
       node.setClockOffsetMillis(report.getClockOffsetMillis())
+          .setNewestVersion(Math.max(1, report.getNewestVersion()))
           .setDiskUse(report.getDiskUse())
           .setRefusals(report.getRefusals())
           .setOverloaded(report.getOverloaded())

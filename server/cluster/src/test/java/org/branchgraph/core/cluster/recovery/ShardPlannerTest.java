@@ -55,6 +55,14 @@ class ShardPlannerTest {
         .containsExactly(shard(1, 10, 20), shard(2, 20, 30).toBuilder().setParent(1).build());
   }
 
+  @Test
+  void aReplicaThatHasSeenTheNextLeaderGoesBeforeOneWithMoreEntriesThatNeverCommitted() {
+    ReplicaInventory deposed = PARENT.toBuilder().setLastTerm(2).setUnappliedEntries(9).build();
+    ReplicaInventory current = PARENT.toBuilder().setLastTerm(3).setUnappliedEntries(2).build();
+
+    assertThat(Stream.of(deposed, current).max(ShardPlanner.PROGRESS)).contains(current);
+  }
+
   private static Plan plan(int branch, ReplicaInventory replica) {
     Delta catalog =
         Draft.first(

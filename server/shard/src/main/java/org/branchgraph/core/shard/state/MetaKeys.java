@@ -18,6 +18,7 @@ public record MetaKeys(int shard) {
   static final char LAYER = 'l';
   static final char PREPARED = 'p';
   static final char REFUSAL = 'r';
+  static final char SHARED = 'w';
   static final char STAGE = 't';
   private static final char PROGRESS = 's';
   private static final char STAGED = 'u';
@@ -63,6 +64,10 @@ public record MetaKeys(int shard) {
 
   byte[] layer(int layer) {
     return start(LAYER, 4).putInt(layer).array();
+  }
+
+  byte[] sharedWith(int other) {
+    return start(SHARED, 4).putInt(other).array();
   }
 
   byte[] activity(int layer) {

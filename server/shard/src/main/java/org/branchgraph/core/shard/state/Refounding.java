@@ -1,5 +1,6 @@
 package org.branchgraph.core.shard.state;
 
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.log.Epochs;
 import org.branchgraph.core.net.Protos;
@@ -18,6 +19,7 @@ public final class Refounding {
     byte[] stored = Invariants.present(store.get(Column.META, key), "a survivor's state");
     Progress.Builder next = Protos.parse(Progress.parser(), stored).toBuilder();
     next.setAppliedIndex(Epochs.startOfNext(next.getAppliedIndex()));
+    next.clearFormerEra().setRevived(next.getVersion() >= ClusterVersion.SINCE_0_4_1);
     next.getShardBuilder()
         .setRevival(group.getRevival())
         .clearMembers()

@@ -24,6 +24,7 @@ import org.branchgraph.core.shard.Commit;
 import org.branchgraph.core.shard.CommitAttempt;
 import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Entry;
+import org.branchgraph.core.shard.EraEnd;
 import org.branchgraph.core.shard.Horizon;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Prepared;
@@ -31,6 +32,7 @@ import org.branchgraph.core.shard.Progress;
 import org.branchgraph.core.shard.Refusal;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Rewrite;
+import org.branchgraph.core.shard.SharedCommitList;
 import org.branchgraph.core.shard.Stage;
 import org.branchgraph.core.shard.StoredValues;
 import org.branchgraph.core.shard.Writes;
@@ -44,6 +46,7 @@ public final class ShardState {
   public final Prepares prepares;
   public final Stages stages;
   public final Activity activity;
+  public final SharedCommits shared;
 
   private final Store store;
   private final MetaKeys keys;
@@ -73,6 +76,7 @@ public final class ShardState {
     prepares = new Prepares(locks);
     stages = new Stages(store, keys, prepares);
     activity = new Activity(store, keys);
+    shared = new SharedCommits(keys);
   }
 
   public static void found(Batch batch, Progress.Builder start) {
@@ -98,6 +102,7 @@ public final class ShardState {
       each(MetaKeys.STAGE, Stage.parser(), stages::load);
       each(MetaKeys.REFUSAL, Refusal.parser(), row -> refusals.put(row.getId(), row.getAttempt()));
       each(MetaKeys.LAYER, LayerState.parser(), row -> layers.put(row.getLayer(), row));
+      each(MetaKeys.SHARED, SharedCommitList.parser(), shared::load);
       activity.load();
     }
   }
@@ -109,6 +114,7 @@ public final class ShardState {
     stages.clear();
     refusals.clear();
     layers.clear();
+    shared.clear();
   }
 
   public Progress progress() {
@@ -200,12 +206,26 @@ public final class ShardState {
         journal.setAhead(entry.getAhead());
       }
       if (entry.getEra() != 0) {
+        noteEndOfEra();
         next.setEra(entry.getEra()).setEraStart(Math.min(progress.getCeiling(), entry.getClosed()));
         next.setLastCommit(next.hasLastCommit() ? next.getLastCommit() : next.getEraStart());
         if (next.getLastCommit() > next.getInherited()) {
           next.setInherited(next.getLastCommit()).setInheritedEra(progress.getEra());
         }
       }
+    }
+
+    /** What a revival has lost is on record already. */
+    private void noteEndOfEra() {
+      if (next.getVersion() >= ClusterVersion.SINCE_0_4_1 && !next.getRevived()) {
+        long closed = progress.getClosed();
+        next.setFormerEra(
+            EraEnd.newBuilder()
+                .setClosed(closed)
+                .setNextClosed(next.getClosed())
+                .setSafe(Math.min(closed, prepares.below(0))));
+      }
+      next.clearRevived();
     }
 
     void run(Command command) {
@@ -302,6 +322,9 @@ public final class ShardState {
         if (decided.getStamp() <= next.getEraStart()) {
           // It may have been acknowledged in the former era, at another shard's higher stamp.
           next.setEraStart(Math.max(next.getEraStart(), decision.getStamp()));
+        }
+        if (next.getVersion() >= ClusterVersion.SINCE_0_4_1) {
+          shared.note(decided.getRequest(), decision.getStamp(), next.getEraStart(), batch);
         }
         commit(Writes.commitOf(decided.getRequest(), decision.getStamp(), decision.getSumsList()));
       }
