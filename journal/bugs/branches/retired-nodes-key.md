@@ -10,6 +10,10 @@
 
 **What would not have worked.** Refusing the retired address, since a key's holder can claim any. Refusing only in the acceptor, since surveys dial retired nodes, and a connection carries frames both ways. And refusing in silence: an honest node that was retired while cut off would then never hear the catalog again, and serve old tokens and snapshots for good. So it is sent a notice, and turns its clients away.
 
+**What the first version broke.** A model that tested it on real processes found four things. Lost nodes that were retired after a revival and then returned heard only that they were shut out, and ran on as a second cluster, which even welcomed a new node. They now set their data aside if the notice lists a revival that they lack. A node in service believed the notice of a peer with an old catalog, so a notice now has that catalog's version. A stopping node was shut out before its sign-off was answered, so a key is refused half a second later. And nobody said why a new address with that key was refused, so the refusing node logs it. `ShutOutNodesTest` has the first two.
+
+One stall came with the fix and remains. A node that missed `retire --cancel` refuses the returned host until it hears a third node. It could learn better only from that key itself, which is just what a thief would say. `ShutOutNodesTest.andTheTwoMakeAMajority` is marked as expected to fail.
+
 **Cost.** A look at a set for each frame, not timed. A host that comes back with its old key needs `retire --cancel` first. A node of release 0.4.0 ignores the new fields, and refuses nobody.
 
 **Still open.** A retired node that still runs stays a member, since it may hold clients' transactions and must sign off. A host whose nodes never ran this release has no number on record. Clients check only the authority and the host's name.

@@ -56,6 +56,7 @@ public final class SimCluster {
   private long inheritedBytes;
 
   private long holderBytes;
+  private boolean certified;
 
   private SimCluster(World world, SimSpec spec) {
     this.world = world;
@@ -93,6 +94,11 @@ public final class SimCluster {
     holderBytes = bytes;
   }
 
+  /** Gives each node a certificate of its own, whose number is the hash of its address. */
+  public void issueCertificates() {
+    certified = true;
+  }
+
   /** Starts one more node, without waiting for it. */
   public SimNode addNode() {
     return addNodeOn(null);
@@ -116,7 +122,7 @@ public final class SimCluster {
             spec.rules(),
             Tokens.hash(ADMIN_TOKEN),
             () -> Tokens.hash(Tokens.NODE_PREFIX + name),
-            () -> 0,
+            () -> certified ? peerAddress(index).hashCode() : 0,
             cacheBytes,
             inheritedBytes != 0 ? inheritedBytes : cacheBytes / 2,
             holderBytes);

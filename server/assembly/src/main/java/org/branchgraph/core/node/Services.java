@@ -98,7 +98,9 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     Duties duties = membership.duties();
     new Janitor(gateway.catalog(), gateway.clock(), gateway.router()).register(duties);
     new Upgrades(gateway.catalog(), gateway.router(), membership).register(duties);
-    new TornCommits(gateway.catalog(), gateway.router()).register(duties);
+    membership
+        .steward()
+        .afterEachRound(new TornCommits(gateway.catalog(), gateway.router())::startIfDue);
     SyncJanitor.register(gateway.catalog(), gateway.clock(), gateway.router(), duties);
     new MergeJanitor(gateway.catalog(), gateway.clock(), gateway.router(), merges())
         .register(duties);

@@ -89,6 +89,7 @@ public final class Membership {
   private final Vitals vitals;
   private final Waits waits;
   private final Duties duties;
+  private final Steward steward;
   private final RowCache rows;
   private final Headroom headroom = new Headroom();
   private final RoomWatch roomWatch;
@@ -123,7 +124,8 @@ public final class Membership {
     reviver = new UnsafeRecovery(parts, inventories, rejoining, lostNodes::tellAll);
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());
-    new Steward(lane, parts.catalog().on(lane), parts.clock(), survey).register(duties);
+    steward = new Steward(lane, parts.catalog().on(lane), parts.clock(), survey);
+    steward.register(duties);
     new Heartbeat(lane, parts.catalog().on(lane), parts.clock()).register(duties);
     rpc.serve(NodeSurvey.REPORT, (slot, request) -> report(request));
     rpc.serve(Mover.WILL_LEAD, (slot, request) -> willLead());
@@ -201,6 +203,10 @@ public final class Membership {
 
   public Vitals vitals() {
     return vitals;
+  }
+
+  public Steward steward() {
+    return steward;
   }
 
   public Duties duties() {

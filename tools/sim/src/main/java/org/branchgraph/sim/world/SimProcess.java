@@ -98,7 +98,13 @@ public final class SimProcess {
 
   /** Whether it refuses a frame that was sent in that revival. */
   boolean turnsAway(String node, @Nullable Long revival) {
-    if (identity == null || revival == null || revival() == null || revival == identity.revival()) {
+    if (identity != null && identity.shutsOut(node.hashCode())) {
+      identity.turnedAway(node, node.hashCode());
+      return true;
+    } else if (identity == null
+        || revival == null
+        || revival() == null
+        || revival == identity.revival()) {
       return false;
     }
     identity.turnedAway(node);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.branchgraph.core.catalog.CatalogMachine;
+import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Timelines;
@@ -65,7 +66,12 @@ final class Eras {
       plan.note(
           "%s shards have yet to enter the clock's era".formatted(next.getAwaitedCount()),
           view -> Objects.equals(Resumptions.last(view), last),
-          update -> Resumptions.record(update, resumption));
+          update -> {
+            Resumptions.record(update, resumption);
+            if (last == null) {
+              Figure.ERA_CHECKED.set(update, era);
+            }
+          });
     }
   }
 

@@ -1,5 +1,7 @@
 package org.branchgraph.core.cluster.placement;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.cluster.status.Census;
@@ -25,6 +27,7 @@ public final class Steward {
   private final Stragglers stragglers;
   private final Repacking repacking;
   private final Eras eras;
+  private final List<Runnable> followUps = new ArrayList<>();
 
   public Steward(Lane lane, Catalog catalog, Clock clock, NodeSurvey survey) {
     this.lane = lane;
@@ -40,6 +43,11 @@ public final class Steward {
 
   public void register(Duties duties) {
     duties.every(PAUSE_MILLIS, this::round);
+  }
+
+  /** The task must not wait. */
+  public void afterEachRound(Runnable task) {
+    followUps.add(task);
   }
 
   private void round() {
@@ -58,5 +66,6 @@ public final class Steward {
       Balancer.plan(census, plan, relief.isStrained());
     }
     plan.record(catalog, lane.deadline(UPDATE_MILLIS));
+    followUps.forEach(Runnable::run);
   }
 }

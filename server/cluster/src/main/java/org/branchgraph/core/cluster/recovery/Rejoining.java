@@ -55,6 +55,8 @@ public final class Rejoining implements Identity {
   private static final long CLAIM_MILLIS = 10_000;
   private static final long ADOPTION_POLL_MILLIS = 20;
   private static final long NOTICE_PAUSE_MILLIS = 500;
+  private static final long SIGN_OFF_MILLIS = 500;
+  private static final long WARNING_PAUSE_MILLIS = 60_000;
   private static final long RIVAL_MILLIS = 30_000;
 
   private final Rpc rpc;
@@ -71,6 +73,7 @@ public final class Rejoining implements Identity {
   private final Map<String, Deadline> rivals = new TreeMap<>();
   private long claim;
   private Deadline claimEnd;
+  private Deadline nextWarning;
   private volatile long revival;
   private volatile long cluster;
   private volatile Set<Long> retiredKeys = Set.of();
@@ -85,12 +88,13 @@ public final class Rejoining implements Identity {
     this.disk = disk;
     this.standing = standing;
     claimEnd = lane.deadline(0);
+    nextWarning = lane.deadline(0);
     consents = new Consents(parts, () -> claimEnd.passed());
     readIdentity();
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
     ownCertificate = parts.settings().certificate();
     readRetiredKeys();
-    catalog.watch(List.of(CatalogTable.NODES, GroupChanges.TABLE), this::readRetiredKeys);
+    catalog.watch(List.of(CatalogTable.NODES, GroupChanges.TABLE), this::followRetiredKeys);
     rpc.serve(CLAIM, (slot, request) -> grant(request));
   }
 
@@ -101,6 +105,16 @@ public final class Rejoining implements Identity {
 
   private void readRetiredKeys() {
     retiredKeys = RetiredKeys.in(catalog.view());
+  }
+
+  /** A node that has just signed off is still to get its answer. */
+  private void followRetiredKeys() {
+    Set<Long> next = RetiredKeys.in(catalog.view());
+    if (retiredKeys.containsAll(next)) {
+      retiredKeys = next;
+    } else {
+      lane.schedule(SIGN_OFF_MILLIS, this::readRetiredKeys);
+    }
   }
 
   public void start() {
@@ -141,6 +155,13 @@ public final class Rejoining implements Identity {
     if (catalog.view().get(CatalogTable.NODES, node) != null) {
       notifySeldom(node, certificate);
     }
+    lane.execute(
+        () -> {
+          if (nextWarning.passed()) {
+            nextWarning = lane.deadline(WARNING_PAUSE_MILLIS);
+            LOG.warn("Turned {} away: its key is shut out, since that host has retired", node);
+          }
+        });
   }
 
   @Override
@@ -153,7 +174,7 @@ public final class Rejoining implements Identity {
         () -> {
           nextNotice.values().removeIf(Deadline::passed);
           if (nextNotice.putIfAbsent(node, lane.deadline(NOTICE_PAUSE_MILLIS)) == null) {
-            send(node, notice().setShutOut(shutOut));
+            send(node, notice().setShutOut(shutOut).setCatalogVersion(catalog.view().version()));
           }
         });
   }
@@ -213,9 +234,7 @@ public final class Rejoining implements Identity {
     List<Long> own = RevivalLog.ids(catalog.view());
     List<Long> its = notice.getRevivalsList();
     if (notice.getShutOut() != 0 && notice.getShutOut() == ownCertificate.getAsLong()) {
-      standing.exclude(
-          "all nodes of this host have retired, so its key is shut out; to take this node back, run"
-              + " `branchgraph retire NODE --cancel`");
+      beShutOut(node, notice);
     } else if (notice.hasProposedUnder()) {
       if (stands(notice.getProposedUnder())) {
         adopt(notice.getCatalog());
@@ -228,6 +247,17 @@ public final class Rejoining implements Identity {
       follow(node, notice);
     } else {
       meetRival(node, its);
+    }
+  }
+
+  private void beShutOut(String node, RevivalNotice notice) {
+    if (cluster != 0 && goesOnFrom(notice.getRevivalsList(), RevivalLog.ids(catalog.view()))) {
+      // It gets no catalog that would end its replicas, and they may be a majority.
+      startAfresh(node);
+    } else if (notice.getCatalogVersion() >= catalog.view().version()) {
+      standing.exclude(
+          "all nodes of this host have retired, so its key is shut out; to take this node back, run"
+              + " `branchgraph retire NODE --cancel`");
     }
   }
 
@@ -272,12 +302,16 @@ public final class Rejoining implements Identity {
     } else if (ahead.hasCatalog()) {
       adopt(ahead.getCatalog());
     } else if (ahead.getLeftOut() == disk) {
-      String reason = "the cluster was revived without this node, as " + node + " says";
-      LOG.warn("Setting this node's data aside, to join again empty: {}", reason);
-      setAside.startAfresh(reason);
+      startAfresh(node);
     } else {
       send(node, notice());
     }
+  }
+
+  private void startAfresh(String node) {
+    String reason = "the cluster was revived without this node, as " + node + " says";
+    LOG.warn("Setting this node's data aside, to join again empty: {}", reason);
+    setAside.startAfresh(reason);
   }
 
   private void adopt(Delta revived) {

@@ -15,9 +15,10 @@ import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.Resumption;
 import org.branchgraph.core.catalog.Resumptions;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Parallel;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.SharedCommit;
 import org.branchgraph.core.shard.SharedCommitList;
 import org.branchgraph.core.shard.SharedCommitService;
@@ -32,41 +33,43 @@ import org.slf4j.LoggerFactory;
  */
 public final class TornCommits {
   private static final Logger LOG = LoggerFactory.getLogger(TornCommits.class);
-  private static final long PAUSE_MILLIS = 1000;
   private static final long CHECK_MILLIS = 30_000;
   private static final int SHARDS_AT_ONCE = 128;
 
   private final Catalog catalog;
   private final Router router;
+  private Promise<Done> checking = Promise.of(Done.DONE);
 
   public TornCommits(Catalog catalog, Router router) {
     this.catalog = catalog;
     this.router = router;
   }
 
-  public void register(Duties duties) {
-    duties.every(PAUSE_MILLIS, this::checkIfDue);
-  }
-
-  private void checkIfDue() {
+  /** For the node that has the duties. It does not wait. */
+  public void startIfDue() {
     CatalogView view = catalog.view();
-    if (ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, view)
+    if (checking.isDone()
+        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, view)
         && Resumptions.last(view) instanceof Resumption last
         && last.getAwaitedCount() == 0
         && last.getEra() != Figure.ERA_CHECKED.in(view)) {
-      Deadline deadline = router.lane().deadline(CHECK_MILLIS);
-      Map<Shard, Long> kept = findOlderShards(List.copyOf(view.shards()), deadline);
-      catalog.change(
-          deadline,
-          update -> {
-            if (Figure.ERA_CHECKED.in(update) != last.getEra()) {
-              Figure.ERA_CHECKED.set(update, last.getEra());
-              if (!kept.isEmpty()) {
-                new KeptStamps(update, kept).quarantineAsTheyAre();
-              }
-            }
-          });
+      checking = router.lane().start(() -> check(List.copyOf(view.shards()), last.getEra()));
     }
+  }
+
+  private void check(List<Shard> shards, long era) {
+    Deadline deadline = router.lane().deadline(CHECK_MILLIS);
+    Map<Shard, Long> kept = findOlderShards(shards, deadline);
+    catalog.change(
+        deadline,
+        update -> {
+          if (Figure.ERA_CHECKED.in(update) != era) {
+            Figure.ERA_CHECKED.set(update, era);
+            if (!kept.isEmpty()) {
+              new KeptStamps(update, kept).quarantineAsTheyAre();
+            }
+          }
+        });
   }
 
   /** Each with the stamp up to which it has lost nothing. */

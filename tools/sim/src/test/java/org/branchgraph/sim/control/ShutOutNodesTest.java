@@ -1,0 +1,96 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.RetireRequest;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Nodes whose keys were shut out come back. */
+class ShutOutNodesTest {
+  @Test
+  void lostNodesThatWereRetiredSetTheirDataAside() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = certified(world);
+          List<SimNode> lost = cluster.nodes().subList(0, 2);
+          lost.forEach(SimNode::crash);
+          world.sleep(5000);
+          Admin.at(cluster).reviveAndAccept(lost);
+          lost.forEach(unused -> Outages.addSpare(cluster));
+          lost.forEach(cluster::retire);
+          world.sleep(20_000);
+
+          lost.forEach(SimNode::start);
+          world.sleep(10_000);
+
+          assertThat(lost).allMatch(node -> node.host().disksLost() == 1 && !node.isReady());
+        });
+  }
+
+  @Test
+  void aNodeThatWasTakenBackDoesNotBelieveAPeerThatMissedIt() {
+    Seeds.run(
+        2,
+        world -> {
+          SimCluster cluster = takenBackBehindOneNodesBack(world);
+
+          assertThat(cluster.statusFrom(cluster.node(3)).getNodesCount()).isEqualTo(4);
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "only the holder of the key can say that it is good again",
+      failsWith = "in vain for: a leader")
+  void andTheTwoMakeAMajority() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = takenBackBehindOneNodesBack(world);
+
+          world.await("a leader", 60_000, () -> cluster.replication().leaderOf(0) != null);
+        });
+  }
+
+  private static SimCluster takenBackBehindOneNodesBack(World world) {
+    SimCluster cluster = certified(world);
+    SimNode spare = Outages.addSpare(cluster);
+    cluster.retire(spare);
+    world.sleep(3000);
+    spare.stop();
+    world.sleep(3000);
+    SimNode unaware = cluster.node(1);
+    unaware.host().store().flush();
+    unaware.crash();
+    RetireRequest cancel = RetireRequest.newBuilder().setNode(spare.name()).setCancel(true).build();
+    cluster.client().call(ClusterGrpc.getRetireNodeMethod(), cancel);
+    spare.start();
+    cluster.retire(cluster.node(0));
+    world.sleep(30_000);
+    List.of(cluster.node(0), cluster.node(2)).forEach(SimNode::crash);
+    unaware.start();
+    world.sleep(10_000);
+    return cluster;
+  }
+
+  private static SimCluster certified(World world) {
+    SimCluster cluster =
+        SimCluster.empty(world, SimSpec.of(3).withRules(rules -> rules.setBalance(false)));
+    cluster.issueCertificates();
+    for (int i = 0; i < 3; i++) {
+      cluster.addNode();
+    }
+    cluster.awaitHealthy();
+    world.sleep(3000);
+    return cluster;
+  }
+}
