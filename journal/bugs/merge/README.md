@@ -70,3 +70,4 @@
 | [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |
 | [late-copy-of-a-stopped-merge](late-copy-of-a-stopped-merge.md) | A very late copy of a stopped merge committed |
 | [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch cannot show or revert a commit that the rebase brought |
+| [undone-deletion-loses-collected-links](undone-deletion-loses-collected-links.md) | An undone deletion did not give back the collected links to its entity |

@@ -15,10 +15,9 @@ import org.branchgraph.core.graph.Remains;
  * Leaves the marks by which later merges know what became of an entity after it was collected: that
  * it was deleted and not pruned, or that it has returned and is no namesake. See {@link Rebirth}.
  *
- * @param undoes whether an entity that returns counts as never deleted
  * @param marksDeletions whether the cluster's version allows that
  */
-record Incarnations(Past source, Past target, boolean undoes, boolean marksDeletions, Edits edits) {
+record Incarnations(Past source, Past target, boolean marksDeletions, Edits edits) {
   /**
    * A side as it is stored.
    *
@@ -62,9 +61,7 @@ record Incarnations(Past source, Past target, boolean undoes, boolean marksDelet
    * @param withMarks whether the source's own marks are copied with them
    */
   void returned(List<String> ids, boolean withMarks) {
-    if (undoes) {
-      unmarkDeletions(ids);
-    }
+
     Map<String, Long> swept = target.lastSweeps().apply(ids);
     List<String> again = ids.stream().filter(swept::containsKey).toList();
     Map<String, Long> sweptInSource = source.lastSweeps().apply(again);
@@ -79,11 +76,5 @@ record Incarnations(Past source, Past target, boolean undoes, boolean marksDelet
 
   Set<String> onceSweptInSource(List<String> ids) {
     return source.lastSweeps().apply(ids).keySet();
-  }
-
-  private void unmarkDeletions(List<String> ids) {
-    ids.stream()
-        .filter(target.withMark(ids, Rebirth::deletion)::contains)
-        .forEach(id -> edits.write(Records.tombstone(Rebirth.deletion(id))));
   }
 }

@@ -262,7 +262,6 @@ final class Merge {
     return new Incarnations(
         reads.past(() -> source),
         reads.past(targetRead),
-        request.hasRevert(),
         ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()),
         edits);
   }
@@ -395,7 +394,7 @@ final class Merge {
         if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
           visibility.expectArrivals(picks);
         }
-        visibility.revive(severances(source, sides, stored, edits), !isPartial());
+        visibility.revive(severances(source, sides, stored, edits), isLimited());
         visibility.revival().handOn(isPartial() ? List.of() : formerLinks, outcome.written());
         if (kind() != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);

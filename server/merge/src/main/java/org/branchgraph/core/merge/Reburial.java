@@ -79,7 +79,9 @@ final class Reburial {
       copyPuts(entities(page, change -> change.part().isBody()));
       restoreUnderPuts(page);
       restoreNamesakes(collected(page));
-      if (kind == MergeKind.REBASE) {
+      if (kind == MergeKind.REVERT) {
+        unmarkDeletions(Severances.undeleted(page));
+      } else if (kind == MergeKind.REBASE) {
         copyLinks(
             removed(
                 page.list().stream()
@@ -88,6 +90,13 @@ final class Reburial {
                     .toList()));
       }
     }
+  }
+
+  private void unmarkDeletions(List<String> ids) {
+    Set<String> absent = Set.copyOf(result.shown().missing(ids));
+    ids.stream()
+        .filter(id -> !absent.contains(id))
+        .forEach(id -> edits.write(Records.tombstone(Rebirth.deletion(id))));
   }
 
   private void hide(List<String> ids) {

@@ -1,6 +1,8 @@
 package org.branchgraph.core.merge;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -70,6 +72,43 @@ record Severances(
             edits.link(key, null);
           }
         });
+  }
+
+  /** An undone deletion gives back the collected links, which never changed in the source. */
+  void giveBack(ChangePage changes, MergeSide written) {
+    MergeSide merged = sides.target().under(written);
+    // Without a tombstone, the mark may only have been pruned.
+    Set<ByteString> marks =
+        stored.source().newest(Lists.transform(undeleted(changes), Rebirth::deletion)).keySet();
+    sides
+        .source()
+        .forEach(
+            marks.stream().map(mark -> Spans.links(Keys.entity(mark), true, null)).toList(),
+            false,
+            incoming -> {
+              List<ByteString> links =
+                  Lists.transform(incoming, each -> Keys.mirrorOf(each.getKey()));
+              Map<ByteString, Version> lost = stored.source().newest(links);
+              lost.values().removeIf(link -> !Remains.areIn(link));
+              lost.keySet().removeAll(merged.newest(links).keySet());
+              lost.keySet().removeAll(written.newest(links).keySet());
+              Set<String> gone =
+                  Set.copyOf(
+                      merged.missing(
+                          lost.keySet().stream()
+                              .flatMap(link -> Keys.ends(link).stream())
+                              .toList()));
+              lost.keySet().removeIf(link -> !Collections.disjoint(Keys.ends(link), gone));
+              lost.forEach((key, link) -> edits.link(key, Remains.value(link.getRemains())));
+            });
+  }
+
+  /** The entities whose mark of a deletion the source lacks. */
+  static List<String> undeleted(ChangePage changes) {
+    return changes.list().stream()
+        .filter(each -> Rebirth.isDeletion(each.key()) && each.remainsAfter().isEmpty())
+        .map(each -> Keys.entity(each.key()))
+        .toList();
   }
 
   /** Where the target has only remains of such a link too, nobody objects, and they go. */

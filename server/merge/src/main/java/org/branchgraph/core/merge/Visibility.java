@@ -32,10 +32,15 @@ record Visibility(
     }
   }
 
-  void revive(Severances severances, boolean takesAll) {
-    if (takesAll) {
+  void revive(Severances severances, boolean isLimited) {
+    if (!isLimited && kind != MergeKind.REVERT) {
       MergeSide written = outcome.written();
-      changes.forEach(page -> severances.inSource(page, written));
+      for (ChangePage page : changes) {
+        severances.giveBack(page, written);
+        if (kind != MergeKind.PICK) {
+          severances.inSource(page, written);
+        }
+      }
     }
     revival.settle(outcome, severances);
   }

@@ -13,6 +13,8 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a user has committed counts as a change, whatever remains lie under it. */
 class ReplaysOverRemainsTest {
@@ -208,14 +210,51 @@ class ReplaysOverRemainsTest {
                         tx.unlink("root", "to", "river");
                         tx.delete("river");
                       });
-          if (site.world.seed() % 2 == 0) {
-            new Commits(site).reset("main", before);
-          } else {
-            new Commits(site).revert("main", deleted, Side.NEITHER);
-          }
+          undo(site, "main", before, deleted);
           assertThat(new Merges(site).merge("keeper", "main").getConflictsList()).isEmpty();
           assertThat(site.graph("main")).isEqualTo(site.graph("keeper"));
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"keeper,false", "main keeper,false", "main dry keeper,false", "main keeper,true"})
+  void soItDoesWhereThatDeletionWasMergedInBetween(String path, boolean madeAnew) {
+    play(
+        site -> {
+          Merges merges = new Merges(site);
+          List<String> targets = List.of(path.split(" ", -1));
+          Graph wanted = site.graph("keeper");
+          site.branch("main").fork("dry");
+          long before = site.branch("main").fork("wet").latestStamp();
+          long slip =
+              site.branch("wet")
+                  .write(
+                      tx -> {
+                        tx.unlink("root", "to", "river");
+                        tx.delete("river");
+                        if (madeAnew) {
+                          tx.create("river", "Canal", Map.of());
+                        }
+                      });
+          merges.merge("wet", targets.getFirst());
+          undo(site, "wet", before, slip);
+
+          String source = "wet";
+          for (String target : targets) {
+            assertThat(merges.merge(source, target).getConflictsList()).isEmpty();
+            source = target;
+          }
+
+          assertThat(site.graph("keeper")).isEqualTo(wanted);
+        });
+  }
+
+  private static void undo(Site site, String branch, long before, long commit) {
+    if (site.world.seed() % 2 == 0) {
+      new Commits(site).reset(branch, before);
+    } else {
+      new Commits(site).revert(branch, commit, Side.NEITHER);
+    }
   }
 
   private static void assertLinkToANewRiverIsAConflict(
