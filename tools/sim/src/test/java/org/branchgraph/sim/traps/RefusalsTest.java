@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
@@ -46,6 +47,26 @@ class RefusalsTest {
           tx.set(stage.left, Map.of("level", 1));
 
           assertThat(codeOf(tx::commit)).isNotEqualTo(NOT_FOUND);
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "the plan fails over an assumption", failsWith = "STILL_LINKED")
+  void aLinkThatCouldNotBeMadeHoldsNoEntity() {
+    Stage.playOnce(
+        stage -> {
+          SimTransaction fromNowhere = stage.main.strong();
+          fromNowhere.link("ghost", "feeds", stage.left);
+          fromNowhere.delete(stage.left);
+          assertThat(codeOf(fromNowhere::commit)).isEqualTo(NOT_FOUND);
+
+          for (String existing : List.of(stage.left, stage.right)) {
+            SimTransaction again = stage.main.weak();
+            again.create(existing, "Gauge", Map.of());
+            again.link(stage.right, "feeds", stage.left);
+            again.delete(stage.left);
+            assertThat(codeOf(again::commit)).hasToString("ALREADY_EXISTS");
+          }
         });
   }
 
