@@ -1,11 +1,15 @@
-# A branch's usage can count fewer commits than its log has (open)
+# A branch's usage counted fewer commits than its log had
 
 **Found by** a model, testing independently.
 
-**How it shows.** The usage had three commits where the log had two writes, a merge and a reset.
+**How it showed.** The usage had three commits where the log had two writes, a merge and a reset.
 
-**Cause.** It is not confirmed. A commit counts only when the shard that stamped it applies its records (`Activity.committed`). One that writes nothing on that shard would count nowhere. My first guess, that any reset on several shards does that, was wrong: twelve on `main` were all counted.
+**Cause.** A commit counted on the shard whose bits its stamp bore. A job, such as a reset or a large merge, chooses a stamp that no shard has issued.
 
-**No fix was tried yet.** That shard could count the commit when it records the decision.
+**Fix.** A job's commit counts when the branch's first shard hears the decision. Pieces never count, so the comparison of stamps that told them apart is gone.
 
-**Test.** `CommitCountTest` is expected to fail.
+**What did not work.** My first guess was a commit that writes nothing on the shard that stamps it. Twelve resets on `main` were all counted, so that was wrong.
+
+**Cost.** None. Replicas of different releases can have different counts.
+
+**Test.** `CommitCountTest`.

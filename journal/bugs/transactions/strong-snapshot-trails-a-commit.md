@@ -16,7 +16,10 @@ On real processes, under the same jumps, none of 4,558 snapshots then lay below 
 
 **Still open.** A stamp that is learned without such a request can trail as before: a reader's commit stamp, the stamp of a query's result, and `snapshot` after the end or in a Java callback, which cannot wait. The campaign reads the stamp from ordinary replies, and its allowance of 50 ms is unchanged, so a rare seed can still fail.
 
-| Considered for the rest, and not built | Why |
+**Tried for the rest.** I had every strong transaction pass the barrier at its first read. The marked test then passed, and so did those of contention. But three cases of `StuckShardTest` failed: with one shard lost, no strong transaction could read any other shard of the branch.
+That turns one ordinary fault into a stop of the whole branch, to mend a stamp that is a millisecond low, so I took it back. A barrier that is skipped when it fails would leave the bug in place. Refusing to tell such a stamp would break programs that record it.
+
+| Considered for the rest | Why |
 | --- | --- |
 | A barrier in every strong transaction, or in every reader's commit | Each would need a majority on every shard of the branch, and log an entry on each. On 600 shards, 5,000 transactions a second cannot pay that, and one lost shard would stop them all |
 | Delay each acknowledgement by the clocks' error | The trigger is a jump, which no bound covers |

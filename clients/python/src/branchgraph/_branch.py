@@ -12,6 +12,7 @@ from branchgraph._conversation import Conversation, Route
 from branchgraph._errors import (
     Conflict,
     Contended,
+    CutOff,
     Expired,
     InvalidArgument,
     NodeLost,
@@ -182,6 +183,7 @@ class Branch:
                 elif isinstance(error, Expired):  # As when a sweep has outrun it.
                     spent = next(expiries) > _EXPIRIES_MAX
                 else:
+                    begin.after_cut |= isinstance(error, CutOff)
                     # A node that died is worth another run; a cluster that used up the time is not.
                     waited = monotonic() - transaction._conversation.called_at
                     late = waited > (timeout or self._nodes.config.timeout) / 2

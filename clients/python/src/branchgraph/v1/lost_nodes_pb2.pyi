@@ -12,11 +12,13 @@ class LostNode(_message.Message):
     def __init__(self, node: _Optional[str] = ...) -> None: ...
 
 class LostNodeReply(_message.Message):
-    __slots__ = ["released", "running", "unreached"]
+    __slots__ = ["quarantined", "released", "running", "unreached"]
+    QUARANTINED_FIELD_NUMBER: _ClassVar[int]
     RELEASED_FIELD_NUMBER: _ClassVar[int]
     RUNNING_FIELD_NUMBER: _ClassVar[int]
     UNREACHED_FIELD_NUMBER: _ClassVar[int]
+    quarantined: _containers.RepeatedScalarFieldContainer[str]
     released: int
     running: bool
     unreached: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, released: _Optional[int] = ..., running: bool = ..., unreached: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, released: _Optional[int] = ..., running: bool = ..., unreached: _Optional[_Iterable[str]] = ..., quarantined: _Optional[_Iterable[str]] = ...) -> None: ...

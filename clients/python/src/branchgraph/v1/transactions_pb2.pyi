@@ -9,7 +9,8 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "at", "branch", "fresh_only", "generation", "message", "own_last", "retries", "steady", "stretches", "strong"]
+    __slots__ = ["after", "after_cut", "at", "branch", "fresh_only", "generation", "message", "own_last", "retries", "steady", "stretches", "strong"]
+    AFTER_CUT_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
@@ -22,6 +23,7 @@ class Begin(_message.Message):
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
     STRONG_FIELD_NUMBER: _ClassVar[int]
     after: int
+    after_cut: bool
     at: int
     branch: int
     fresh_only: bool
@@ -32,7 +34,7 @@ class Begin(_message.Message):
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id", "id_is_new", "own_last"]

@@ -142,8 +142,13 @@ public final class Branch {
     long at = query.when == null ? 0 : stampOf(query.when);
     // A reader at a steady stamp meets no conflict. A writer that has met one must move on.
     return new Runner(
-            retries ->
-                begin(level(isolation).setAt(at).setRetries(retries).setSteady(retries == 0), true),
+            lessons ->
+                begin(
+                    level(isolation)
+                        .setAt(at)
+                        .mergeFrom(lessons)
+                        .setSteady(lessons.getRetries() == 0),
+                    true),
             database.config().timeout().toNanos())
         .retrying(transaction -> QueryCursor.alone(transaction, query));
   }
@@ -430,7 +435,7 @@ public final class Branch {
 
   private Runner runner(Isolation isolation) {
     return new Runner(
-        retries -> begin(level(isolation).setRetries(retries), true),
+        lessons -> begin(level(isolation).mergeFrom(lessons), true),
         database.config().timeout().toNanos());
   }
 

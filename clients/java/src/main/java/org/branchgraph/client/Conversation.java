@@ -444,7 +444,7 @@ final class Conversation {
           ErrorCode code = error.code();
           if (answer.problem.getCutOff()) {
             attempts.cutOff(node, answer.problem.getUnreachedList());
-            retryOrFail(new NodeLostException(node.address(), "it is cut off"), true);
+            retryOrFail(new CutOffException(node.address()), true);
           } else if (answer.problem.getOverloaded() && queued) {
             // The backlog paces the next try, so it needs no budget.
             retryOrFail(error, attempts.postponed());

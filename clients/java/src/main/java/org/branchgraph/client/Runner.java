@@ -3,7 +3,7 @@ package org.branchgraph.client;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import org.branchgraph.api.Begin;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a function in transactions until one commits. */
@@ -15,16 +15,17 @@ final class Runner {
   /** The node queues retries fairly, so the first ones gain nothing by waiting. */
   private static final int IMMEDIATE_RETRIES = 4;
 
-  private final IntFunction<Transaction> begin;
+  private final Function<Begin, Transaction> begin;
   private final long timeoutNanos;
   private int retries;
   private int lostNodes;
   private int expiries;
+  private boolean wasCutOff;
 
   /** None for {@link #runAsync}: its callers do not wait, so nothing else would bound the queue. */
   private int queuingsLeft;
 
-  Runner(IntFunction<Transaction> begin, long timeoutNanos) {
+  Runner(Function<Begin, Transaction> begin, long timeoutNanos) {
     this.begin = begin;
     this.timeoutNanos = timeoutNanos;
   }
@@ -44,7 +45,7 @@ final class Runner {
   <T extends @Nullable Object> T retrying(Function<Transaction, T> attempt) {
     queuingsLeft = RETRIES_MAX;
     while (true) {
-      Transaction transaction = begin.apply(retries);
+      Transaction transaction = begin.apply(lessons());
       try {
         return attempt.apply(transaction);
       } catch (BranchgraphException | CompletionException e) {
@@ -58,7 +59,7 @@ final class Runner {
 
   <T extends @Nullable Object> void runAsync(
       Function<Transaction, CompletableFuture<T>> work, CompletableFuture<T> result) {
-    Transaction transaction = begin.apply(retries);
+    Transaction transaction = begin.apply(lessons());
     CompletableFuture.completedFuture(transaction)
         .thenCompose(work)
         .thenCompose(value -> transaction.finish().thenRun(() -> result.complete(value)))
@@ -81,6 +82,11 @@ final class Runner {
             });
   }
 
+  /** What the next run tells its node of the earlier ones. */
+  private Begin lessons() {
+    return Begin.newBuilder().setRetries(retries).setAfterCut(wasCutOff).build();
+  }
+
   /** The error may be another transaction's, after the function has committed this one. */
   private CompletableFuture<Boolean> mayRetry(Transaction transaction, Throwable error) {
     return isPassing(transaction, error)
@@ -91,6 +97,7 @@ final class Runner {
   /** A node that died mid-way is worth another run; a cluster that used up the timeout is not. */
   private boolean isPassing(Transaction transaction, Throwable error) {
     if (error instanceof NodeLostException) {
+      wasCutOff |= error instanceof CutOffException;
       long waited = System.nanoTime() - transaction.calledAt();
       return waited < timeoutNanos / 2 && ++lostNodes <= LOST_NODES_MAX;
     }

@@ -169,6 +169,36 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /**
+   * {@code ClientChange} checks revocation in the deciding step, and acts once. The exceptions
+   * change the catalog directly only to keep their books, or check revocation themselves.
+   */
+  @Test
+  void whatActsForAUserChangesTheCatalogThroughClientChange() {
+    noClasses()
+        .that(
+            describe(
+                "serve queries or know the caller",
+                (JavaClass type) ->
+                    type.getPackageName().startsWith("org.branchgraph.core.query")
+                        || type.getDirectDependenciesFromSelf().stream()
+                            .anyMatch(
+                                use -> use.getTargetClass().getSimpleName().equals("Caller"))))
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(Upgrades|BulkDeletion|MergeApi|SyncJanitor|SyncSource|Restorer)")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it changes the catalog",
+                (JavaAccess<?> access) ->
+                    access
+                        .getTarget()
+                        .getFullName()
+                        .matches(".*\\.Catalog\\.(update|change)\\(.*")))
+        .check(CLASSES);
+  }
+
   @Test
   void nothingDeserializesJavaObjects() {
     noClasses()

@@ -236,6 +236,7 @@ public final class Membership {
     movers.forEach(Mover::start);
     waits.start();
     standing.start();
+    vitals.noteSurvey(lane);
     joined = true;
     LOG.info(
         "Node {} is in cluster {}", self.getName(), NodeRoster.clusterId(parts.catalog().view()));
@@ -406,6 +407,9 @@ public final class Membership {
         reports.subList(reports.size() - self.getShardLanes(), reports.size())) {
       report.addLanesBusy(site.busy());
       report.setLanesComputing(report.getLanesComputing() + site.computing());
+    }
+    if (parts.catalog().on(lane).isInReach()) {
+      vitals.noteSurvey(lane);
     }
     vitals.complete(report);
     return report;

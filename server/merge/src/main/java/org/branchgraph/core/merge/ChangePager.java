@@ -7,6 +7,7 @@ import org.branchgraph.api.EntityState;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
@@ -40,6 +41,10 @@ final class ChangePager {
     this.deadline = deadline;
   }
 
+  PaidChanges records(ViewDiff delta) {
+    return new PaidChanges(heap, delta, deadline);
+  }
+
   long hashesDone() {
     return hashesDone;
   }
@@ -56,8 +61,7 @@ final class ChangePager {
       Difference.Slice changes;
       try (Account account = heap.open()) {
         Deadline paid = deadline.get().chargedTo(account);
-        changes = difference.page(span, records, paid);
-        account.cover(weightOfDeciding(changes), paid);
+        changes = read(difference, span, records, paid);
         decide.accept(changes, paid);
       }
       long bytes = changes.entities().stream().mapToLong(EntityChange::getSerializedSize).sum();
@@ -67,6 +71,18 @@ final class ChangePager {
       hashesDone += Slices.hashes(Spans.covered(span, page));
       span = Spans.after(span, page);
     }
+  }
+
+  private static Difference.Slice read(
+      Difference difference, Span span, int records, Deadline paid) {
+    return paid.account()
+        .begin(
+            () -> {
+              Difference.Slice changes = difference.page(span, records, paid);
+              paid.account().cover(weightOfDeciding(changes), paid);
+              return changes;
+            },
+            paid);
   }
 
   /** The states of all three sides are held, while props and contents are copied one by one. */

@@ -250,7 +250,10 @@ final class Merge {
             undoneDeletions(),
             incarnations(source, edits),
             edits);
-    reset.write(reads.changes(targetRead.get(), source, Part::isOwned));
+    try (PaidChanges changes =
+        pager.records(reads.delta(targetRead.get(), source, Part::isOwned))) {
+      reset.write(changes);
+    }
     if (Figure.REVIVALS.in(catalog.view()) > 0) {
       reset.mendIncoming(
           reads.changes(targetRead.get(), source, Part.IN::equals), outcome.written());

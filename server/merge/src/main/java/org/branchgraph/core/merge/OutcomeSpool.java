@@ -178,8 +178,14 @@ final class OutcomeSpool implements Outcome {
     try (Account account = heap.open()) {
       Deadline paid = driver.step().chargedTo(account);
       ScanSpec spec = stored().spec(bufferRecords, true).setSince(KEPT).build();
-      Page page = reader.layers().scan(spec, span, paid);
-      account.cover((long) COPIES * page.bytes(), paid);
+      Page page =
+          account.begin(
+              () -> {
+                Page read = reader.layers().scan(spec, span, paid);
+                account.cover((long) COPIES * read.bytes(), paid);
+                return read;
+              },
+              paid);
       target.accept(Pages.versions(page));
       return Pages.EMPTY.resumingAt(page.getResume());
     }

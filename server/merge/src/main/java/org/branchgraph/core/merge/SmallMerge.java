@@ -33,6 +33,9 @@ final class SmallMerge implements Outcome {
   private static final int BYTES_MAX = 16 << 20;
   private static final long RELEASE_MILLIS = 30_000;
 
+  /** A value may fill only half of its regions, and is copied into the commit. */
+  private static final int COPIES = 3;
+
   /** Only a large merge can outlast a call, or stop the commits that keep overtaking it. */
   private static final long PATIENCE_MILLIS = 5000;
 
@@ -50,6 +53,7 @@ final class SmallMerge implements Outcome {
   private long records;
   private long bytes;
   private boolean wasEmpty;
+  private boolean lacksRoom;
 
   SmallMerge(
       Lane lane,
@@ -160,13 +164,14 @@ final class SmallMerge implements Outcome {
   private void count(int size) {
     records++;
     bytes += size;
+    // To wait for room while its page holds some would be to wait for itself.
+    lacksRoom |= !isTooLarge() && !memory.tryTake((long) COPIES * size);
     if (isTooLarge()) {
       throw INVALID_ARGUMENT.because("the merge is too large for a transaction");
     }
-    memory.claim(bytes, lane);
   }
 
   private boolean isTooLarge() {
-    return records > recordsMax(request) || bytes > BYTES_MAX;
+    return lacksRoom || records > recordsMax(request) || bytes > BYTES_MAX;
   }
 }

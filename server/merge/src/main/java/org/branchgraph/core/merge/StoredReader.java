@@ -76,7 +76,11 @@ record StoredReader(Router router, ViewReader reader, Supplier<Deadline> deadlin
   }
 
   Iterator<ChangePage> changes(View from, View to, Predicate<Part> parts) {
-    return pages(new ViewDiff(router, reader, from, to, parts).withRemains(), deadline).iterator();
+    return pages(delta(from, to, parts), deadline).iterator();
+  }
+
+  ViewDiff delta(View from, View to, Predicate<Part> parts) {
+    return new ViewDiff(router, reader, from, to, parts).withRemains();
   }
 
   /** Each is read when it is wanted. */

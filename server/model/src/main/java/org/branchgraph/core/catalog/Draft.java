@@ -2,6 +2,7 @@ package org.branchgraph.core.catalog;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt32Value;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,21 @@ public final class Draft implements Catalog.Update {
   /** Every node holds all rows, and each takes about 500 bytes. */
   private static final long ROWS_MAX = Runtime.getRuntime().maxMemory() / 4096;
 
+  /** So many of a branch's writers fit in what is reckoned for its row. */
+  private static final int WRITERS_PER_ROW = 8;
+
   private final Edition base;
 
   // Sorted, because neighbouring rows are found and stored faster one after the other.
   private final Map<String, Guard> guards = new TreeMap<>();
   private final Map<String, RowChange> changes = new TreeMap<>();
 
+  private final Supplier<Long> writersStored;
+  private long writersAdded;
+
   Draft(Edition base) {
     this.base = base;
+    writersStored = Suppliers.memoize(() -> base.branches().mapToLong(Draft::extraWriters).sum());
   }
 
   /** The first version of a new cluster's catalog. */
@@ -83,6 +92,7 @@ public final class Draft implements Catalog.Update {
       requireRoom(table.path(key));
     }
     if (table.equals(CatalogTable.BRANCHES)) {
+      requireRoomForWriters((Branch) row);
       rename(Integer.parseInt(key), liveName((Branch) row));
     }
     write(table.path(key), row);
@@ -109,6 +119,20 @@ public final class Draft implements Catalog.Update {
           "the catalog has its limit of %s rows for nodes with this heap. A branch takes two, a tag one, and a deleted branch one until a retention has passed; wait, delete some, or give the nodes larger heaps"
               .formatted(ROWS_MAX));
     }
+  }
+
+  private void requireRoomForWriters(Branch row) {
+    long more = extraWriters(row) - extraWriters(base.branch(row.getId()));
+    writersAdded += more;
+    if (more > 0 && writersStored.get() + writersAdded > ROWS_MAX) {
+      throw INVALID_ARGUMENT.because(
+          "the protected branches may together name %s writers for nodes with this heap, beyond %s each, and deleted ones count until a retention has passed; name fewer, or give the nodes larger heaps"
+              .formatted(ROWS_MAX, WRITERS_PER_ROW));
+    }
+  }
+
+  private static long extraWriters(@Nullable Branch branch) {
+    return branch == null ? 0 : Math.max(0, branch.getWritersCount() - WRITERS_PER_ROW);
   }
 
   @Override

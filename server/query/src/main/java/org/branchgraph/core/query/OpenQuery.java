@@ -230,6 +230,9 @@ final class OpenQuery {
       return work.get();
     } catch (QueryError error) {
       return error;
+    } catch (StackOverflowError tooDeep) {
+      // Planning shares no state, so it need not halt the node.
+      return new QueryError("the query is nested too deeply; pass data as parameters");
     }
   }
 

@@ -42,6 +42,7 @@ public final class Account implements AutoCloseable {
   private long kept;
   private long covered;
   private boolean closed;
+  private boolean refused;
 
   Account(HeapBudget budget, @Nullable Account transaction, boolean mayWait) {
     this.mayWait = mayWait;
@@ -108,6 +109,7 @@ public final class Account implements AutoCloseable {
     requirePossible(more);
     boolean granted =
         more == 0 || budget.tryDraw(more, drawn + more) || (mayWait && await(more, patience));
+    refused |= !granted;
     return granted && note(bytes, more);
   }
 
@@ -182,6 +184,25 @@ public final class Account implements AutoCloseable {
       // Otherwise the suspended frame would keep it alive.
       result = null;
       cover(bytes, deadline);
+    }
+  }
+
+  /**
+   * For the first step of a job's page, which must have no effects. If it is refused memory, so
+   * that another can finish, it gives up all that it holds and queues again, sparing the job.
+   */
+  public <T> T begin(Supplier<T> step, Deadline deadline) {
+    for (int tries = 0; ; tries++) {
+      refused = false;
+      try {
+        return step.get();
+      } catch (Failure failure) {
+        if (!refused) {
+          throw failure;
+        }
+        giveBack(used);
+        deadline.backOff(tries, failure);
+      }
     }
   }
 

@@ -11,7 +11,6 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -45,7 +44,6 @@ class RecentTroubleTest {
   }
 
   @Test
-  @KnownIssue(cause = "only the catalog's leader takes attendance", failsWith = "Stopped answering")
   void namesNodesWhoseLossLeftNoMajority() {
     Seeds.run(
         4,

@@ -1,19 +1,19 @@
 package org.branchgraph.sim.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
-import org.branchgraph.sim.SimSpec;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
 import java.util.stream.LongStream;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
-import org.junit.jupiter.api.Test;
-import org.branchgraph.testing.KnownIssue;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimClient;
-import static org.branchgraph.sim.client.ClientError.codeOf;
+import org.junit.jupiter.api.Test;
+
 /** Every node holds every branch's list of writers in its heap. */
 class WriterListsTest {
   @Test
-  @KnownIssue(cause = "the catalog's limit counts only rows", failsWith = "the second list")
   void listsThatTogetherAreTooLongForTheHeapAreRefused() {
     Seeds.run(
         1,
@@ -22,10 +22,14 @@ class WriterListsTest {
           client.branch("main").fork("wet");
           client.branch("main").fork("dry");
           long overHalf = Runtime.getRuntime().maxMemory() / 8192 + 100;
-          String[] users = LongStream.range(0, overHalf).mapToObj(i -> "u" + i).toArray(String[]::new);
+          String[] users =
+              LongStream.range(0, overHalf).mapToObj(i -> "u" + i).toArray(String[]::new);
+          users[0] = "admin";
           client.protect("wet", users);
 
-          assertThat(codeOf(() -> client.protect("dry", users))).as("the second list").isEqualTo(INVALID_ARGUMENT);
+          assertThat(codeOf(() -> client.protect("dry", users)))
+              .as("the second list")
+              .isEqualTo(INVALID_ARGUMENT);
           client.protect("dry", "olga");
           client.protect("wet");
           client.protect("dry", users);

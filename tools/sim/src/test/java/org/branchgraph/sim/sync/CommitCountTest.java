@@ -7,14 +7,10 @@ import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.ListBranchesRequest;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class CommitCountTest {
   @Test
-  @KnownIssue(
-      cause = "a merge or a reset in a fork is not counted",
-      failsWith = "commits in the usage")
   void usageCountsEveryCommitOfTheLog() {
     Seeds.run(
         1,

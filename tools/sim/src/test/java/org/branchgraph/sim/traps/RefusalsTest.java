@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.ALREADY_EXISTS;
 import static org.branchgraph.api.ErrorCode.CONFLICT;
@@ -51,7 +50,6 @@ class RefusalsTest {
   }
 
   @Test
-  @KnownIssue(cause = "the plan fails over an assumption", failsWith = "STILL_LINKED")
   void aLinkThatCouldNotBeMadeHoldsNoEntity() {
     Stage.playOnce(
         stage -> {

@@ -1,13 +1,16 @@
 package org.branchgraph.sim.traps;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Begin;
+import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -44,6 +47,62 @@ class WeakAvailabilityTest {
           world.sleep(10_000);
 
           assertThat(reader.weak().scan().size()).isEqualTo(ids.size() + 1);
+        });
+  }
+
+  @Test
+  void aSecondRunReadsShardsWithAndWithoutAMajority() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster =
+              SimCluster.start(
+                  world,
+                  SimSpec.of(5).withShards(5, 1).withRules(rules -> rules.setBalance(false)));
+          SimBranch main = cluster.client().branch("main");
+          List<String> ids = IntStream.range(0, 40).mapToObj(i -> "gauge/" + i).toList();
+          main.write(tx -> ids.forEach(id -> tx.create(id, "Gauge", Map.of("level", 0))));
+          world.sleep(3000);
+          Function<String, List<SimNode>> holdersOf =
+              id -> {
+                Shard shard =
+                    cluster
+                        .node(0)
+                        .gateway()
+                        .catalog()
+                        .view()
+                        .shardAt(Keys.position(main.id(), Keys.header(id)));
+                return cluster.nodes().stream()
+                    .filter(
+                        node ->
+                            shard.getMembersList().stream()
+                                .anyMatch(member -> member.getNode().equals(node.address())))
+                    .toList();
+              };
+          String stale = ids.getFirst();
+          List<SimNode> holders = holdersOf.apply(stale);
+          List<SimNode> lost = holders.subList(0, 2);
+          String fresh =
+              ids.stream()
+                  .filter(id -> !holdersOf.apply(id).containsAll(lost))
+                  .findFirst()
+                  .orElseThrow();
+          SimBranch reader = cluster.client(holders.getLast()).branch(main);
+          SimBranch writer = cluster.client(holders.getLast()).branch(main);
+          cluster.isolate(lost);
+          world.sleep(15_000);
+          writer.write(tx -> tx.set(fresh, Map.of("level", 1)));
+          world.sleep(1000);
+
+          SimTransaction first = reader.weak();
+          assertThat(first.number(fresh, "level")).isOne();
+          long began = world.millis();
+          assertThat(codeOf(() -> first.get(stale))).hasToString("UNAVAILABLE");
+          assertThat(world.millis() - began).as("the wait for the refusal").isLessThan(5000);
+
+          SimTransaction second = reader.begin(Begin.newBuilder().setAfterCut(true));
+          assertThat(second.number(fresh, "level")).isZero();
+          assertThat(second.number(stale, "level")).isZero();
         });
   }
 

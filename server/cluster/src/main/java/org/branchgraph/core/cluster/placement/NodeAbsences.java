@@ -6,6 +6,7 @@ import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.cluster.Absence;
+import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.status.AbsenceLog;
 import org.branchgraph.core.cluster.status.Census;
 import org.branchgraph.core.cluster.status.Vitals;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link AbsenceLog} up to date. */
 final class NodeAbsences {
+
+  /** Stands in the log like a node's address. */
+  private static final String MAJORITY = "the catalog's majority";
 
   private NodeAbsences() {}
 
@@ -27,16 +31,41 @@ final class NodeAbsences {
           put(plan, node, "answers again", last, last.toBuilder().setUntil(now));
         }
       } else if (attendance.hasStopped(key) && !node.getAbsent() && !census.isRetired(node)) {
-        Absence.Builder next =
-            Absence.newBuilder().setCount(last == null ? 1 : last.getCount() + 1);
-        next.setSince(now - silentMillis * Stamps.MILLISECOND);
+        Absence.Builder next = following(last).setSince(now - silentMillis * Stamps.MILLISECOND);
         put(plan, node, "does not answer", last, next);
       }
     }
+    noteLossOfMajority(census, plan, now);
     census
         .view
         .rows(AbsenceLog.TABLE, "")
         .forEach((key, absence) -> expire(census, plan, key, absence, now));
+  }
+
+  /** Nobody took attendance meanwhile, but the nodes that ran know when the surveys paused. */
+  private static void noteLossOfMajority(Census census, Plan plan, long now) {
+    long since = 0;
+    long until = now;
+    for (NodeRow node : census.nodes()) {
+      if (census.report(node.getAddress()) instanceof NodeReport report) {
+        since = Math.max(since, report.getSurveyedUntil());
+        until = Math.min(until, report.getSurveyedSince());
+      }
+    }
+    Absence last = census.view.get(AbsenceLog.TABLE, MAJORITY);
+    if (since > (last == null ? 0 : last.getUntil() - 1)
+        && until - since >= Vitals.BREAK_MILLIS * Stamps.MILLISECOND
+        && until > now - Vitals.DAY) {
+      Absence next = following(last).setSince(since).setUntil(until).build();
+      plan.note(
+          "The catalog has a majority again",
+          isStill(MAJORITY, last),
+          update -> update.put(AbsenceLog.TABLE, MAJORITY, next));
+    }
+  }
+
+  private static Absence.Builder following(@Nullable Absence last) {
+    return Absence.newBuilder().setCount(last == null ? 1 : last.getCount() + 1);
   }
 
   private static void put(

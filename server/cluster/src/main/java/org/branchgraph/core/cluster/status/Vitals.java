@@ -11,14 +11,20 @@ import java.util.function.Supplier;
 import org.branchgraph.core.cluster.NodeReport;
 import org.branchgraph.core.cluster.ReplicaReport;
 import org.branchgraph.core.runtime.Clock;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.FailingJobs;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
+import org.jspecify.annotations.Nullable;
 
 /** What one node remembers of its troubles and its work. It lives on the control lane. */
 public final class Vitals {
   private static final long HOUR = 3600 * Stamps.SECOND;
   private static final long NOT_YET = Long.MAX_VALUE;
   public static final long DAY = 24 * HOUR;
+
+  /** Without a survey for so long, the catalog has had no leader in reach. */
+  public static final long BREAK_MILLIS = 5000;
 
   private final Clock clock;
   private final NavigableMap<Long, Long> refusalsByHour = new TreeMap<>();
@@ -30,6 +36,10 @@ public final class Vitals {
   private long refusedAt;
   private long overloadedAt;
   private long elections;
+  private long surveyedAt;
+  private long surveyedUntil;
+  private long surveyedSince;
+  private @Nullable Deadline nextSurvey;
   private volatile long syncSentAt;
 
   public Vitals(Clock clock) {
@@ -61,6 +71,17 @@ public final class Vitals {
     return elections;
   }
 
+  /** Call it on joining, and for each report that is made while the catalog is in reach. */
+  public void noteSurvey(Lane lane) {
+    long now = clock.now();
+    if (nextSurvey == null || nextSurvey.passed()) {
+      surveyedUntil = surveyedAt;
+      surveyedSince = now;
+    }
+    surveyedAt = now;
+    nextSurvey = lane.deadline(BREAK_MILLIS);
+  }
+
   /** Reports are made every second, so they serve as the samples. */
   public void complete(NodeReport.Builder report) {
     long now = clock.now();
@@ -81,6 +102,8 @@ public final class Vitals {
         .setRefusals(refusalsByHour.values().stream().mapToLong(Long::longValue).sum())
         .setRefusedAt(refusalsByHour.isEmpty() ? 0 : refusedAt)
         .setOverloadedAt(overloadedAt > now - DAY ? overloadedAt : 0)
+        .setSurveyedUntil(surveyedUntil)
+        .setSurveyedSince(surveyedSince)
         .setSyncSentAt(syncSentAt);
   }
 

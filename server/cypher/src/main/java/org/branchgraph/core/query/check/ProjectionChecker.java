@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one {@code RETURN} or {@code WITH}. */
 final class ProjectionChecker {
-  private static final int COLUMNS_MAX = 1000;
 
   private final Set<String> parameters;
   private final ExpressionChecker plain;
@@ -39,8 +38,6 @@ final class ProjectionChecker {
     List<Clause.Item> items = clause.allItems(before.names());
     if (items.isEmpty() && clause.returns()) {
       throw clause.at().error("RETURN * needs a variable to return");
-    } else if (items.size() > COLUMNS_MAX) {
-      throw clause.at().error("a clause may have " + COLUMNS_MAX + " columns");
     }
     List<Expr> values = items.stream().map(Clause.Item::value).toList();
     List<Expr> keys =

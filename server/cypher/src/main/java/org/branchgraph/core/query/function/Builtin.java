@@ -60,6 +60,9 @@ public final class Builtin {
     for (int i = 0; i < arguments.size(); i++) {
       signature.require(i, arguments.get(i));
       hasNull |= arguments.get(i) == NULL;
+      if (arguments.get(i) instanceof String text) {
+        environment.meter().pass(text.length());
+      }
     }
     try {
       return hasNull && !seesNulls ? NULL : body.apply(new Arguments(arguments, environment));

@@ -65,6 +65,7 @@ final class Conversions {
           List<Object> items = new ArrayList<>();
           for (Object item : it.list(0)) {
             it.meter().tick(2);
+            it.meter().pass(item instanceof String text ? text.length() : 0);
             items.add(orNull(convert, item));
           }
           return items;

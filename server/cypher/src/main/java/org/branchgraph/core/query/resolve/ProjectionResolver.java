@@ -31,6 +31,7 @@ record ProjectionResolver(
     List<Clause.Item> spelt =
         clause.allItems(
             Maps.filterValues(before.visible(), name -> !unstarred.contains(name)).keySet());
+    names.countColumns(spelt.size(), clause.at());
     Bindings keys = outer;
     for (Clause.Item item : spelt) {
       if (item.value() instanceof Expr.Variable(String spelling, Position at)) {

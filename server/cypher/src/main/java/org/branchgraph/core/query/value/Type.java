@@ -26,9 +26,13 @@ public record Type(@Nullable Kind kind, @Nullable Type items) {
     return new Type(kind == Kind.NULL ? null : kind, null);
   }
 
-  /** The type of a list of these. */
+  /** The type of a list of these. It forgets items that no value could nest so deeply. */
   public Type list() {
-    return new Type(Kind.LIST, this);
+    return depth() < Meter.DEPTH_MAX ? new Type(Kind.LIST, this) : LIST;
+  }
+
+  private int depth() {
+    return items == null ? 0 : 1 + items.depth();
   }
 
   public Type item() {

@@ -6,6 +6,8 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.branchgraph.core.runtime.Failure;
 
 /** The entities that a plan's edits name, and whether each must exist. */
 final class NamedEntities {
@@ -33,6 +35,20 @@ final class NamedEntities {
     return Boolean.TRUE.equals(subject.expected) && Boolean.TRUE.equals(subject.exists);
   }
 
+  /** Throws as the leader would, if earlier edits have assumed otherwise of what is stored. */
+  void verify(String id, BooleanSupplier isStored) {
+    Boolean expected = of(id).expected;
+    if (expected != null && expected != isStored.getAsBoolean()) {
+      throw refusal(id, expected);
+    }
+  }
+
+  private static Failure refusal(String id, boolean mustExist) {
+    return mustExist
+        ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
+        : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
+  }
+
   /** A read has shown whether it exists. */
   void see(String id, boolean exists) {
     if (binding) {
@@ -40,7 +56,7 @@ final class NamedEntities {
       Boolean assumed = subject.exists;
       subject.exists = exists;
       if (assumed != null && assumed && !exists) {
-        throw NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it");
+        throw refusal(id, true);
       }
     }
   }
@@ -52,9 +68,7 @@ final class NamedEntities {
       subject.exists = exists;
       subject.expected = exists;
     } else if (subject.exists != exists && binding) {
-      throw exists
-          ? NOT_FOUND.because("there is no entity '" + id + "'; check the id, or create it")
-          : ALREADY_EXISTS.because("the entity '" + id + "' exists already");
+      throw refusal(id, exists);
     }
   }
 }

@@ -344,8 +344,13 @@ public final class WritePlan {
   /** A plan that fails is never checked by a leader, so it must not fail over an assumption. */
   private void verifyIfAssumed(String id) {
     if (binding && subjects.isAssumedToExist(id)) {
-      subjects.see(id, Messages.exists(read(Spans.of(Keys.header(id)))));
+      verifyStored(id);
     }
+  }
+
+  private void verifyStored(String id) {
+    subjects.verify(
+        id, () -> Messages.exists(source.read(List.of(Spans.of(Keys.header(id)))).getFirst()));
   }
 
   /** Every record gets a tombstone, so the id can be used again with nothing left over. */
@@ -414,6 +419,8 @@ public final class WritePlan {
     if (part == Part.IN) {
       Link.Builder link = Keys.link(key);
       if (binding && !link.getSource().equals(id)) {
+        verifyStored(link.getSource());
+        verifyStored(id);
         throw STILL_LINKED.because(
             "'%s' cannot be deleted while '%s' has a '%s' link to it; unlink that first"
                 .formatted(id, link.getSource(), link.getType()));

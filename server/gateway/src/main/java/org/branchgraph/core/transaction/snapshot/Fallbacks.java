@@ -102,6 +102,23 @@ public final class Fallbacks {
     return new Offer(stamp, cutOff);
   }
 
+  /** As {@link #offerFor}, for reads that may go to any shard of the layer. */
+  Offer offerForAll(int layer, Deadline deadline) {
+    List<Promise<Poll>> polls =
+        new ArrayList<>(pollAll(catalog.view().firstShardsOf(layer, SHARDS_SAMPLED)));
+    if (polls.size() == SHARDS_SAMPLED) {
+      polls.add(poll(laggardOf(layer).await(deadline, "a replica")));
+    }
+    List<Poll> served =
+        polls.stream()
+            .map(poll -> poll.await(deadline, "a replica"))
+            .filter(poll -> poll.stamp() != 0)
+            .toList();
+    return new Offer(
+        served.stream().mapToLong(Poll::stamp).min().orElse(0),
+        served.stream().anyMatch(Poll::cutOff));
+  }
+
   /**
    * The shard within reach that is furthest behind. Shards that are cut off stand still, so the
    * answer is kept for as long as samples would take to ask as many.

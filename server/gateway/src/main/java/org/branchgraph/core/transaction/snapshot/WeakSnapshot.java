@@ -61,6 +61,7 @@ public final class WeakSnapshot implements Snapshot {
   private final SnapshotAge age = new SnapshotAge();
   private final long ownLast;
   private final boolean freshOnly;
+  private final boolean afterCut;
   private long takenAt;
   private long stamp;
   private long oldest = Long.MAX_VALUE;
@@ -69,6 +70,7 @@ public final class WeakSnapshot implements Snapshot {
   private long lowest;
 
   private boolean present;
+  private boolean hasRead;
   private boolean pinned;
   private boolean droppedBack;
   private boolean mayBeStale;
@@ -90,6 +92,7 @@ public final class WeakSnapshot implements Snapshot {
     era = new SnapshotEra(layers, clock, views, rollCall, begin.getFreshOnly());
     ownLast = begin.getOwnLast();
     freshOnly = begin.getFreshOnly();
+    afterCut = begin.getAfterCut();
     lowest = Math.max(begin.getAfter(), firstStamp(layers.branch()));
   }
 
@@ -187,6 +190,7 @@ public final class WeakSnapshot implements Snapshot {
     } else if (first && isPresent()) {
       views.branch(BranchRef.of(layers.branch()), deadline);
     }
+    hasRead = true;
     noteRead(reply);
     return reply;
   }
@@ -269,6 +273,11 @@ public final class WeakSnapshot implements Snapshot {
       takenAt = 0;
       era.enter(deadline);
       takenAt = clock.now();
+      if (afterCut
+          && fallbacks.offerForAll(layers.id(), deadline) instanceof Fallbacks.Offer offer
+          && offer.cutOff()) {
+        dropBack(offer);
+      }
     }
     long beforeMerge = stamp == 0 ? beforeMergeUnderWay(deadline) : 0;
     if (beforeMerge != 0 && beforeMerge >= Math.max(lowest, ownLast)) {
@@ -320,7 +329,9 @@ public final class WeakSnapshot implements Snapshot {
     boolean fresh =
         takenAt != 0 && fallback >= Longs.max(ownLast, takenAt - Liveness.LEASE, era.firstStamp());
     boolean fenced = takenAt == 0 || fallback < floor.stamp();
-    if (offer.cutOff() && freshOnly && !(usable && fresh && !fenced)) {
+    // Another run can begin at the older stamp, so waiting would only use up its time.
+    boolean wentTooFar = hasRead && !usable && offer.stamp() != 0 && fallback < stamp;
+    if (offer.cutOff() && (wentTooFar || (freshOnly && !(usable && fresh && !fenced)))) {
       throw CUT_OFF.because("this node is cut off from every replica that is fresh enough");
     } else if (!usable || !(offer.cutOff() || (fresh && !fenced))) {
       return false;

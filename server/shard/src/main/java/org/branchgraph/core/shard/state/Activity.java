@@ -44,10 +44,10 @@ public final class Activity {
         });
   }
 
-  void committed(int layer, long stamp, Batch batch) {
+  /** A commit counts once, though it may be written on several shards and in pieces. */
+  void written(int layer, long stamp, boolean counts, Batch batch) {
     Tally tally = tally(layer);
-    // A commit counts on the shard that stamped it, and once although it may come in pieces.
-    boolean counts = stamp != tally.lastWrite && Stamps.isIssuedBy(stamp, keys.shard());
+
     tally.lastWrite = Math.max(tally.lastWrite, stamp);
     tally.total += counts ? 1 : 0;
     if (stamp >= tally.periodEnd) {

@@ -18,6 +18,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.log.Replication;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Invariants;
+import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.AdminCommand;
 import org.branchgraph.core.shard.Command;
 import org.branchgraph.core.shard.Commit;
@@ -26,6 +27,7 @@ import org.branchgraph.core.shard.Decision;
 import org.branchgraph.core.shard.Entry;
 import org.branchgraph.core.shard.EraEnd;
 import org.branchgraph.core.shard.Horizon;
+import org.branchgraph.core.shard.LayerHold;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.Prepared;
 import org.branchgraph.core.shard.Progress;
@@ -233,7 +235,7 @@ public final class ShardState {
         case COMMIT -> {
           requireNew(command.getCommit().getStamp());
           noteStamp(command.getCommit().getLayer(), command.getCommit().getStamp());
-          commit(Writes.upgraded(command.getCommit()));
+          commitWhole(Writes.upgraded(command.getCommit()));
         }
         case PREPARE -> prepare(command.getPrepare());
         case DECISION -> decide(command.getDecision());
@@ -253,6 +255,25 @@ public final class ShardState {
       batch.put(Column.META, keys.progress(), progress.toByteArray());
     }
 
+    /** It counts on the shard that stamped it. */
+    private void commitWhole(Commit commit) {
+      if (Stamps.isIssuedBy(commit.getStamp(), keys.shard())) {
+        activity.written(commit.getLayer(), commit.getStamp(), true, batch);
+      }
+      commit(commit);
+    }
+
+    /** No shard stamps a job's commit, so it counts on the layer's first. */
+    private void countIfDecided(LayerState state) {
+      int layer = state.getLayer();
+      LayerHold hold = state.getHold();
+      if (hold.getPhase() == LayerHold.Phase.DECIDED
+          && !hold.equals(layer(layer).getHold())
+          && Replica.holds(next.getShard(), Keys.firstPosition(layer))) {
+        activity.written(layer, hold.getReadableUntil() + 1, true, batch);
+      }
+    }
+
     private void commit(Commit commit) {
       stages.commit(commit.getStage(), commit.getStamp(), batch);
       stages.written(commit.getLayer(), commit.getRecords(), batch);
@@ -263,7 +284,7 @@ public final class ShardState {
       int layer = commit.getLayer();
       long stamp = commit.getStamp();
       indexer.add(commit, journal, next.getClosed(), batch);
-      activity.committed(layer, stamp, batch);
+      activity.written(layer, stamp, false, batch);
       commitsApplied++;
       long noted = -1;
       for (PageCursor write = PageCursor.of(commit.getRecords()); write.valid(); write.next()) {
@@ -323,10 +344,13 @@ public final class ShardState {
           // It may have been acknowledged in the former era, at another shard's higher stamp.
           next.setEraStart(Math.max(next.getEraStart(), decision.getStamp()));
         }
+
         if (next.getVersion() >= ClusterVersion.SINCE_0_4_1) {
           shared.note(decided.getRequest(), decision.getStamp(), next.getEraStart(), batch);
         }
-        commit(Writes.commitOf(decided.getRequest(), decision.getStamp(), decision.getSumsList()));
+
+        commitWhole(
+            Writes.commitOf(decided.getRequest(), decision.getStamp(), decision.getSumsList()));
       }
     }
 
@@ -420,6 +444,7 @@ public final class ShardState {
         batch.delete(Column.META, keys.layer(layer));
         return;
       }
+      countIfDecided(state);
       layers.put(layer, state);
       batch.put(Column.META, keys.layer(layer), state.toByteArray());
       long from = Math.max(next.getShard().getFrom(), Keys.firstPosition(layer));
