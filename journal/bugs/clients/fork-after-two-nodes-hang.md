@@ -10,4 +10,4 @@
 
 **Cost.** A change that did end a node would be sent on.
 
-**Test.** None in the suite; the script that showed it was run again.
+**Test.** `ForkThroughCrashesTest` and `test_fork_through_crashes.py`. Both fail without the fix.

@@ -18,6 +18,6 @@ The victims are not chosen by what they have drawn, since that is the figure in 
 
 **Cost.** One full collection, with its pause, whenever the heap passes 85%. In an alarm a long, harmless scan is stopped together with the culprit. One allocation of over 15% of the heap, or work on no account, can still end a node.
 
-**Test.** `HeapGuardTest` has a request hold a hundred times what it pays for, under G1 and the serial collector, and `HeapBudgetTest` checks who is stopped. The three queries were also run on a build with the guard and the old query engine: each was refused, and all three nodes lived.
+**Test.** `HeapGuardTest` has a request hold a hundred times what it pays for, under G1 and the serial collector, and `HeapBudgetTest` checks who is stopped. In `HeapAlarmTest` an idle transaction must give up its memory. The three queries were also run on a build with the guard and the old query engine: each was refused, and all three nodes lived.
 
 Of 26 further extreme queries on a node of 192 MiB, the guard had to stop one: a search for 1.4 million ids, whose set of nodes was not paid for. It is now, and `ExtremeShapesTest` has it.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RevokedTokensTest.anAdminWhoIsRevokedDuringTheCallNeitherRevivesNorAccepts`. The check in a revival of the catalog has no test of its own.
+**Test.** `RevokedTokensTest.anAdminWhoIsRevokedDuringTheCallNeitherRevivesNorAccepts`. `RevokedReviverTest` covers a revival of the catalog, and fails if only the node's own copy is checked.

@@ -6,6 +6,8 @@ import org.branchgraph.api.RevokeTokenRequest;
 import org.branchgraph.api.TokenInfo;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.api.TokensGrpc;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.sim.SimNode;
 
 /** A token that an admin has issued. */
 public record SimUser(SimClient admin, TokenInfo token) {
@@ -18,6 +20,18 @@ public record SimUser(SimClient admin, TokenInfo token) {
   /** A new client with this token. */
   public SimClient via(List<? extends Server> servers) {
     return new SimClient(admin.world(), servers, token.getSecret());
+  }
+
+  /** By that node's copy of the catalog. */
+  public boolean isRevokedOn(SimNode node) {
+    return node
+        .gateway()
+        .catalog()
+        .view()
+        .rows(CatalogTable.TOKENS, token.getId())
+        .values()
+        .stream()
+        .anyMatch(row -> row.getInfo().getRevoked());
   }
 
   public void revoke() {

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.TokenRole;
-import org.branchgraph.core.catalog.CatalogTable;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
@@ -97,18 +95,12 @@ class IndexRightsTest {
     cluster.isolate(List.of(far));
     Promise<Done> revocation = world.start(() -> codeOf(user::revoke));
     world.sleep(500);
-    assertThat(knowsOfRevocation(cluster.leaderOf(0), user)).as("the catalog knows").isTrue();
-    assertThat(knowsOfRevocation(far, user)).as("the far node knows").isFalse();
+    assertThat(user.isRevokedOn(cluster.leaderOf(0))).as("the catalog knows").isTrue();
+    assertThat(user.isRevokedOn(far)).as("the far node knows").isFalse();
     world.lane().schedule(100, world.network()::heal);
     ErrorCode outcome = codeOf(call);
     revocation.await();
     return outcome;
-  }
-
-  private static boolean knowsOfRevocation(SimNode node, SimUser user) {
-    CatalogView catalog = node.gateway().catalog().view();
-    return catalog.rows(CatalogTable.TOKENS, user.token().getId()).values().stream()
-        .anyMatch(row -> row.getInfo().getRevoked());
   }
 
   @Test
