@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
  * but are not spelled that way, so everything runs over TLS.
  */
 class ArchiveIT {
+  private static final int TRIES_MAX = 10;
   private static final String BRANCHGRAPH = "opt/bin/branchgraph ";
 
   private final int port = Ports.freeFor(3);
@@ -94,6 +95,12 @@ class ArchiveIT {
 
   private String succeed(String script) {
     Cli run = run(script);
+    // Commands have a fixed timeout, and cold processes on a crowded machine may need longer.
+    for (int tries = 1;
+        tries < TRIES_MAX && run.err().contains("is up, but is overloaded");
+        tries++) {
+      run = run(script);
+    }
     assertThat(run.exitCode()).as(run.err()).isZero();
     return run.out();
   }
