@@ -110,7 +110,7 @@ final class TortureCommand implements Callable<Integer> {
 
   @Option(
       names = "--shared",
-      description = "With --config: others use it, so skip restores, merges into main and `check`.")
+      description = "With --config: others use it, so skip restores and `check`.")
   private boolean shared;
 
   @Option(

@@ -217,13 +217,20 @@ public final class Nemesis {
       long asked = world.millis();
       if ((node.host().disksLost() > disksLostBefore || (stopped && restored == node))
           && cluster.waitsFor(node)
-          && unrepaired == node) {
+          && unrepaired == node
+          && anotherHasBooted(node)) {
         ClientError.codeOf(() -> cluster.declareLost(node));
         // The loss was still in force, also if its own episode was closed when the faults ended.
         episodes.add(new Episode(Fault.WIPE, asked - OPERATOR_MILLIS, world.millis()));
       }
       world.sleep(OPERATOR_MILLIS);
     }
+  }
+
+  /** Nothing else excuses a wait, so any other is left to fail the run. */
+  private boolean anotherHasBooted(SimNode node) {
+    return cluster.nodes().stream()
+        .anyMatch(other -> !other.equals(node) && other.host().folder().isBroken());
   }
 
   private void rot(SimNode node) {

@@ -65,16 +65,17 @@ final class HubStorm {
   private void storm(Branch branch) {
     long start = System.nanoTime();
     long end = start + stage.duration().toNanos() / 2;
-    long limit = end + Stage.OVERTIME_MAX.toNanos() / 2;
     var commits = new LongAdder();
-    Tasks.forEach(
-        CLIENTS,
-        CLIENTS,
-        client -> {
-          do {
-            recorder.attempt("linking to the hub", () -> commits.add(link(branch, client)));
-          } while (System.nanoTime() < (commits.sum() < CLIENTS ? limit : end));
-        });
+    try (var allowance = new Allowance(stage.duration().dividedBy(2))) {
+      Tasks.forEach(
+          CLIENTS,
+          CLIENTS,
+          client -> {
+            do {
+              recorder.attempt("linking to the hub", () -> commits.add(link(branch, client)));
+            } while (System.nanoTime() < end || (commits.sum() < CLIENTS && !allowance.isSpent()));
+          });
+    }
     double rate = commits.sum() / Tasks.secondsSince(start);
     stage.progress().accept(String.format(Locale.ROOT, "  on %s: %,.0f commits/s", branch, rate));
     long found = Patience.read(branch, tx -> tx.linksTo(Bench.FIRST_HUB, TYPE).count());

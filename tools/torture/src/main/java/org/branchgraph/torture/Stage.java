@@ -38,9 +38,6 @@ public record Stage(
   /** Long enough for a sweep to be raced, and short enough that there are many. */
   public static final String RETENTION = "5s";
 
-  /** How long a run may go on past its duration, to do the work that its verdict demands. */
-  static final Duration OVERTIME_MAX = Duration.ofMinutes(5);
-
   /**
    * @param config its client.json
    * @param local its processes, unless faults come from outside

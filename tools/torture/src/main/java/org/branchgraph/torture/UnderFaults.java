@@ -93,7 +93,7 @@ final class UnderFaults {
       List<Runnable> loops = transactions.loops();
       demandPerMinute(300, Evidence.STRONG_COMMITS, Evidence.WEAK_COMMITS, Evidence.WEAK_READS);
       demandPerMinute(6, Evidence.PAST_READS, Evidence.FORKS);
-      var studies = new Studies(recorder, database, retention, stage.shared(), seeds.split());
+      var studies = new Studies(recorder, database, retention, seeds.split());
       loops.addAll(studies.loops(STUDIES_AT_ONCE));
       if (!stage.shared()) {
         loops.add(
@@ -150,15 +150,17 @@ final class UnderFaults {
     return least;
   }
 
-  /** Work and faults go on until the time is up and the floors are met, or overtime is up too. */
+  /**
+   * Work and faults go on until the time is up and the floors are met, or the allowance is spent.
+   */
   private void runWithFaults(List<Runnable> loops, ToIntFunction<Evidence> pending) {
     stage
         .progress()
         .accept("Running for " + stage.duration().toSeconds() + " s from " + Instant.now());
     long end = System.nanoTime() + stage.duration().toNanos();
-    long limit = end + Stage.OVERTIME_MAX.toNanos();
+    var allowance = new Allowance(stage.duration());
     BooleanSupplier isOver =
-        () -> System.nanoTime() > end && (meetsFloors(pending) || System.nanoTime() > limit);
+        () -> System.nanoTime() > end && (meetsFloors(pending) || allowance.isSpent());
     Runnable faults =
         faultsOn(
             stage.source(),
@@ -178,7 +180,8 @@ final class UnderFaults {
           }
         });
     boolean collects = !stage.shared() || Revivals.fallDue(retention);
-    try (Passes passes = collects ? new Passes(database) : null) {
+    try (allowance;
+        Passes passes = collects ? new Passes(database) : null) {
       Tasks.together(loops);
     }
     stage.progress().accept("Reading everything back, and waiting for the garbage to go");

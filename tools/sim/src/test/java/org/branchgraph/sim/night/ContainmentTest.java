@@ -9,6 +9,7 @@ import org.branchgraph.api.ShardStatus;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.night.Operation.Kind;
 import org.branchgraph.sim.world.Machine;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -186,6 +187,40 @@ class ContainmentTest {
               .isGreaterThan((long) (0.8 * 120 * capacity));
           assertThat(lost).as("shards that lost their leaders").isEmpty();
           requireUndisturbed(after, steady);
+        });
+  }
+
+  /** Full batches make a commit cheaper, so thrice the capacity at half load overloads nothing. */
+  @Test
+  @KnownIssue(
+      cause = "a commit gets dearer in a deep overload; the reason is not traced",
+      failsWith = "the p99 afterwards|a second during the overload")
+  void warmNodesAreOfferedThriceWhatTheyCanCommit() {
+    Night.play(
+        title,
+        new Night.Shape(9, 3, 1),
+        5,
+        night -> {
+          night.scenarios.offer(night.commitsPerSecond / 2);
+          night.fitCoresTo(0.5);
+          Period steady = night.run(5);
+          night.scenarios.offer(3 * night.commitsPerSecond);
+          night.run(10);
+          long capacity = night.run(5).commitsPerSecond();
+
+          night.scenarios.offer(3.0 * capacity);
+          Period overloaded = night.run(20);
+          night.scenarios.offer(night.commitsPerSecond / 2);
+          night.run(5);
+          Period after = night.run(10);
+          night.run(1);
+
+          assertThat(overloaded.commitsPerSecond())
+              .as("commits a second during the overload")
+              .isBetween(capacity * 8 / 10, 2 * capacity);
+          assertThat(after.p99Millis(Kind.EDIT))
+              .as("the p99 afterwards")
+              .isLessThanOrEqualTo(Math.max(LIMIT_MILLIS, 2 * steady.p99Millis(Kind.EDIT)));
         });
   }
 

@@ -42,11 +42,6 @@ public interface Site {
   /** Whether retention is so short that garbage falls due within a study. */
   boolean collects();
 
-  /** Where {@code main} is busy, a merge into it is a large one, which stops its other clients. */
-  default boolean mayMergeIntoMain() {
-    return true;
-  }
-
   /** Lets half of the retention go by, and then a pass. */
   void awaitPass();
 }

@@ -58,7 +58,7 @@ public final class Study {
     this.history = history;
     this.random = random;
     this.plot = new Plot(name);
-    this.trunk = random.nextInt(3) == 0 && site.mayMergeIntoMain() ? MAIN : name + "-trunk";
+    this.trunk = random.nextInt(3) == 0 ? MAIN : name + "-trunk";
   }
 
   public void run() {

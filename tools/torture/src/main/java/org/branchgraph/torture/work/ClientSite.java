@@ -22,8 +22,7 @@ import org.branchgraph.pump.Remote;
 import org.branchgraph.torture.study.Site;
 
 /** Real nodes, through the Java client. */
-record ClientSite(Database database, Duration retention, boolean mayMergeIntoMain)
-    implements Site, Remote {
+record ClientSite(Database database, Duration retention) implements Site, Remote {
   @Override
   public Remote remote() {
     return this;

@@ -27,14 +27,9 @@ public final class Studies {
   private final ClientSite site;
   private final SplittableRandom seeds;
 
-  public Studies(
-      Recorder recorder,
-      Database database,
-      Duration retention,
-      boolean shared,
-      SplittableRandom seeds) {
+  public Studies(Recorder recorder, Database database, Duration retention, SplittableRandom seeds) {
     this.recorder = recorder;
-    this.site = new ClientSite(database, retention, !shared);
+    this.site = new ClientSite(database, retention);
     this.seeds = seeds;
   }
 
@@ -128,7 +123,7 @@ public final class Studies {
           Stream.concat(Stream.of("restore", "--config=" + spare.clientConfig()), folders.stream())
               .toList());
       audit.accept(database, stamp);
-      return new ClientSite(database, site.retention(), true);
+      return new ClientSite(database, site.retention());
     }
   }
 }
