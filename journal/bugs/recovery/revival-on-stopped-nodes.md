@@ -10,8 +10,10 @@
 
 **Considered.** Claims that hold until an admin calls them off. That needs a new command, and does not stop the staged case, in which the two lost nodes are the catalog's majority and hold no claim. A third round before the adoption only moves the window, since some node is always the first to adopt. The returning nodes could also set their data aside by themselves. But a revival that did succeed can be called off too, by a node that missed it and meets only the lost ones, and the live cluster would then discard itself.
 
-**Cost.** A flush on each node in a revival of the catalog. The nodes that had adopted it need empty folders, and a shard whose majority they were needs `revive`. A cluster that meets a calling-off of its own revival serves no client until 30 s after those nodes are stopped. The record is of a kind that 0.4.0 reads.
+**What the first version broke.** I had reasoned that case, and took it for an outage. A model staged it on real processes: after a `revive` that succeeded, the live nodes turned their clients away, and the clients' strong reads went to the side that lacked the new commits. So the command now marks its revival as confirmed in the new catalog before it answers, and so does the acceptance of a branch. A confirmed revival overrules its calling-off, and the other side follows it as in 0.4.0.
 
-**What is left.** Lost nodes that no consenting node reaches before the others return. That is [the case without a fix](lost-nodes-run-on.md).
+**Cost.** A flush on each node in a revival of the catalog. The nodes that had adopted it need empty folders, and a shard whose majority they were needs `revive`. The fix waits for version 2.
+
+**What is left.** Lost nodes that no consenting node reaches before the others return. That is [the case without a fix](lost-nodes-run-on.md). And a revival whose command gave no answer can take commits on branches that it did not quarantine. If it is then called off, those stay only in the folders of the nodes that turn clients away.
 
 **Test.** `LimitsOfRevivalTest.aRevivalThatOnlyStoppedNodesKnowOfDoesNotComeLate`.

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.catalog.RevivalLog;
+import org.branchgraph.core.cluster.NodeState;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -136,6 +137,52 @@ class LimitsOfRevivalTest {
           world.sleep(10_000);
           assertThat(Admin.at(cluster).revive(lost).getRevivals(0).getSurvivor()).isNotEmpty();
         });
+  }
+
+  @Test
+  void aRevivalThatSucceededIsNotCalledOffByANodeThatMissedIt() {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode unaware = Outages.addSpare(cluster);
+          SimNode commander = Outages.addSpare(cluster);
+          List<SimNode> lost = cluster.nodes().subList(0, 2);
+          List<SimNode> live = List.of(cluster.node(2), commander);
+          lost.forEach(SimNode::crash);
+          world.sleep(10_000);
+          deafenOnceClaimed(cluster, unaware, live);
+          Admin.at(cluster, commander).reviveAndAccept(lost);
+          Checks.create(cluster.client(commander).branch("main"), "new", 1);
+
+          cluster.isolate(live);
+          lost.forEach(SimNode::start);
+          world.sleep(20_000);
+          assertThat(RevivalLog.ids(unaware.gateway().catalog().view()))
+              .hasSize(1)
+              .isNotEqualTo(RevivalLog.ids(commander.gateway().catalog().view()));
+          world.network().heal();
+          world.sleep(10_000);
+
+          for (SimNode node : cluster.nodes()) {
+            assertThat(Checks.entities(cluster.client(node).branch("main"))).isEqualTo(32);
+          }
+        });
+  }
+
+  private static void deafenOnceClaimed(SimCluster cluster, SimNode node, List<SimNode> others) {
+    NodeState state = new NodeState(node.host().store());
+    node.host()
+        .process()
+        .afterEachTask(
+            node.gateway().lane(),
+            () -> {
+              if (state.consent().getId() != 0) {
+                others.forEach(
+                    other -> cluster.world().network().cut(other.address(), node.address()));
+              }
+              return state.consent().getId() == 0;
+            });
   }
 
   /** The answers to the claims still arrive, but the proposals stay among those nodes. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.RevivalRecord;
 import org.branchgraph.core.cluster.NodeParts;
@@ -49,11 +50,23 @@ final class Consents {
   /** Whether those records call off a revival that the catalog has come through. */
   static boolean hasCalledOff(List<Long> records, CatalogView view) {
     return RevivalLog.all(view).stream()
-        .anyMatch(each -> each.getDisksCount() > 0 && records.contains(callingOff(each.getId())));
+        .anyMatch(
+            each -> RevivalLog.isUnconfirmed(each) && records.contains(callingOff(each.getId())));
+  }
+
+  /** Without a last record that calls off a revival which has succeeded after all. */
+  static List<Long> inForce(List<Long> records, List<Long> confirmed) {
+    return !records.isEmpty() && confirmed.contains(callingOff(records.getLast()))
+        ? records.subList(0, records.size() - 1)
+        : records;
   }
 
   /** Waits for the disk. */
   void give(long revival) {
+    // Release 0.4.0 confirms no revival.
+    if (!ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
+      return;
+    }
     int revivals = RevivalLog.all(catalog.view()).size();
     state.setConsent(RevivalConsent.newBuilder().setId(revival).setRevivals(revivals).build());
     Hosting.flush(lane, store);

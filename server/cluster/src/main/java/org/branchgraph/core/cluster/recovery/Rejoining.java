@@ -231,8 +231,8 @@ public final class Rejoining implements Identity {
   }
 
   private void hear(String node, RevivalNotice notice) {
-    List<Long> own = RevivalLog.ids(catalog.view());
-    List<Long> its = notice.getRevivalsList();
+    List<Long> own = Consents.inForce(RevivalLog.ids(catalog.view()), notice.getConfirmedList());
+    List<Long> its = Consents.inForce(notice.getRevivalsList(), confirmed());
     if (notice.getShutOut() != 0 && notice.getShutOut() == ownCertificate.getAsLong()) {
       beShutOut(node, notice);
     } else if (notice.hasProposedUnder()) {
@@ -242,7 +242,7 @@ public final class Rejoining implements Identity {
     } else if (cluster == 0 || own.equals(its)) {
       return;
     } else if (goesOnFrom(own, its)) {
-      judge(node, notice);
+      judge(node, notice, its.size());
     } else if (goesOnFrom(its, own)) {
       follow(node, notice);
     } else {
@@ -283,10 +283,10 @@ public final class Rejoining implements Identity {
     return later.size() > earlier.size() && later.subList(0, earlier.size()).equals(earlier);
   }
 
-  private void judge(String node, RevivalNotice behind) {
+  private void judge(String node, RevivalNotice behind, int shared) {
     boolean tookPart =
         RevivalLog.all(catalog.view()).stream()
-            .skip(behind.getRevivalsCount())
+            .skip(shared)
             .map(RevivalRecord::getDisksList)
             .allMatch(disks -> disks.isEmpty() || disks.contains(behind.getDisk()));
     send(
@@ -322,7 +322,17 @@ public final class Rejoining implements Identity {
   }
 
   private RevivalNotice.Builder notice() {
-    return RevivalNotice.newBuilder().addAllRevivals(RevivalLog.ids(catalog.view())).setDisk(disk);
+    return RevivalNotice.newBuilder()
+        .addAllRevivals(RevivalLog.ids(catalog.view()))
+        .setDisk(disk)
+        .addAllConfirmed(confirmed());
+  }
+
+  private List<Long> confirmed() {
+    return RevivalLog.all(catalog.view()).stream()
+        .filter(RevivalRecord::getConfirmed)
+        .map(RevivalRecord::getId)
+        .toList();
   }
 
   private void send(String node, RevivalNotice.Builder notice) {
