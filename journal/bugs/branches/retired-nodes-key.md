@@ -12,7 +12,7 @@
 
 **What the first version broke.** A model that tested it on real processes found four things. Lost nodes that were retired after a revival and then returned heard only that they were shut out, and ran on as a second cluster, which even welcomed a new node. They now set their data aside if the notice lists a revival that they lack. A node in service believed the notice of a peer with an old catalog, so a notice now has that catalog's version. A stopping node was shut out before its sign-off was answered, so a key is refused half a second later. And nobody said why a new address with that key was refused, so the refusing node logs it. `ShutOutNodesTest` has the first two.
 
-One stall came with the fix and remains. A node that missed `retire --cancel` refuses the returned host until it hears a third node. It could learn better only from that key itself, which is just what a thief would say. `ShutOutNodesTest.andTheTwoMakeAMajority` is marked as expected to fail.
+The same model found a deadlock. A node that had missed `retire --cancel` refused the returned host, which was its only way to a newer catalog. I first kept that as the fix's price, until the model showed that a `revive` from that node then lost a commit. So a node shuts a key out only while its copy of the catalog is under 30 s old. Otherwise it accepts the key as 0.4.0 did, and a thief who gets in then can stay. A stolen key therefore still calls for a new authority. `ShutOutNodesTest.andTheTwoMakeAMajority` shows the case.
 
 **Cost.** A look at a set for each frame, not timed. A host that comes back with its old key needs `retire --cancel` first. A node of release 0.4.0 ignores the new fields, and refuses nobody.
 

@@ -10,7 +10,6 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.world.World;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Nodes whose keys were shut out come back. */
@@ -48,9 +47,6 @@ class ShutOutNodesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "only the holder of the key can say that it is good again",
-      failsWith = "in vain for: a leader")
   void andTheTwoMakeAMajority() {
     Seeds.run(
         1,

@@ -55,6 +55,10 @@ public final class Rejoining implements Identity {
   private static final long CLAIM_MILLIS = 10_000;
   private static final long ADOPTION_POLL_MILLIS = 20;
   private static final long NOTICE_PAUSE_MILLIS = 500;
+
+  /** An older copy may have missed a key's return, whose holder may be the only way to learn it. */
+  private static final long SHUTTING_OUT_MILLIS = 30_000;
+
   private static final long SIGN_OFF_MILLIS = 500;
   private static final long WARNING_PAUSE_MILLIS = 60_000;
   private static final long RIVAL_MILLIS = 30_000;
@@ -146,7 +150,9 @@ public final class Rejoining implements Identity {
 
   @Override
   public boolean shutsOut(long certificate) {
-    return !retiredKeys.isEmpty() && retiredKeys.contains(certificate);
+    return !retiredKeys.isEmpty()
+        && retiredKeys.contains(certificate)
+        && catalog.on(lane).ageMillis() < SHUTTING_OUT_MILLIS;
   }
 
   @Override
