@@ -3,6 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [absent-replica-vouches-for-deleted-branch](absent-replica-vouches-for-deleted-branch.md) | A replica that was thought absent vouched for a deleted branch |
+| [byte-order-mark-in-credentials](byte-order-mark-in-credentials.md) | A byte-order mark spoiled a host's credentials |
 | [cache-of-an-earlier-branch](cache-of-an-earlier-branch.md) | A fork of the past could read the cache of an earlier branch |
 | [check-beside-deleted-fork](check-beside-deleted-fork.md) | `check` failed when an old fork was deleted meanwhile |
 | [console-calls-a-rebased-past-deleted](console-calls-a-rebased-past-deleted.md) | The console called a rebased branch's past deleted |

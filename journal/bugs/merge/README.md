@@ -7,18 +7,24 @@
 | [base-of-a-third-branch-is-not-synced](base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [busy-record-stops-merge-and-check](busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |
+| [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch cannot show or revert a commit that the rebase brought |
 | [copy-hides-markers-in-its-parent](copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
+| [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
 | [deleted-or-collected](deleted-or-collected.md) | A merge cannot always tell an old deletion from a collection |
+| [deleted-remains-pass-for-pruned](deleted-remains-pass-for-pruned.md) | The deletion of a collected entity passed for the pruning of its remains |
 | [draft-of-a-protected-branch](draft-of-a-protected-branch.md) | The draft of a protected branch had no protection |
 | [dry-run-beside-a-drain](dry-run-beside-a-drain.md) | A dry run listed live entities just after a large merge |
 | [dry-run-lists-what-is-gone](dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
 | [from-fork-point-drops-change](from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
+| [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | A merge missed the deletion of an entity that a reset had brought back |
 | [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | After a reset, a merge can miss the deletion of an unreachable entity |
 | [hub-keeps-both-routes](hub-keeps-both-routes.md) | A merge kept both routes of an entity with 1,000 links |
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
 | [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
 | [late-copy-of-a-reset](late-copy-of-a-reset.md) | A late copy of a reset ran again |
+| [late-copy-of-a-stopped-merge](late-copy-of-a-stopped-merge.md) | A very late copy of a stopped merge committed |
+| [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |
 | [limited-merge-forks-the-river](limited-merge-forks-the-river.md) | A limited merge took half of a reroute |
 | [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
 | [merge-keeps-a-link-too-many](merge-keeps-a-link-too-many.md) | Merges kept a link too many where tables share links, or a reach lies between junctions |
@@ -62,12 +68,6 @@
 | [twins-differ-across-copies](twins-differ-across-copies.md) | More ways in which a history differed from its twin |
 | [twins-excuse-too-much](twins-excuse-too-much.md) | The twin histories excused too many missing conflicts |
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
-| [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |
-| [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | A merge missed the deletion of an entity that a reset had brought back |
-| [deleted-remains-pass-for-pruned](deleted-remains-pass-for-pruned.md) | The deletion of a collected entity passed for the pruning of its remains |
-| [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |
-| [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
-| [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |
-| [late-copy-of-a-stopped-merge](late-copy-of-a-stopped-merge.md) | A very late copy of a stopped merge committed |
-| [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch cannot show or revert a commit that the rebase brought |
 | [undone-deletion-loses-collected-links](undone-deletion-loses-collected-links.md) | An undone deletion did not give back the collected links to its entity |
+| [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |
+| [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |

@@ -30,8 +30,10 @@
 | [large-deletes-refuse-each-other](large-deletes-refuse-each-other.md) | Large deletes of unrelated entities refused each other |
 | [large-values-outside-the-budget](large-values-outside-the-budget.md) | Readers of large entities ran a node with many cores out of memory |
 | [long-lists-exhaust-heap](long-lists-exhaust-heap.md) | A long list stopped the node in a merge, and in the console |
+| [long-lists-of-writers](long-lists-of-writers.md) | Long lists of writers ended all nodes |
 | [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
 | [merge-into-large-entities-exhausts-heap](merge-into-large-entities-exhausts-heap.md) | Merges into entities that were large only in the target ended a node |
+| [merge-of-large-contents-starves](merge-of-large-contents-starves.md) | Merges of large contents starved themselves of memory |
 | [one-user-keeps-others-out](one-user-keeps-others-out.md) | One reader could keep every other user out of a lane |
 | [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
 | [path-holds-a-page-for-each-step](path-holds-a-page-for-each-step.md) | A long path over parallel links ended a majority |
@@ -41,6 +43,7 @@
 | [refusals-after-a-kill](refusals-after-a-kill.md) | The Java client refused calls that a failover had only delayed |
 | [request-crowds-itself-out](request-crowds-itself-out.md) | A large request was told to try later on an idle node |
 | [reset-exhausts-heap](reset-exhausts-heap.md) | A reset of many links ended a majority |
+| [resets-of-large-links-end-a-node](resets-of-large-links-end-a-node.md) | Resets of large links ended a node |
 | [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit, and deposed its leader |
 | [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |

@@ -10,6 +10,7 @@
 | [case-of-a-long-string](case-of-a-long-string.md) | Changing the case of a long string held a lane |
 | [coalesce-computes-all](coalesce-computes-all.md) | coalesce failed on an argument that it did not need |
 | [conflict-after-first-rows](conflict-after-first-rows.md) | A query that only read met a conflict after its first rows |
+| [conversions-hold-a-lane](conversions-hold-a-lane.md) | `toFloat` of long texts froze all nodes |
 | [count-of-a-union](count-of-a-union.md) | COUNT of a union without RETURN was at most 1 |
 | [delete-takes-the-successor](delete-takes-the-successor.md) | A deleted node's variable acted on its successor |
 | [empty-batch](empty-batch.md) | A large value cut a query's answer short |
@@ -22,6 +23,7 @@
 | [index-without-an-owner](index-without-an-owner.md) | Any writer could drop an admin's index |
 | [lenient-conversion-raises](lenient-conversion-raises.md) | toIntegerOrNull failed on a large number |
 | [long-numeral-is-null](long-numeral-is-null.md) | toFloat of a long numeral was null |
+| [nested-lists-halt-nodes](nested-lists-halt-nodes.md) | Lists nested over many clauses halted nodes |
 | [percentile-of-a-flood-wave](percentile-of-a-flood-wave.md) | A percentile of values that rise and then fall took quadratic time |
 | [rand-in-a-subquery](rand-in-a-subquery.md) | rand() in a subquery was drawn once for all rows |
 | [regex-alternatives](regex-alternatives.md) | Alternatives that differ in case matched the wrong rows |
@@ -33,6 +35,7 @@
 | [shortest-path-over-a-bound-list](shortest-path-over-a-bound-list.md) | shortestPath over a bound list gave no row |
 | [sigma-between-pieces](sigma-between-pieces.md) | toLower gave a sigma the wrong form in long text |
 | [star-at-the-end-of-a-call](star-at-the-end-of-a-call.md) | RETURN * was refused in a CALL with imports |
+| [stars-are-expanded-without-a-limit](stars-are-expanded-without-a-limit.md) | A query of many stars was planned for minutes |
 | [subquery-beside-an-aggregate](subquery-beside-an-aggregate.md) | A subquery beside an aggregate forgot its node |
 | [table-waits-in-a-partition](table-waits-in-a-partition.md) | A weak query that scans hung on a node that was cut off |
 | [variable-read-as-a-keyword](variable-read-as-a-keyword.md) | A variable named inf or all was read as a keyword |

@@ -13,6 +13,7 @@
 | [damaged-snapshot-travels](damaged-snapshot-travels.md) | A snapshot that a revival had damaged passed for whole elsewhere |
 | [deleted-branch-ends-a-backup](deleted-branch-ends-a-backup.md) | A backup cannot finish if a branch is deleted meanwhile and retention passes |
 | [deleted-fork-of-earlier-sync](deleted-fork-of-earlier-sync.md) | A deleted fork of an earlier sync came back unreadable |
+| [deleted-name-hides-a-glob](deleted-name-hides-a-glob.md) | A deleted branch that was named like a glob stops the sync of all that it matches |
 | [deleted-quarantine-stops-backups](deleted-quarantine-stops-backups.md) | A deleted branch in quarantine makes every backup fail |
 | [digest-at-tag-before-rebase](digest-at-tag-before-rebase.md) | A digest at a tag from before a rebase expires |
 | [drill-backs-up-first](drill-backs-up-first.md) | A cluster that was restored for a drill takes the repository over if it backs up first (open) |
@@ -28,10 +29,18 @@
 | [fork-of-mirror-moves-the-clock](fork-of-mirror-moves-the-clock.md) | A fork of a mirror moved the partner's clock |
 | [full-backup-does-not-supersede-pattern](full-backup-does-not-supersede-pattern.md) | A full backup does not supersede one of a pattern from before a revival |
 | [gap-hides-newest-backup](gap-hides-newest-backup.md) | A restore silently takes an older backup if an index is missing |
+| [heir-cannot-prune](heir-cannot-prune.md) | A restored cluster does not prune mirrors that only its original has synced |
+| [heir-lacks-unpinned-bases](heir-lacks-unpinned-bases.md) | A restored cluster doubts or refuses merges from bases that only retention kept (open) |
+| [keep-erases-chunks-without-an-index](keep-erases-chunks-without-an-index.md) | `--keep` erases a good backup's chunks while its index is away |
 | [keep-trusts-a-damaged-chain](keep-trusts-a-damaged-chain.md) | `--keep` removes the last sound chain when the newer one is damaged |
+| [keep-trusts-a-slow-clock](keep-trusts-a-slow-clock.md) | `--keep` removes a fresh chain that was made under a slow clock |
 | [keep-trusts-one-clock](keep-trusts-one-clock.md) | `--keep` under a clock that is far ahead removes fresh backups |
 | [large-versions-unrestorable](large-versions-unrestorable.md) | A prop that differed at many forks or tags made a backup unrestorable |
+| [leftovers-keep-the-repository-full](leftovers-keep-the-repository-full.md) | Once a failed backup has filled the repository, all later ones fail |
+| [linked-folder-hides-backups](linked-folder-hides-backups.md) | A repository whose `indexes` is a symbolic link lists no backups |
 | [listed-backup-lacks-chunks](listed-backup-lacks-chunks.md) | A backup was listed while its chunks lay elsewhere |
+| [long-backup-loses-its-pins](long-backup-loses-its-pins.md) | A backup that takes over a day loses its snapshots |
+| [long-chain-outgrows-the-heap](long-chain-outgrows-the-heap.md) | Hourly backups of thousands of forks run the command out of memory |
 | [long-name-stops-other-mirrors](long-name-stops-other-mirrors.md) | One name with no room for the origin fails the sync of other branches |
 | [lost-commits-in-hidden-copy](lost-commits-in-hidden-copy.md) | A partner merged lost commits away if no named mirror had them |
 | [lost-history-replaces-mirror](lost-history-replaces-mirror.md) | A source that went back in time replaced mirrors unasked, by files or through a reused name |
@@ -40,10 +49,12 @@
 | [merge-during-backup](merge-during-backup.md) | A merge during a backup's planning broke the chain |
 | [mirror-read-before-its-check](mirror-read-before-its-check.md) | A partner that was put back served a mirror that lacked records |
 | [name-hides-a-glob](name-hides-a-glob.md) | A branch that is named like a glob makes a sync skip all others |
+| [old-backup-doubts-deletions](old-backup-doubts-deletions.md) | A branch that was restored alone from an old backup has false merge conflicts |
 | [old-command-restores-new-backup](old-command-restores-new-backup.md) | The restore command of release 0.2.0 brought back deleted branches from newer backups |
 | [old-pin-outlives-writers-syncs](old-pin-outlives-writers-syncs.md) | A writer's syncs never release the snapshot that 0.2.0 kept |
 | [partial-backup-vouches-for-other-names](partial-backup-vouches-for-other-names.md) | A backup of one branch let a restored source replace other branches' mirrors |
 | [partner-with-at-sign](partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
+| [pick-brings-two-syncs](pick-brings-two-syncs.md) | Picking a mirror's sync also brings the one before it |
 | [plain-backup-is-not-of-all](plain-backup-is-not-of-all.md) | A plain backup did not count as one of all branches |
 | [protected-mirror-replaced](protected-mirror-replaced.md) | A partner's sync wrote and replaced a protected mirror |
 | [prune-forgets-old-and-relayed-syncs](prune-forgets-old-and-relayed-syncs.md) | `sync --prune` leaves mirrors that were relayed, or last synced over 128 plans ago |
@@ -62,6 +73,7 @@
 | [restore-forgets-lost-history](restore-forgets-lost-history.md) | A restore forgot which copies hold a lost history |
 | [restore-forgets-own-fork-point](restore-forgets-own-fork-point.md) | After a restore, a rebased branch cannot be read at its fork point |
 | [restore-loses-tag-at-former-fork-point](restore-loses-tag-at-former-fork-point.md) | A restore loses a rebased branch's tag at its former fork point |
+| [restore-replaces-an-emptied-main](restore-replaces-an-emptied-main.md) | A restore destroys the tags and the past of a `main` that was emptied |
 | [restore-skips-a-backup-silently](restore-skips-a-backup-silently.md) | `restore` did not say that a backup of the chain was left out |
 | [restore-skips-a-parent](restore-skips-a-parent.md) | A restore gives a fork another parent |
 | [restored-branch-ages-too-fast](restored-branch-ages-too-fast.md) | After a restore, entities are collected within their branch's own retention |
@@ -83,12 +95,14 @@
 | [streamed-forks-unreadable](streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
 | [sync-after-cold-copy](sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |
 | [sync-builds-on-revived-copy](sync-builds-on-revived-copy.md) | After a revival on a partner, syncs built on a copy that had lost records |
+| [sync-gives-up-in-a-long-outage](sync-gives-up-in-a-long-outage.md) | A sync gives up if a cluster has no majority for two minutes |
 | [sync-gives-up-under-crashes](sync-gives-up-under-crashes.md) | A sync gives up when two of the partner's nodes crash under one call |
 | [tag-through-fork-of-mirror](tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
 | [take-over-after-a-fork](take-over-after-a-fork.md) | A take-over fails for good if a fork was synced first |
 | [time-on-mirror-skips-a-sync](time-on-mirror-skips-a-sync.md) | A time on a mirror gives an older sync once the right one has expired |
 | [two-exports-share-a-file](two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
 | [undeleted-mirror-is-nameless](undeleted-mirror-is-nameless.md) | A replaced mirror that was undeleted is overwritten although it is ahead |
+| [unfinished-load-holds-the-disk](unfinished-load-holds-the-disk.md) | Nothing frees what a restore or sync has loaded without finishing |
 | [upgrade-after-crash-disowns-mirrors](upgrade-after-crash-disowns-mirrors.md) | An upgrade right after a crash disowned the partners' mirrors |
 | [waiting-set-is-dropped](waiting-set-is-dropped.md) | A waiting set is dropped before its base arrives |
 | [writer-drops-pins](writer-drops-pins.md) | A writer could drop a partner's pins |

@@ -25,10 +25,12 @@
 | [stamp-lacks-an-unread-shard](stamp-lacks-an-unread-shard.md) | A weak snapshot's stamp lacked old commits of a shard that it had not read |
 | [stamp-of-an-earlier-era](stamp-of-an-earlier-era.md) | After a restart on slow clocks, a weak snapshot's stamp lacked old commits and passed for fresh |
 | [stamps-ahead-of-the-clock](stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
+| [still-linked-by-nothing](still-linked-by-nothing.md) | `StillLinked` named a link that could not be made |
 | [strong-snapshot-trails-a-commit](strong-snapshot-trails-a-commit.md) | A strong snapshot's stamp lay below an acknowledged commit |
 | [suspended-node](suspended-node.md) | A suspended node served old snapshots as fresh |
 | [suspended-together](suspended-together.md) | A client that was suspended with its node is told too low an age |
 | [weak-put-queues-behind-strong-readers](weak-put-queues-behind-strong-readers.md) | A weak `put` was refused while strong transactions queued for its entity |
 | [weak-reads-in-a-partition](weak-reads-in-a-partition.md) | Weak reads were refused in some partitions |
+| [weak-run-fails-in-a-split](weak-run-fails-in-a-split.md) | A weak `run` failed throughout a split of five nodes |
 | [weak-scan-of-a-wide-branch-in-a-partition](weak-scan-of-a-wide-branch-in-a-partition.md) | A cut-off node refused every weak scan of a wide branch |
 | [weak-snapshot-moves-back](weak-snapshot-moves-back.md) | A weak snapshot moved back after the client had been told it |
