@@ -10,6 +10,9 @@
 A merge also writes it where the source has collected what the target has deleted, since the target then holds the sweep without its remains.
 A user who deletes an entity that a merge has revived leaves it too, as seed 22037 of `withAPartner` showed to be needed.
 
+**What failed.** A copy leaves out a version that repeats the one before it, so stamps can be older there. A model that tested the fix showed a restore that lost the second of two equal marks; each now names a stamp.
+In seed 32016, remains that a reset had put back seemed older in a mirror than the mark beside them, and so passed for [an undone creation](undone-edits-over-remains.md). The mark now goes when the remains come back.
+
 **Cost.** One small record for each such entity, kept while an older fork, tag or base exists, and in a fork for as long as that lives. It is written from cluster version 2 on, so earlier deletions stay as they were.
 
 **Test.** `MergeTwinsTest.historiesThatOnceDiffered`.

@@ -92,7 +92,8 @@ final class Basis implements RecordSource {
     return reader == null || reader.oldestStamp() == Long.MAX_VALUE;
   }
 
-  long stamp() {
+  @Override
+  public long stamp() {
     return reader == null ? 0 : reader.stamp();
   }
 

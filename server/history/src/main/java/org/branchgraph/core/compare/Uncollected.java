@@ -94,7 +94,8 @@ public final class Uncollected {
     Origins origins =
         new Origins(
             origins(view, bodies, stored, deadline),
-            ignored.apply(bodies),
+            ignored.apply(
+                bodies.stream().filter(each -> !Rebirth.isDeletion(each.getKey())).toList()),
             sourceHeaders(view, links, deadline));
     List<Page> pages = new ArrayList<>(stored.size());
     for (Page page : stored) {

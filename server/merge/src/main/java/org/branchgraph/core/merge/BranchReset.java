@@ -108,6 +108,13 @@ record BranchReset(
         entities(changes, each -> each.after() == null && each.remainsAfter().isEmpty()));
     incarnations.hidden(
         entities(changes, each -> each.before() != null && !each.remainsAfter().isEmpty()));
+    incarnations.unmarkReturnedRemains(
+        entities(
+            changes,
+            each ->
+                each.before() == null
+                    && each.remainsBefore().isEmpty()
+                    && !each.remainsAfter().isEmpty()));
     incarnations.returned(
         entities(changes, each -> each.before() == null && !each.hasRemains()), true);
   }

@@ -17,7 +17,7 @@ import org.branchgraph.core.graph.Remains;
  *
  * @param marksDeletions whether the cluster's version allows that
  */
-record Incarnations(Past source, Past target, boolean marksDeletions, Edits edits) {
+record Incarnations(Past source, Past target, boolean marksDeletions, long now, Edits edits) {
   /**
    * A side as it is stored.
    *
@@ -38,7 +38,7 @@ record Incarnations(Past source, Past target, boolean marksDeletions, Edits edit
       Set<String> revived = target.withMark(ids, Rebirth::revival);
       ids.stream()
           .filter(id -> swept.containsKey(id) || revived.contains(id))
-          .forEach(id -> edits.write(Rebirth.deleted(id)));
+          .forEach(id -> edits.write(Rebirth.deleted(id, now)));
     }
   }
 
@@ -51,7 +51,10 @@ record Incarnations(Past source, Past target, boolean marksDeletions, Edits edit
   /** Takes entities whose sweep the target comes to hold, though it stays without their remains. */
   void passedOver(List<String> ids) {
     if (marksDeletions) {
-      ids.forEach(id -> edits.write(Rebirth.deleted(id)));
+      Set<String> marked = target.withMark(ids, Rebirth::deletion);
+      ids.stream()
+          .filter(id -> !marked.contains(id))
+          .forEach(id -> edits.write(Rebirth.deleted(id, now)));
     }
   }
 
@@ -61,6 +64,7 @@ record Incarnations(Past source, Past target, boolean marksDeletions, Edits edit
    * @param withMarks whether the source's own marks are copied with them
    */
   void returned(List<String> ids, boolean withMarks) {
+    unmarkReturnedRemains(ids);
 
     Map<String, Long> swept = target.lastSweeps().apply(ids);
     List<String> again = ids.stream().filter(swept::containsKey).toList();
@@ -76,5 +80,15 @@ record Incarnations(Past source, Past target, boolean marksDeletions, Edits edit
 
   Set<String> onceSweptInSource(List<String> ids) {
     return source.lastSweeps().apply(ids).keySet();
+  }
+
+  /** Beside remains that have come back, the mark would say that a namesake was deleted. */
+  void unmarkReturnedRemains(List<String> ids) {
+    List<String> marked =
+        ids.stream().filter(target.withMark(ids, Rebirth::deletion)::contains).toList();
+    Set<String> inSource = source.withMark(marked, Rebirth::deletion);
+    source.stored().shown().missing(marked).stream()
+        .filter(id -> !inSource.contains(id))
+        .forEach(id -> edits.write(Records.tombstone(Rebirth.deletion(id))));
   }
 }

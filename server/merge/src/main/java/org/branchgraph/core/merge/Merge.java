@@ -266,6 +266,7 @@ final class Merge {
         reads.past(() -> source),
         reads.past(targetRead),
         ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()),
+        clock.now(),
         edits);
   }
 

@@ -212,7 +212,12 @@ final class Reburial {
         .forEach(
             bodies,
             true,
-            records -> records.stream().filter(Reburial::holdsValue).forEach(this::copy));
+            records ->
+                records.stream()
+                    .filter(Reburial::holdsValue)
+                    // A revert leaves a new mark, which an earlier one must not replace.
+                    .filter(each -> kind != MergeKind.REVERT || !Rebirth.isDeletion(each.getKey()))
+                    .forEach(this::copy));
   }
 
   private void copyLinks(List<ByteString> keys) {

@@ -2,6 +2,7 @@ package org.branchgraph.core.graph;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.net.Protos;
 
@@ -52,9 +53,14 @@ public final class Rebirth {
     return Keys.prop(id, DELETION);
   }
 
-  /** The record under {@link #deletion}. */
-  public static Version deleted(String id) {
-    return Remains.of(Records.of(deletion(id), ByteString.EMPTY), 0);
+  /**
+   * The record under {@link #deletion}. It names a recent stamp, or a copy would skip a second one.
+   */
+  public static Version deleted(String id, long stamp) {
+    return Remains.of(
+        Records.of(deletion(id), ByteString.EMPTY),
+        0,
+        GlobalSnapshot.newBuilder().setStamp(stamp).build());
   }
 
   public static boolean isDeletion(ByteString key) {

@@ -3,12 +3,16 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.function.Consumer;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.merge.Ending;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A copy of a request arrives long after the request itself was answered. */
@@ -34,6 +38,21 @@ class LateMergeRequestTest {
 
   @Test
   void mergeThatAConflictStoppedDoesNotCommitMuchLater() {
+    assertStoppedMergeStaysSo(_ -> {});
+  }
+
+  @Test
+  @KnownIssue(cause = "only the last 10,000 verdicts are kept", failsWith = "flow=1")
+  void norOnceItsVerdictHasMadeWayForOthers() {
+    var verdicts = new CatalogTable<>("merged", Ending.parser());
+    assertStoppedMergeStaysSo(
+        site ->
+            site.changeCatalog(
+                update ->
+                    update.rows(verdicts, "").keySet().forEach(id -> update.remove(verdicts, id))));
+  }
+
+  private static void assertStoppedMergeStaysSo(Consumer<Site> meanwhile) {
     Seeds.run(
         2,
         world -> {
@@ -45,6 +64,7 @@ class LateMergeRequestTest {
           assertThat(merges.run(merge).getConflictCount()).isOne();
           new Commits(site).revert("main", slip, Side.NEITHER);
           world.sleep(800_000);
+          meanwhile.accept(site);
           Graph wanted = site.graph("main");
 
           ErrorCode refusal = ClientError.codeOf(() -> merges.run(merge));

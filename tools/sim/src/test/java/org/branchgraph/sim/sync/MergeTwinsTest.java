@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,9 +43,41 @@ class MergeTwinsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1133,true", "2047,true", "2075,true", "2089,true", "8186,true", "22037,false"})
+  @CsvSource({
+    "1133,true",
+    "2047,true",
+    "2075,true",
+    "2089,true",
+    "8186,true",
+    "22037,false",
+    "32016,true"
+  })
   void historiesThatOnceDiffered(long seed, boolean replays) {
     World.run(seed, world -> play(new Twins(world, true, false), replays, replays));
+  }
+
+  @Test
+  @KnownIssue(cause = "a pick keeps no remains", failsWith = "e30")
+  void pickOfAnEditFindsWhatAnEarlierPickBroughtThoughItWasCollected() {
+    historiesThatOnceDiffered(2201, true);
+  }
+
+  @Test
+  @KnownIssue(cause = "a pick keeps no remains", failsWith = "e12-to:k->e16")
+  void linkThatAPickBroughtIsMergedOnThoughItWasCollected() {
+    historiesThatOnceDiffered(2399, true);
+  }
+
+  @Test
+  @KnownIssue(cause = "the base is no longer kept", failsWith = "deleted or collected")
+  void rebaseAfterARestoreDoubtsNoDeletion() {
+    historiesThatOnceDiffered(2227, true);
+  }
+
+  @Test
+  @KnownIssue(cause = "not traced", failsWith = "bases differ")
+  void rebaseAfterTwoRestoresFindsBothBases() {
+    historiesThatOnceDiffered(9154, true);
   }
 
   private static void play(boolean withPartner, boolean varied) {

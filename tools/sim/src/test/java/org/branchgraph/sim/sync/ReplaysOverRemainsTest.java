@@ -8,10 +8,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.MergeConflict;
 import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -246,6 +249,35 @@ class ReplaysOverRemainsTest {
           }
 
           assertThat(site.graph("keeper")).isEqualTo(wanted);
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "nothing stored tells of that deletion", failsWith = "expected: ..link")
+  void linkDoesNotLeadToAnEntityThatWasMadeAnewBeforeTheUpgrade() {
+    play(
+        site -> {
+          makeRiverAnew(site);
+          site.commit("main", List.of(Records.tombstone(Rebirth.deletion("river"))));
+          site.age();
+          assertLinkIsAConflict(site, "keeper", "main", Side.TARGET);
+        });
+  }
+
+  @Test
+  @KnownIssue(cause = "it is marked as the old entity", failsWith = "the conflicts")
+  void namesakeThatWasMergedBeforeTheUpgradeConflictsWithAnother() {
+    play(
+        site -> {
+          site.branch("main")
+              .fork("wet")
+              .write(tx -> tx.create("gauge", "Gauge", Map.of("datum", 4)));
+          site.branch("main").write(ReplaysOverRemainsTest::drawGauge);
+          site.commit("main", List.of(Records.of(Rebirth.revival("gauge"), ByteString.EMPTY)));
+
+          assertThat(new Merges(site).merge("wet", "main").getConflictsList())
+              .as("the conflicts")
+              .isNotEmpty();
         });
   }
 

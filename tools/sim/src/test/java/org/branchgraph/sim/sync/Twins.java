@@ -54,6 +54,7 @@ final class Twins {
   private final Set<String> madeAgain = new HashSet<>();
 
   private int names;
+  private boolean replayed;
 
   private int merges;
   private int compared;
@@ -144,6 +145,7 @@ final class Twins {
 
   /** Rebases a branch, or makes a commit that is later reverted, picked or undone by a reset. */
   void takeRandomReplay(boolean resets) {
+    replayed = true;
 
     Place place = choices.pick(places);
     String branch = choices.pick(place.writable());
@@ -315,7 +317,7 @@ final class Twins {
         if (varied && isGarbage && extra.getBase().equals("(bases differ)")) {
           continue;
         }
-        if (isGoneWithoutTrace(place, List.of(source, target), extra)) {
+        if (replayed && isGoneWithoutTrace(place, List.of(source, target), extra)) {
           continue;
         }
         boolean inSource = extra.getSource().equals("linked");

@@ -85,6 +85,22 @@ class UndoneEditsOverRemainsTest {
         });
   }
 
+  @Test
+  void soIsTheSecondOneAfterARestore() {
+    play(
+        site -> {
+          Consumer<SimTransaction> make = tx -> tx.create("dam", "New", Map.of());
+          undo(site, "study", site.branch("study").write(make));
+          long made = site.branch("study").write(make);
+          new Merges(site).merge("study", "main", Side.SOURCE);
+          undo(site, "study", made);
+
+          assertThat(new Merges(site.restoredAs("heir")).merge("study", "main").getConflictsList())
+              .extracting(MergeConflict::getKind)
+              .containsExactly("entity");
+        });
+  }
+
   private static void assertUndoneCreationDeletes(Site site, String how, boolean adopted) {
     Merges merges = new Merges(site);
     String target = how + adopted;

@@ -34,6 +34,11 @@ public interface RecordSource {
     return Collections.nCopies(keys.size(), Version.getDefaultInstance());
   }
 
+  /** The stamp at which it has read so far; 0 if that is not known. */
+  default long stamp() {
+    return 0;
+  }
+
   /** Whether a deletion may leave its mark for merges. */
   default boolean marksDeletions() {
     return false;

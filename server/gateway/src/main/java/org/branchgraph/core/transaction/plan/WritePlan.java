@@ -375,7 +375,7 @@ public final class WritePlan {
       clear(id, detach);
     }
     if (linkedByRemains.remove(id)) {
-      write(Rebirth.deleted(id));
+      write(Rebirth.deleted(id, source.stamp()));
     }
     subjects.of(id).exists = false;
   }
@@ -427,7 +427,7 @@ public final class WritePlan {
       }
     }
     if (part == Part.PROP && Rebirth.isRevival(key) && source.marksDeletions()) {
-      write(Rebirth.deleted(id));
+      write(Rebirth.deleted(id, source.stamp()));
     }
     for (ByteString gone : Keys.goingWith(key)) {
       deleteBytes -= gone.size() + BYTES_PER_DELETED;
