@@ -122,6 +122,7 @@ final class UnderFaults {
         stage.progress().accept("Skipping revivals, which need a retention of at most 30 s");
       }
       runWithFaults(loops, revivals == null ? kind -> 0 : revivals::pending);
+      transactions.finishPipelines();
       syncAgain.run();
       transactions.finish();
       deleteStrayForks();

@@ -73,6 +73,13 @@ public final class Forgeries {
     return Verdict.of(history, demands, tally);
   }
 
+  public static boolean canDoctorPipelines(History history) {
+    return new Forgeries(history)
+        .ofReads().stream()
+            .filter(forgery -> forgery.promise() == Promise.PIPELINING)
+            .allMatch(forgery -> forgery.swap().isPresent());
+  }
+
   /** Empty if the judge objects. */
   private String fate(Forgery forgery, Demands demands) {
     if (forgery.swap().isEmpty()) {

@@ -25,11 +25,14 @@ import org.branchgraph.client.Transaction;
 import org.branchgraph.client.UnavailableException;
 import org.branchgraph.torture.check.Event;
 import org.branchgraph.torture.check.Event.Level;
+import org.branchgraph.torture.check.Forgeries;
 
 /** Clients that read and write the cells at every level, while branches are forked and synced. */
 public final class Transactions implements AutoCloseable {
   private static final String AUDITOR = "auditor";
   private static final String PARTNER = "partner";
+  private static final String PIPELINER = "client-0";
+  private static final int LATE_PIPELINES_MAX = 200;
   private static final int CLIENTS = 4;
   private static final int THREADS_PER_CLIENT = 4;
   private static final int PIPELINED_AT_ONCE = 6;
@@ -96,15 +99,24 @@ public final class Transactions implements AutoCloseable {
 
   /** After {@link #loops}: one of its clients pipelines too, beside its blocking threads. */
   public Runnable pipeliningLoop() {
-    String client = "client-0";
     return loop(
-        client,
+        PIPELINER,
         PIPELINE_GAP,
         (slot, random) ->
-            Stream.generate(() -> pipeline(client, slot, random))
+            Stream.generate(() -> pipeline(PIPELINER, slot, random))
                 .limit(PIPELINED_AT_ONCE)
                 .toList()
                 .forEach(Runnable::run));
+  }
+
+  /** Once the loops have ended: under faults, no pipeline may have read what it had edited. */
+  public void finishPipelines() {
+    SplittableRandom random = seeds.split();
+    for (int i = 0;
+        i < LATE_PIPELINES_MAX && !Forgeries.canDoctorPipelines(recorder.history());
+        i++) {
+      shelf.withAny(random, slot -> pipeline(PIPELINER, slot, random).run());
+    }
   }
 
   /** Reads {@code main} on a cluster that was restored from a backup of this stamp. */
