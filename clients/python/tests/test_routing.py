@@ -15,6 +15,7 @@ from branchgraph.v1 import branches_pb2, graph_pb2
 from branchgraph.v1.transactions_pb2 import Committed, Replies, Reply, Requests
 
 OVERLOADED = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, overloaded=True, message="overloaded")
+CUT_OFF = graph_pb2.Problem(code=graph_pb2.UNAVAILABLE, cut_off=True, message="cut off")
 
 
 class Stub:
@@ -26,6 +27,7 @@ class Stub:
         self.partners: list[str] = []
         self.queued_millis = 0
         self.cut_off = False
+        self.needs_after_cut = False
         self.server = StubServer(self._session)
         self.address = self.server.address
 
@@ -40,8 +42,10 @@ class Stub:
             if self.cut_off:
                 yield Replies(cut_off=True)
                 continue
-            result = {"problem": self.problem, "committed": Committed(stamp=1)}
-            del result["committed" if self.problem else "problem"]
+            told = any(request.begin.after_cut for request in batch.requests)
+            problem = CUT_OFF if self.needs_after_cut and not told else self.problem
+            result = {"problem": problem, "committed": Committed(stamp=1)}
+            del result["committed" if problem else "problem"]
             replies = [Reply(id=request.id, **result) for request in batch.requests]  # type: ignore[arg-type]
             yield Replies(replies=replies, queued_millis=self.queued_millis)
 
@@ -166,3 +170,11 @@ def test_a_timeout_that_is_too_short_for_two_attempts_goes_whole_to_one(stubs: l
 def test_a_strong_query_leaves_a_node_that_is_cut_off(stubs: list[Stub]) -> None:
     stubs[0].cut_off = True
     assert list(led_by_first(stubs).transaction("strong").query("MATCH (n) RETURN n")) == []
+
+
+def test_a_weak_query_that_no_node_serves_fresh_tells_of_the_cut(stubs: list[Stub]) -> None:
+    for stub in stubs:
+        stub.needs_after_cut = True
+    assert list(led_by_first(stubs).query("MATCH (n) RETURN n", isolation="weak", timeout=20)) == []
+    asked = [each.begin for stub in stubs for batch in stub.batches for each in batch.requests]
+    assert not any(begin.after_cut and begin.fresh_only for begin in asked)

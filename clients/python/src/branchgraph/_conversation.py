@@ -348,6 +348,9 @@ class Conversation:
         self.stamp = stamp
         return stamp
 
+    def is_strong(self) -> bool:
+        return self._begin.strong
+
     def ended(self) -> None:
         """Notes that the node has ended the transaction."""
         if self._session is not None:
@@ -431,6 +434,7 @@ class Conversation:
             begin = (ahead[0] if ahead else last).begin
             begin.CopyFrom(self._begin)
             begin.own_last, begin.fresh_only = self._route.own_last, attempts.wants_fresh()
+            begin.after_cut |= attempts.found_none_fresh()
         patience = attempts.patience() if self._rerunnable or not self._observed else STAYS
         for piece in ahead:
             piece.transaction = self._id

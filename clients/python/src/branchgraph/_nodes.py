@@ -368,6 +368,10 @@ class Attempts:
             return len(self.nodes) > 1 or not self.nodes.config.pinned
         return bool(self._candidates)
 
+    def found_none_fresh(self) -> bool:
+        """Whether every node that might have had a fresh snapshot has said that it is cut off."""
+        return self._stale_node is not None and not self._candidates
+
     def cut_off(self, node: Node, unreached: Iterable[str]) -> None:
         """Notes that the node is cut off from the replicas with these addresses."""
         node.shunned_until = monotonic() + _SHUN_TIME

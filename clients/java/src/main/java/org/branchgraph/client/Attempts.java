@@ -114,6 +114,11 @@ final class Attempts {
     return search == null ? nodes.hasChoice() : !search.isExhausted();
   }
 
+  /** Whether every node that might have had a fresh snapshot has said that it is cut off. */
+  boolean foundNoneFresh() {
+    return search != null && search.isExhausted();
+  }
+
   /** Notes that the node is cut off from the replicas with these addresses. */
   void cutOff(Node node, List<String> unreached) {
     node.shun();

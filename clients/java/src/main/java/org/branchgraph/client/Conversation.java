@@ -228,6 +228,7 @@ final class Conversation {
           first && last && edits.size() < 1000 && bytes < SMALL_BYTES && !request.hasQuery();
       if (first) {
         begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
+        begin.setAfterCut(begin.getAfterCut() || attempts.foundNoneFresh());
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
       }
       if (request.hasCommit()) {

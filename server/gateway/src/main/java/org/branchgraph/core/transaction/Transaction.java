@@ -336,7 +336,9 @@ public final class Transaction extends Bag.Member {
    */
   public <T> Optional<T> search(PropSearch search, Function<View, Optional<T>> ask) {
     View view = wholeView();
-    if (snapshot instanceof StrongSnapshot strong) {
+    if (isAheadOfCut()) {
+      return Optional.empty();
+    } else if (snapshot instanceof StrongSnapshot strong) {
       strong.noteSearch(search);
     }
     Optional<T> found = ask.apply(view);
@@ -349,11 +351,24 @@ public final class Transaction extends Bag.Member {
 
   /** The snapshot's layers, for a reader that goes to all of their shards by a way of its own. */
   public View wholeView() {
+    lookForCut();
     holdStill();
     snapshots.views().checkMirrors(branch(), snapshot(), deadline());
     return snapshot instanceof FixedSnapshot fixed
         ? fixed.view()
         : View.of(layers.catalog().view(), branch(), snapshot());
+  }
+
+  /** See {@link WeakSnapshot#lookForCut}. */
+  public void lookForCut() {
+    if (snapshot instanceof WeakSnapshot weak) {
+      weak.lookForCut();
+    }
+  }
+
+  /** Whether a {@link #wholeView} is of no use, and only ordinary reads can find an older one. */
+  public boolean isAheadOfCut() {
+    return snapshot instanceof WeakSnapshot weak && weak.isAheadOfCut();
   }
 
   /** From now on, no read of a strong snapshot meets a conflict. */

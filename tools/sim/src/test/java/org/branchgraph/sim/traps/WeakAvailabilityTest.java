@@ -103,6 +103,15 @@ class WeakAvailabilityTest {
           SimTransaction second = reader.begin(Begin.newBuilder().setAfterCut(true));
           assertThat(second.number(fresh, "level")).isZero();
           assertThat(second.number(stale, "level")).isZero();
+
+          // A client asks each node in turn for a fresh answer, all within one timeout.
+          String query = "MATCH (n:Gauge) RETURN n.level";
+          SimTransaction choosy = reader.begin(Begin.newBuilder().setFreshOnly(true));
+          began = world.millis();
+          assertThat(codeOf(() -> choosy.query(query))).hasToString("UNAVAILABLE");
+          assertThat(world.millis() - began).as("the wait of a query").isLessThan(1000);
+          assertThat(reader.begin(Begin.newBuilder().setAfterCut(true)).query(query))
+              .hasSameSizeAs(ids);
         });
   }
 

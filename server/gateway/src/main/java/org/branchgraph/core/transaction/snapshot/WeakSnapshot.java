@@ -49,6 +49,9 @@ public final class WeakSnapshot implements Snapshot {
   /** After this long, a read that waits looks for an older stamp. It decides only how soon. */
   private static final long TRY_MILLIS = 3000;
 
+  /** The same for a read's first try, once a cut is known. Its client may ask several nodes. */
+  private static final long TRY_IN_CUT_MILLIS = 250;
+
   /** Looking ahead only saves work, so it does not wait for a failover. */
   private static final long LOOK_AHEAD_MILLIS = 100;
 
@@ -75,6 +78,7 @@ public final class WeakSnapshot implements Snapshot {
   private boolean droppedBack;
   private boolean mayBeStale;
   private boolean behindFence;
+  private boolean knowsOfCut;
 
   WeakSnapshot(
       BranchReader layers,
@@ -182,6 +186,16 @@ public final class WeakSnapshot implements Snapshot {
     pinned = stamp != 0;
   }
 
+  /** Spares a reader of all shards the wait for those that are known to be cut off. */
+  public void lookForCut() {
+    knowsOfCut = !fallbacks.cutThrough(layers.id()).beyond().isEmpty();
+  }
+
+  /** Whether {@link #lookForCut} found shards that may never reach the stamp. */
+  public boolean isAheadOfCut() {
+    return knowsOfCut && !droppedBack;
+  }
+
   private LayerPages readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
     boolean first = stamp == 0;
     LayerPages reply = askUntilServed(spans, limit, content, deadline);
@@ -215,7 +229,8 @@ public final class WeakSnapshot implements Snapshot {
     for (int tries = 0; ; tries++) {
       LayerPages reply;
       try {
-        reply = ask(spans, limit, content, deadline.halfWithin(TRY_MILLIS));
+        long millis = tries == 0 && isAheadOfCut() ? TRY_IN_CUT_MILLIS : TRY_MILLIS;
+        reply = ask(spans, limit, content, deadline.halfWithin(millis));
       } catch (Failure failure) {
         if (failure.kind() == EXPIRED && droppedBack) {
           throw UNAVAILABLE.because("the replicas within reach are too far apart; try again");

@@ -53,6 +53,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
 
   @Override
   public @Nullable Iterator<Piece> scan(Scan scan, QueryMemory memory) {
+    transaction.lookForCut();
     if (scan.type() instanceof String type
         && sites.isRare(transaction.branch().getId(), type, () -> reader.isRare(type))) {
       return null;
@@ -139,7 +140,7 @@ public final class RemoteSnapshot implements Remote, AutoCloseable {
       return null;
     }
     view = transaction.wholeView();
-    if (view.layers().size() > LAYERS_MAX) {
+    if (view.layers().size() > LAYERS_MAX || transaction.isAheadOfCut()) {
       return null;
     }
     try {
