@@ -10,6 +10,6 @@
 
 **What did not work.** Weighed and not built: objects or a dtype of our own survive a join, but break programs that rely on `float64`. Writing every whole double as an integer retypes real doubles. Remembering in the process what it has read fails a worker that is handed a frame and joins it.
 
-**Cost.** One weak read before such a frame is written, of the rows that have a whole double. A new frame's 3.0 no longer replaces a stored 3; the manual says how to retype on purpose. A joined frame that is written to other entities or another branch has doubles wherever that does not hold the integer.
+**Cost.** One [read](frame-compared-with-the-past.md) before such a frame is written, of the rows that have a whole double. A new frame's 3.0 no longer replaces a stored 3; the manual says how to retype on purpose. A joined frame that is written to other entities or another branch has doubles wherever that does not hold the integer.
 
 **Test.** `test_columns.py`, `test_integers_among_doubles_survive_a_join` and the two after it.

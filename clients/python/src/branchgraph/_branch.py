@@ -213,7 +213,18 @@ class Branch:
         return _bulk.commit_all(map(holding, _frames.pieces(frame, self._stored)))
 
     def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
-        return self.run(lambda tx: tx._stored(ids, props), "weak")
+        """Each row is at least as new as this call. They need not be of one moment."""
+        begin = self._begin("strong", None)
+
+        def attempt(transaction: Transaction) -> list[Frame]:
+            # A steady stamp meets no conflict, but needs shards that hold none of the rows.
+            begin.steady = begin.retries > 0
+            try:
+                return transaction._stored(ids, props)
+            finally:
+                transaction.rollback()
+
+        return self._retrying(begin, attempt)
 
     def fork(
         self, name: str, at: When | None = None, *, ttl: float | timedelta | None = None

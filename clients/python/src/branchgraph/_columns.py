@@ -26,7 +26,8 @@ _EXACT_INTEGER_MAX = 2**53
 # In DataFrame.attrs, for each column of doubles: the ids whose values are integers, with those.
 # They are JSON text, which pandas hands on without a copy, and saves with Parquet.
 _INTEGERS = "branchgraph.integers"
-# Also there, as JSON text: the columns of numbers that were read, and so need no other note.
+# Also there, as JSON text: the columns of numbers that were read, each with its kind and length.
+# `concat` drops notes that differ, and a column that has grown has values from elsewhere.
 _NUMBERS = "branchgraph.numbers"
 
 
@@ -73,13 +74,14 @@ def table(props: Mapping[str, list[Run]], index: Any, ids: list[Any]) -> Any:
     frame = pd.DataFrame(columns, index, copy=False)
     if notes:
         frame.attrs[_INTEGERS] = notes
-    if numbers := [name for name, runs in props.items() if runs and _holds_numbers(columns[name])]:
+    numbers = {
+        name: (column.dtype.kind, len(index))
+        for name, column in columns.items()
+        if props[name] and column.dtype.kind in "if"
+    }
+    if numbers:
         frame.attrs[_NUMBERS] = json.dumps(numbers)
     return frame
-
-
-def _holds_numbers(column: Any) -> bool:
-    return column.dtype.kind in "if"
 
 
 def _cells(runs: list[Run], kind: str, ids: list[Any]) -> list[tuple[str, Any]]:
@@ -139,11 +141,13 @@ def take_apart(frame: Any, stored: Stored) -> list[list[Run]]:
     doubles stand for integers.
     """
     columns = [_take_column(frame, position) for position in range(len(frame.columns))]
-    noted = {*json.loads(frame.attrs.get(_NUMBERS, "[]")), *frame.attrs.get(_INTEGERS, ())}
+    numbers = json.loads(frame.attrs.get(_NUMBERS, "{}"))
+    grown = {name for name, (_, length) in numbers.items() if length < len(frame)}
+    noted = {*numbers, *frame.attrs.get(_INTEGERS, ())} - grown
     doubtful: dict[str, int] = {}
     wanted = np.zeros(len(frame), bool)
     for position, name in enumerate(map(name_of, frame.columns)):
-        rows, values = columns[position][0]
+        rows, values = columns[position][-1]
         if name not in noted and values.dtype.kind == "f":
             whole = (values == np.trunc(values)) & (np.abs(values) <= _EXACT_INTEGER_MAX)
             if whole.any():
@@ -152,7 +156,7 @@ def take_apart(frame: Any, stored: Stored) -> list[list[Run]]:
         ids, found = stored(frame.index[wanted].tolist(), list(doubtful))
         for name, position in doubtful.items():
             integers = set(_cells(found.get(name, []), "i", [ids]))
-            columns[position] = _restore(columns[position][0], frame.index, integers)
+            columns[position][-1:] = _restore(columns[position][-1], frame.index, integers)
     return columns
 
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, Literal, NoReturn
 
 from branchgraph import _query, _values
 from branchgraph._conversation import Conversation
+from branchgraph._edited import EditedCells
 from branchgraph._errors import Error, InvalidArgument, OutcomeUnknown
 from branchgraph._inherited import InheritedFrames
 from branchgraph._query import Parameters, Result
@@ -57,7 +58,8 @@ class Transaction:
         self._branch = branch  # It keeps the database, which closes once nothing refers to it.
         self._lock = threading.Lock()
         self._edit_count = 0
-        self._has_framed_edits = False
+        self._has_read_frame = False
+        self._edited = EditedCells()
         self._edit_bytes = 0
         self._state: Literal["open", "committing", "rolled back"] = "open"
         self._outcome: Future[int] | None = None
@@ -168,7 +170,7 @@ class Transaction:
         names = None if props is None else _frames.names(props)
         request = _frame_request(type, names, self._edit_count, links=False)
         exists = self._exists(missing_ok, links=False)
-        self._has_framed_edits = self._edit_count > 0
+        self._has_read_frame = True
         if ids is None:
             return self._rows(request).entities(names, exists)
         wanted = _values.texts("the ids", ids)
@@ -269,7 +271,7 @@ class Transaction:
         *,
         kept: bool = False,
     ) -> None:
-        self._edit(id, Edit(create=_entity(id, type, props, content, kept)))
+        self._edit(id, Edit(create=_entity(id, type, props, content, kept)), props)
 
     def put(
         self,
@@ -285,13 +287,14 @@ class Transaction:
         `kept=True` also keeps it. A put never releases.
         """
         entity = _entity(id, type, props, content, kept)
-        self._edit(id, Edit(put=entity, sets_content=content is not None and not entity.content))
+        empties = content is not None and not entity.content
+        self._edit(id, Edit(put=entity, sets_content=empties), props)
 
     def set(self, id: str, props: Props) -> None:
         """Sets the props given and leaves the others. None removes one."""
         edit = Edit()
         _fill(edit.set, id, props)
-        self._edit(id, edit)
+        self._edit(id, edit, props)
 
     def set_frame(self, frame: Any) -> None:
         """A `set` for each row of a pandas DataFrame that is indexed by id.
@@ -300,9 +303,17 @@ class Transaction:
         """
         from branchgraph import _frames
 
+        pieces = list(_frames.pieces(frame, self._to_be_replaced))
+        self._set_pieces(pieces)
+        for piece, _ in pieces:
+            self._edited.note(piece.ids[:], {column.name for column in piece.columns})
+
+    def _to_be_replaced(self, ids: list[str], props: list[str]) -> list[Frame]:
+        if self._has_read_frame and not self._conversation.is_strong():
+            return self._stored(ids, props)
         # A read of its own invites conflicts, but no other would see its edits.
-        read = self._stored if self._has_framed_edits else self._branch._stored
-        self._set_pieces(list(_frames.pieces(frame, read)))
+        edited, others = self._edited.split(ids, props)
+        return self._stored(edited, props) + self._branch._stored(others, props)
 
     def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
         request = _frame_request(None, props, self._edit_count, links=False)
@@ -319,7 +330,7 @@ class Transaction:
         """Adds to numeric props; a missing one counts as 0. Adds never conflict with each other."""
         edit = Edit()
         _fill(edit.add, id, amounts)
-        self._edit(id, edit)
+        self._edit(id, edit, amounts)
 
     def require(
         self,
@@ -378,6 +389,7 @@ class Transaction:
         Without `detach`, it is refused while another entity links to it.
         """
         self._edit(id, Edit(delete=text("an id", id), detach=bool(detach)))
+        self._edited.deleted.add(id)
 
     def keep(self, id: str) -> None:
         """Makes the entity a root of its own: the collector leaves it, and all that it reaches."""
@@ -444,10 +456,12 @@ class Transaction:
                 self._conversation.unsent = []
                 self._conversation.leave()
 
-    def _edit(self, id: str, edit: Edit) -> None:
+    def _edit(self, id: str, edit: Edit, props: Iterable[str] | None = None) -> None:
         """`id` is that of the entity which it changes; for a link, the source."""
         encoded = edit.SerializeToString()
         self._buffer(id, [_as_edit(encoded)], 1, len(encoded) - _FRAMING_BYTES)
+        if props is not None:
+            self._edited.note((id,), props)
 
     def _buffer(self, first: str | None, edits: list[bytes], count: int, size: int) -> None:
         size = max(0, size)
@@ -472,6 +486,7 @@ class Transaction:
                 raise _over()
             reply = self._conversation.read(operation, timeout)
             self._edit_count += reply.query.edits
+            self._edited.by_query |= reply.query.edits > 0
             return reply
 
     def _links(self, request: Request) -> Iterator[Link]:

@@ -1,0 +1,98 @@
+"""A frame's whole doubles are compared with the present, and only when its note cannot tell."""
+
+from collections.abc import Callable
+from typing import Any, Literal
+
+import pandas as pd
+import pytest
+from cluster import NODES, Cluster
+from reading import props
+
+from branchgraph import Branch, Transaction
+
+
+def doubles(id: str, **values: float) -> Any:
+    return pd.DataFrame(values, [id], dtype=float)
+
+
+def store(branch: Branch, id: str, flow: float) -> None:
+    branch.run(lambda tx: tx.set(id, {"flow": flow}))
+
+
+@pytest.mark.parametrize("isolation", ["strong", "weak", None])
+def test_an_integer_that_another_client_has_replaced_does_not_come_back(
+    cluster: Cluster, branch: Branch, isolation: Literal["strong", "weak"] | None
+) -> None:
+    for node in range(NODES):
+        with cluster.connect(node) as db:
+            other = db.branch(branch.name)
+            for flow in range(5):
+                store(other, "a", flow)
+                store(branch, "a", 0.5)
+                if isolation is None:
+                    other.write_frame(doubles("a", flow=flow))
+                else:
+                    with other.transaction(isolation) as tx:
+                        tx.set_frame(doubles("a", flow=flow))
+                assert type(props(other)["flow"]) is float
+
+
+def make_anew(tx: Transaction) -> None:
+    tx.delete("a", detach=True)
+    tx.create("a", kept=True)
+
+
+@pytest.mark.parametrize(
+    "replace",
+    [
+        make_anew,
+        lambda tx: tx.set("a", {"flow": None}),
+        lambda tx: tx.put("a", props={"flow": 0.5}),
+        lambda tx: tx.add("a", {"flow": 0.5}),
+        lambda tx: tx.set_frame(doubles("a", flow=0.5)),
+        lambda tx: tx.query("MATCH (n:Reach) SET n.flow = 0.5"),
+    ],
+)
+def test_nor_does_one_that_the_transaction_has_replaced(
+    branch: Branch, replace: Callable[[Transaction], object]
+) -> None:
+    with branch.transaction() as tx:
+        replace(tx)
+        tx.set_frame(doubles("a", flow=1))
+    assert repr(props(branch)["flow"]) == "1.0"
+
+
+def test_the_comparison_gives_a_writer_of_other_cells_no_conflict(branch: Branch) -> None:
+    with branch.transaction() as tx:
+        tx.set("a", {"name": "weir"})
+        tx.set_frame(doubles("a", flow=2))
+        tx.set_frame(doubles("b", flow=2))
+        tx.set_frame(doubles("a", width=2))
+        store(branch, "a", 0.5)
+        store(branch, "b", 0.5)
+    assert repr(props(branch)["flow"]) == "2.0"
+
+
+@pytest.mark.parametrize(
+    "combine",
+    [
+        lambda reaches, lakes: pd.concat([reaches, lakes]),
+        lambda reaches, lakes: pd.concat([reaches, lakes]).loc[["a"]],
+        lambda reaches, lakes: reaches.combine_first(lakes),
+        lambda reaches, lakes: lakes.combine_first(reaches),
+        lambda reaches, lakes: reaches.reindex(["a", "b"]),
+    ],
+)
+def test_integers_survive_rows_of_doubles_that_are_added(branch: Branch, combine: Any) -> None:
+    store(branch, "b", 2.5)
+    frames = branch.run(lambda tx: [tx.entities_frame(each) for each in ("Reach", "Lake")])
+    branch.write_frame(combine(*frames))
+    assert repr(props(branch)["flow"]) == "1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like astype(float)")
+def test_integers_survive_a_double_that_pandas_puts_among_them(branch: Branch) -> None:
+    store(branch, "b", 2)
+    read = branch.run(lambda tx: tx.entities_frame(ids=["a", "b"]))
+    branch.write_frame(read.where(read < 2, 2.5))
+    assert repr(props(branch)["flow"]) == "1"
