@@ -31,4 +31,9 @@ The former demand is made by the marked test `UnheardOutagesTest.aClientThatWasS
 
 ## Torture beside the benchmark
 
-With `--shared`, studies merge into `main` again.
+With `--shared`, studies merge into `main` again. `--disconnected` excuses every stale read that admits its age, so `whole-test run` now looks in the history for any outside the faults.
+
+One run of 180 s on four nodes and five shared cores made 14 merges into `main`, and broke no promise. All its 306 stale reads fell within the faults. The benchmark had refusals outside them too, but the cores were overloaded, so the run does not tell whether the merges caused any.
+It also showed that `promises --shared` could not pass: one forgery needs a backup, and that option takes none. The forgery now goes with the restores.
+
+Torture still starts late, since garbage is deferred beside it. That short run collected none.

@@ -27,6 +27,7 @@ class TortureTest {
               .document();
       assertThat(report.at("/promises/snapshots/judged").asInt()).isPositive();
       assertThat(report.get("violations").toString())
+          .doesNotContain("a backup that lacks a commit")
           .doesNotContainPattern("nothing tested (lag|own_commits|snapshot_age|restores|garbage)");
     }
   }

@@ -38,7 +38,14 @@ public final class Forgeries {
 
   private record Swap(Event original, Event forged) {}
 
-  private record Forgery(Promise promise, String flaw, Optional<Swap> swap) {}
+  /**
+   * @param work the promise whose tests give it an event to start from
+   */
+  private record Forgery(Promise promise, Promise work, String flaw, Optional<Swap> swap) {
+    Forgery needing(Promise other) {
+      return new Forgery(promise, other, flaw, swap);
+    }
+  }
 
   private final History history;
   private final Model model;
@@ -64,7 +71,7 @@ public final class Forgeries {
     var tally = new Tally();
     Stream.of(forger.ofCommits(), forger.ofReads(), forger.ofStaleness(demands), forger.ofJobs())
         .flatMap(List::stream)
-        .filter(forgery -> demands.tested().contains(forgery.promise()))
+        .filter(forgery -> demands.tested().contains(forgery.work()))
         .toList()
         .parallelStream()
         .map(forgery -> Map.entry(forgery.flaw(), forger.fate(forgery, demands)))
@@ -245,12 +252,13 @@ public final class Forgeries {
             fork -> fork.demanded() == 0 && all.highestBefore(fork.parent(), fork.began()) != 0,
             fork -> new Fork(fork.branch(), fork.parent(), fork.began(), 0, 1)),
         forge(
-            Promise.FRESHNESS,
-            "a backup that lacks a commit",
-            Backup.class,
-            backup -> all.highestBefore(MAIN, backup.began()) != 0,
-            backup ->
-                new Backup(MAIN, backup.began(), all.highestBefore(MAIN, backup.began()) - 1)));
+                Promise.FRESHNESS,
+                "a backup that lacks a commit",
+                Backup.class,
+                backup -> all.highestBefore(MAIN, backup.began()) != 0,
+                backup ->
+                    new Backup(MAIN, backup.began(), all.highestBefore(MAIN, backup.began()) - 1))
+            .needing(Promise.RESTORES));
   }
 
   private List<Forgery> ofJobs() {
@@ -283,6 +291,7 @@ public final class Forgeries {
   private <T extends Event> Forgery forge(
       Promise promise, String flaw, Class<T> kind, Predicate<T> victim, UnaryOperator<T> change) {
     return new Forgery(
+        promise,
         promise,
         flaw,
         history.all(kind).filter(victim).findFirst().map(one -> new Swap(one, change.apply(one))));
