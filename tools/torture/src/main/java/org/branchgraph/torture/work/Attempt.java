@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.branchgraph.bench.Patience;
+import org.branchgraph.client.BranchgraphException;
 import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.OutcomeUnknownException;
 import org.branchgraph.client.Transaction;
@@ -132,9 +133,17 @@ final class Attempt {
 
   private void answered(List<Read> answer, int writesBefore) {
     answer.forEach(read -> reads.add(new Read(read.cell(), read.value(), writesBefore)));
-    // A restored cluster has stamps of its own.
-    snapshot = level == Level.RESTORED ? demanded : tx.snapshot();
-    snapshotAgeNanos = tx.snapshotAge().toNanos();
+    try {
+      snapshot = timed(tx::snapshot);
+    } catch (BranchgraphException unmoved) {
+      // Asking can move a strong snapshot. Once that has failed, it gives the stamp of the reads.
+      snapshot = tx.snapshot();
+      throw unmoved;
+    } finally {
+      // A restored cluster has stamps of its own.
+      snapshot = level == Level.RESTORED ? demanded : snapshot;
+      snapshotAgeNanos = tx.snapshotAge().toNanos();
+    }
   }
 
   private long conclude(LongSupplier commit) {
