@@ -79,7 +79,7 @@ final class LinkPlanner {
   // Between the present ends: the stored links that no row has claimed yet, and the keys in use.
   private final Map<String, Stored> unclaimed = new TreeMap<>(LinkKeys.ORDER);
   private final Set<String> keys = new HashSet<>();
-  private final Set<String> named = new HashSet<>();
+  private final Map<String, Fact> named = new HashMap<>();
   private int parallels;
 
   // Of the last source with stored links that its rows list: how many those are.
@@ -109,6 +109,7 @@ final class LinkPlanner {
       } while (facts.hasNext() && facts.peek().name().equals(ends));
       pair(rows);
       unclaimed.values().forEach(this::planUnlisted);
+      named.values().forEach(plan.linksInDoubt::addUnmatched);
       named.clear();
       unclaimed.clear();
       keys.clear();
@@ -124,7 +125,7 @@ final class LinkPlanner {
     org.branchgraph.api.Link encoded = fact.link();
     Link link = Link.of(encoded);
     if (fact.tag() == Tag.NAMED) {
-      named.add(link.key());
+      named.putIfAbsent(link.key(), fact);
     } else if (fact.number() < 0) {
       keys.add(link.key());
       Stored old = unclaimed.computeIfAbsent(link.key(), _ -> new Stored(link));
@@ -382,7 +383,7 @@ final class LinkPlanner {
     } else if (release != null && old.isGivenUpByAll()) {
       unlisted = release.tag() == Tag.UNLISTED ? link : unlisted;
       remove(release, link);
-    } else if (doubt != null && named.contains(link.key())) {
+    } else if (doubt != null && named.containsKey(link.key())) {
       remove(doubt, link);
     } else if (doubt != null && !staging.options.decidesDoubts()) {
       plan.linksInDoubt.add(doubt, link);
@@ -428,6 +429,7 @@ final class LinkPlanner {
   private void remove(Fact fate, Link link) {
     planForStored(fate, link, Edits.unlink(link));
     plan.removed.add(LinkKeys.attaches(link) ? 0 : 1);
+    named.remove(link.key());
     removedAny = true;
   }
 

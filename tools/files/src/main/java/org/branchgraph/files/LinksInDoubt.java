@@ -21,6 +21,7 @@ final class LinksInDoubt {
   private final Staging staging;
   private final Sorter links;
   private final Earliest first = new Earliest();
+  private final Earliest unmatched = new Earliest();
 
   LinksInDoubt(Staging staging, Scratch scratch) {
     this.staging = staging;
@@ -39,7 +40,7 @@ final class LinksInDoubt {
       for (String line; (line = lines.readLine()) != null; ) {
         number++;
         if (!line.isBlank()) {
-          staging.pass(parse(line, file, number), Tag.NAMED);
+          staging.passNamed(parse(line, file, number), number);
         }
       }
     }
@@ -47,9 +48,7 @@ final class LinksInDoubt {
 
   /** Takes a link that is in doubt, and that the user has not named. */
   void add(Fact at, Link link) {
-    String subject =
-        "no row lists the %s link %s with the key %s"
-            .formatted(quote(link.type()), LinkPlanner.ends(link), quote(link.key()));
+    String subject = "no row lists the " + describe(link);
     String name = staging.table(at).name;
     String other =
         link.origins().stream()
@@ -77,6 +76,30 @@ final class LinksInDoubt {
     }
     first.offer(at, subject + ", " + cause);
     links.add(at);
+  }
+
+  /** Takes a line of the user's list for which no link goes. */
+  void addUnmatched(Fact line) {
+    Link link = Link.of(line.link());
+    unmatched.offer(line, describe(link));
+  }
+
+  private static String describe(Link link) {
+    return "%s link %s with the key %s"
+        .formatted(quote(link.type()), LinkPlanner.ends(link), quote(link.key()));
+  }
+
+  /** They are no error, since an earlier run of the same command may have removed their links. */
+  void noteUnmatched(Progress progress) {
+    unmatched.ifAny(
+        (at, link) ->
+            progress.note(
+                "lines of %s remove nothing (%s in all), such as line %s: no %s is in doubt"
+                    .formatted(
+                        staging.options.removeLinks,
+                        Progress.number(unmatched.count()),
+                        at.line(),
+                        link)));
   }
 
   void refuseIfAny(Progress progress) throws IOException {

@@ -121,6 +121,7 @@ final class Plan {
     if (!restates) {
       partial.ifAny(this::refuse);
     }
+    linksInDoubt.noteUnmatched(progress);
     linksInDoubt.refuseIfAny(progress);
     unlisted.ifAny(
         (_, link) ->

@@ -131,6 +131,11 @@ final class Staging {
     byEnds.add(Fact.of(link, fate, sheets.size() - 1, 0, -1));
   }
 
+  /** The same, for a line of the user's list of links to remove. */
+  void passNamed(Link link, long line) {
+    byEnds.add(Fact.of(link, Tag.NAMED, sheets.size() - 1, line, -1));
+  }
+
   /** The same, for the sake of one table. */
   void pass(Link link, Tag fate, LinkTable table) {
     byEnds.add(Fact.of(link, fate, table.file, 0, -1));
