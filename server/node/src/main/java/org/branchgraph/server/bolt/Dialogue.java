@@ -255,10 +255,15 @@ final class Dialogue implements AutoCloseable {
   private Map<String, ?> finish(long query, Result result) {
     results.remove(query);
     result.close();
-    String type = result.counts.isEmpty() ? "r" : result.columns.isEmpty() ? "w" : "rw";
     Map<String, Object> summary =
         new HashMap<>(
-            Map.of("type", type, "stats", result.counts, "db", transaction().terms.database()));
+            Map.of(
+                "type",
+                result.type(),
+                "stats",
+                result.counts,
+                "db",
+                transaction().terms.database()));
     summary.putAll(transaction().staleness());
     if (!explicit) {
       summary.putAll(transaction().bookmark());

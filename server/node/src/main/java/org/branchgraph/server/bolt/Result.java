@@ -45,6 +45,14 @@ final class Result implements AutoCloseable {
     take(first);
   }
 
+  /** Bolt's word for a query that reads, writes, does both or changes the schema. */
+  String type() {
+    if (counts.keySet().stream().anyMatch(name -> name.startsWith("indexes-"))) {
+      return "s";
+    }
+    return counts.isEmpty() ? "r" : columns.isEmpty() ? "w" : "rw";
+  }
+
   private void take(QueryPage page) {
     memory.keep(
         (long) GROWTH * page.getSerializedSize() + (long) DATUM_BYTES * page.getValuesCount());

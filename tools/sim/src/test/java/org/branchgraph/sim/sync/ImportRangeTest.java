@@ -2,6 +2,7 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.function.Consumer;
 import org.branchgraph.api.Begin;
@@ -13,12 +14,25 @@ import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.client.SimUser;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Which ranges a node undoes only when it is told to undo all. */
 class ImportRangeTest {
   @Test
-  void anImportsRangeIsRefusedUntilOnlyTagsKeepIt() {
+  void anImportsRangeIsRefusedThoughItIsTagged() {
+    revertTaggedImport(false);
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "a tag does not store that it ends an import, and the log that shows it is gone",
+      failsWith = "the links after the revert")
+  void soItIsOnceOnlyTagsKeepIt() {
+    revertTaggedImport(true);
+  }
+
+  private static void revertTaggedImport(boolean beyondRetention) {
     play(
         site -> {
           SimBranch main = site.branch("main");
@@ -28,13 +42,14 @@ class ImportRangeTest {
           long last = link(main, "last", ImportMarks.marked("", began));
           site.tag("main", "before", began);
           site.tag("main", "after", last);
-          assertThatThrownBy(() -> revert(site, began, last, false))
-              .hasMessageContaining(other + " by ");
+          if (beyondRetention) {
+            site.age();
+          }
+          Throwable refusal = catchThrowable(() -> revert(site, began, last, false));
+          assertThat(site.graph("main").links()).as("the links after the revert").hasSize(3);
+          assertThat(refusal).hasMessageContaining(beyondRetention ? "--all" : other + " by ");
 
-          assertThat(site.graph("main").links()).hasSize(3);
-
-          site.age();
-          revert(site, began, last, false);
+          revert(site, began, last, true);
           assertThat(site.graph("main").links()).isEmpty();
         });
   }

@@ -365,7 +365,11 @@ public final class EditedGraph implements Graph, Elements {
       meter.memory().add(meter.weigh(props));
       change(link).props = props;
     }
-    keep(name, value, value == NULL ? props.remove(name) : props.put(name, value));
+    Object replaced = value == NULL ? props.remove(name) : props.put(name, value);
+    keep(name, value, replaced);
+    if (!change(link).created) {
+      change(link).assigned.putIfAbsent(name, replaced != null);
+    }
   }
 
   private void requireProp(String name, Object value, String reserved) {
@@ -434,28 +438,19 @@ public final class EditedGraph implements Graph, Elements {
 
   /** That effect in figures. */
   public Map<String, Long> counts() {
-    return NetCounts.of(nodes.values(), links.values(), storedPropsRemoved());
-  }
-
-  private long storedPropsRemoved() {
-    List<NodeValue> stripped =
-        List.copyOf(
-            Maps.filterValues(nodes, change -> !change.created && change.props.containsValue(NULL))
-                .keySet());
-    long count = 0;
-    for (Iterator<NodeValue> each = stored.existing(stripped); each.hasNext(); ) {
+    NetCounts counts = new NetCounts(nodes.values(), links.values());
+    List<NodeValue> compared =
+        List.copyOf(Maps.filterValues(nodes, NetCounts::dependsOnStored).keySet());
+    for (Iterator<NodeValue> each = stored.existing(compared); each.hasNext(); ) {
       NodeValue node = each.next();
       long mark = meter.scratch().bytes();
       if (stored.body(node) instanceof NodeBody before) {
-        count +=
-            Maps.filterValues(change(node).props, NULL::equals).keySet().stream()
-                .filter(name -> before.prop(name) != NULL)
-                .count();
+        counts.compare(before, change(node));
       }
       meter.scratch().shrinkTo(mark);
       meter.tick(1);
     }
-    return count;
+    return counts.byName();
   }
 
   private void requireNoDanglingLinks() {

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.graph;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,4 +13,7 @@ final class LinkChange {
 
   /** All of them; absent once it is deleted. */
   @Nullable Map<String, Object> props;
+
+  /** For each prop of a stored link that was set or removed, whether the link had it before. */
+  final Map<String, Boolean> assigned = new HashMap<>();
 }

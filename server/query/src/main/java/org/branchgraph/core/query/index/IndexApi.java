@@ -6,6 +6,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import org.branchgraph.api.Accepted;
 import org.branchgraph.api.IndexChange;
@@ -76,21 +77,35 @@ public record IndexApi(Catalog catalog, Clock clock) {
     }
   }
 
+  /** Whether the request would add or drop an index, given the present ones. */
+  static boolean hasEffect(IndexChange request, SortedMap<String, IndexRow> rows) {
+    return request.getDrops()
+        ? rows.containsKey(request.getName())
+        : rival(request, rows).isEmpty();
+  }
+
+  /** The name of an index that has the request's name or its definition. */
+  private static Optional<String> rival(IndexChange request, SortedMap<String, IndexRow> rows) {
+    return rows.entrySet().stream()
+        .filter(
+            other ->
+                other.getKey().equals(request.getName())
+                    || (other.getValue().getType().equals(request.getType())
+                        && other.getValue().getPropsList().equals(request.getPropsList())))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
   private static void create(Caller caller, IndexChange request, Catalog.Update update) {
     SortedMap<String, IndexRow> rows = Indexes.in(update).rows();
-    for (Map.Entry<String, IndexRow> other : rows.entrySet()) {
-      boolean isAlike =
-          other.getValue().getType().equals(request.getType())
-              && other.getValue().getPropsList().equals(request.getPropsList());
-      if (isAlike || other.getKey().equals(request.getName())) {
-        if (request.getLenient()) {
-          return;
-        }
-        throw INVALID_ARGUMENT.because(
-            "the index "
-                + QueryError.quote(other.getKey())
-                + " exists already; drop it, or add IF NOT EXISTS");
-      }
+    Optional<String> rival = rival(request, rows);
+    if (rival.isPresent() && request.getLenient()) {
+      return;
+    } else if (rival.isPresent()) {
+      throw INVALID_ARGUMENT.because(
+          "the index "
+              + QueryError.quote(rival.get())
+              + " exists already; drop it, or add IF NOT EXISTS");
     }
     if (rows.size() >= INDEXES_MAX) {
       throw INVALID_ARGUMENT.because(

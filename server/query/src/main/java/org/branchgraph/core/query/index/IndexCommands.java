@@ -72,14 +72,20 @@ public record IndexCommands(QueryEngine.Host host, IndexReader reader, Clock clo
 
   private QueryPage.Builder make(IndexChange change, Query request) {
     Catalog catalog = host.transaction().layers().catalog();
+    QueryPage.Builder page = QueryPage.newBuilder();
+    if (!change.getLenient()
+        || IndexApi.hasEffect(
+            change, Indexes.in(catalog.refresh(host.transaction().deadline())).rows())) {
+      page.putCounts(change.getDrops() ? "indexes-removed" : "indexes-added", 1);
+    }
     if (request.getSendsIndexChanges()
         && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
-      return QueryPage.newBuilder().setIndexChange(change);
+      return page.setIndexChange(change);
     }
     QueryError.checking(
         () ->
             new IndexApi(catalog, clock)
                 .make(host.caller(), change, host.transaction().deadline()));
-    return QueryPage.newBuilder();
+    return page;
   }
 }
