@@ -44,6 +44,7 @@ final class HeldTypes {
   private final Map<String, Held> held = new HashMap<>();
   private final Map<String, Held> found = new ConcurrentHashMap<>();
   private final Set<String> types = new HashSet<>();
+  private boolean hasNewRows;
 
   HeldTypes(
       List<Sheet> parts,
@@ -61,12 +62,15 @@ final class HeldTypes {
 
   Map<String, Held> ofEntities() {
     String given = parts.getFirst().file.options().type;
-    boolean namesTypes = !types.isEmpty() || !given.isEmpty();
+    boolean namesTypes =
+        !given.isEmpty()
+            || (!types.isEmpty()
+                && parts.stream().noneMatch(part -> side.apply(part).hasEmptyTypes));
     noteOwn(firstIds());
     if (!namesTypes && needsMore() && hasMoreRows() && hasMoreThanRoot()) {
       parts.forEach(this::noteAllOwn);
     }
-    if (types.isEmpty() || !given.isEmpty()) {
+    if (types.isEmpty() || !given.isEmpty() || (!namesTypes && hasNewRows)) {
       types.add(given);
     }
     types.removeIf(type -> !type.isEmpty() && !Names.isValid(type));
@@ -168,10 +172,13 @@ final class HeldTypes {
   }
 
   private void noteOwn(List<String> ids) {
+    Set<String> absent = new HashSet<>(Lists.transform(ids, IdSpelling::canonical));
     for (Entity entity : graph.entities(ids).values()) {
+      absent.remove(IdSpelling.canonical(entity.id()));
       types.add(entity.type());
       note(entity.type(), entity.props());
     }
+    hasNewRows |= !absent.isEmpty();
     settle();
   }
 

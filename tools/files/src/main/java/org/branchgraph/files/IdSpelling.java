@@ -68,7 +68,7 @@ final class IdSpelling {
   static Set<String> named(@Nullable Object prop) {
     return (prop instanceof List<?> list ? list.stream() : Stream.ofNullable(prop))
         .map(Object::toString)
-        .map(text -> isPlain(text) ? text : requireNonNullElse(whole(text), text))
+        .map(text -> isPlain(text) ? text : canonical(text))
         .collect(Collectors.toSet());
   }
 
@@ -81,12 +81,15 @@ final class IdSpelling {
             && BigDecimal.valueOf(number.doubleValue()).toPlainString().equals(cell));
   }
 
+  /** The same for all spellings of one whole number. */
+  static String canonical(String text) {
+    return requireNonNullElse(whole(text), text);
+  }
+
   /** The ids that a cell may stand for. */
   static Stream<String> candidates(Cell cell) {
     String text = String.valueOf(cell.value());
-    return Stream.of(text, requireNonNullElse(whole(text), text))
-        .map(cell.column().space::concat)
-        .filter(Names::isValid);
+    return Stream.of(text, canonical(text)).map(cell.column().space::concat).filter(Names::isValid);
   }
 
   /** Lets the columns that name entities know of each other, once all cells are added. */

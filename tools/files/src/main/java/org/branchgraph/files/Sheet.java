@@ -42,6 +42,8 @@ final class Sheet {
 
     // The rows' types, and some of their ids or sources.
     final Set<String> types = new HashSet<>();
+
+    boolean hasEmptyTypes;
     final Set<String> ids = new LinkedHashSet<>();
 
     /** The names under which some row has an object. */
@@ -303,12 +305,14 @@ final class Sheet {
   }
 
   private static void sample(Side side, Role role, Cell cell) {
+    boolean isType = role == Role.TYPE || role == Role.LABEL;
     if (cell.value() == null) {
+      side.hasEmptyTypes |= isType;
       return;
     }
     if ((role == Role.ID || role == Role.SOURCE) && side.ids.size() < IDS_SAMPLED) {
       IdSpelling.candidates(cell).forEach(side.ids::add);
-    } else if (role == Role.TYPE || role == Role.LABEL) {
+    } else if (isType) {
       side.types.add(cell.value().toString());
     }
   }

@@ -132,6 +132,31 @@ class LateFaultsTest extends RiverTables {
     assertThat(graph.entities.get("late").props()).containsEntry("km", 3.0);
   }
 
+  @Test
+  void newRowsWithoutATypeGoByTheUntypedEntitiesThoughAnotherRowHasOne() throws IOException {
+    graph.put("g", "Gauge", Map.of());
+    graph.put("x", "", Map.of("late", "007", "early", "007", "gaps", "007"));
+    Map<String, String> tables =
+        Map.of(
+            "late", "id,late\n" + rows(1_500, "late%s,13\n") + "g,14\n",
+            "early", "id,early\ng,14\nearly1,13\n",
+            "gaps", "id,type,gaps\nh,Gauge,14\ngaps1,,13\n");
+    for (String prop : List.of("late", "early", "gaps")) {
+      options.entities = files(tables.get(prop));
+      graph.load(options, Long.MAX_VALUE);
+      assertThat(graph.entities.get(prop + 1).props()).containsEntry(prop, "13");
+    }
+  }
+
+  @Test
+  void aTableOfTypedEntitiesAloneDoesNot() throws IOException {
+    graph.put("007", "Gauge", Map.of());
+    graph.put("x", "", Map.of("code", "007"));
+    options.entities = files("id,code\n007,14\n");
+    graph.load(options, Long.MAX_VALUE);
+    assertThat(graph.entities.get("007").props()).containsEntry("code", 14L);
+  }
+
   private static String rows(int count, String form) {
     return IntStream.range(0, count).mapToObj(form::formatted).collect(Collectors.joining());
   }
