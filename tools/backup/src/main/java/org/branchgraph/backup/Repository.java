@@ -167,7 +167,10 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
    * which has tried to back up since.
    */
   public Optional<Backup> rivalOf(Backup backup) {
-    return new Chains(store).rivalOf(backup);
+    Chains chains = new Chains(store);
+    return chains
+        .rivalOf(backup)
+        .filter(_ -> !new Succession(store, audit(), chains).isUpheld(backup));
   }
 
   public Restore restore(Backup backup) {

@@ -24,12 +24,30 @@ record Succession(ObjectStore store, Audit audit, Chains chains) {
     if (!areRelated(own, owner)) {
       throw new IllegalStateException(
           store + " holds another cluster's backups; restore from it first, or use another path");
-    } else if (own.getBranch().getCluster() != cluster && !succeeds && !takesOver) {
-      claim(own.getBranch().getCluster());
+    } else if (own.getBranch().getCluster() == cluster || succeeds) {
+      return;
+    }
+    claim(own.getBranch().getCluster());
+    if (!takesOver) {
       throw new IllegalStateException(
           "%s holds another cluster's backups up to %s, and that relative of this one may be in use; use another path, or add --take-over"
               .formatted(store, last.time()));
     }
+  }
+
+  /** Whether the last take-over came after the backup, and from its cluster or an heir of that. */
+  boolean isUpheld(Backup backup) {
+    return chains.all().reversed().stream()
+        .takeWhile(later -> !later.equals(backup))
+        .filter(later -> chains.marks().has(later, Fact.CHOSEN))
+        .findFirst()
+        .flatMap(chosen -> audit.anyRun(List.of(chosen)))
+        .flatMap(
+            chosen ->
+                audit
+                    .anyRun(List.of(backup))
+                    .filter(run -> lineOf(chosen).contains(run.getBranch().getCluster())))
+        .isPresent();
   }
 
   /** Marks the cluster's last backup, unless an operator has chosen another cluster since. */

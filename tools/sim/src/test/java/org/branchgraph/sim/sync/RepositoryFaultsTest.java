@@ -270,12 +270,45 @@ class RepositoryFaultsTest {
           assertThat(repository.rivalOf(backUp(drill, store, true))).contains(real);
           assertThat(repository.rivalOf(real)).isEmpty();
 
-          repository.backUp(
-              new Pump(live.client.remote(), live.workers, true), Instant.MIN, moved -> {});
+          takeOver(live, store);
           assertThatThrownBy(() -> backUp(drill, store, false)).hasMessageContaining("--take-over");
           assertThat(repository.rivalOf(backUp(live, store, false))).isEmpty();
           assertThat(repository.rivalOf(trial)).contains(real);
         });
+  }
+
+  @Test
+  void aTakeOverWithoutARefusalBeforeItDisputesTheDrillsBackupsToo() {
+    play(
+        (live, store) -> {
+          Backup real = backUp(live, store, true);
+          Backup trial = backUp(restore(live, store, real), store, false);
+          takeOver(live, store);
+
+          assertThat(repository(live, store).rivalOf(trial)).contains(real);
+          assertThat(repository(live, store).rivalOf(backUp(live, store, false))).isEmpty();
+        });
+  }
+
+  @Test
+  void aTakeOverEndsTheDisputeForItsClustersEarlierBackups() {
+    play(
+        (old, store) -> {
+          Backup last = backUp(old, store, true);
+          Site heir = restore(old, store, last);
+          Backup early = backUp(heir, store, false);
+          assertThatThrownBy(() -> backUp(old, store, false)).hasMessageContaining("--take-over");
+          takeOver(heir, store);
+          assertThat(repository(heir, store).rivalOf(early)).isEmpty();
+
+          takeOver(old, store);
+          assertThat(repository(old, store).rivalOf(early)).contains(last);
+        });
+  }
+
+  private static void takeOver(Site site, ObjectStore store) {
+    repository(site, store)
+        .backUp(new Pump(site.client.remote(), site.workers, true), Instant.MIN, moved -> {});
   }
 
   @Test
