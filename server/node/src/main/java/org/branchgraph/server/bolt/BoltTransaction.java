@@ -54,6 +54,14 @@ final class BoltTransaction {
   /** It is weak and began before any cut, so it might wait in vain for a replica beyond one. */
   private boolean unawareOfCut;
 
+  /** Of a weak transaction's first query, with its parameters. */
+  private int firstQueryHash;
+
+  /**
+   * Its last run went beyond what a shard that is cut off can serve. The next begins below that.
+   */
+  private boolean interrupted;
+
   /** Empty until a query has written. */
   private String anchor = "";
 
@@ -86,6 +94,7 @@ final class BoltTransaction {
         boolean givesUp = terms.timeoutMillis().isEmpty() && millisSpent() > REQUEST_MILLIS_DEFAULT;
         boolean passing =
             refusal.code.equals(BoltFailure.CONFLICT)
+                || (refusal.code.equals(BoltFailure.CUT_OFF) && interrupted && !begin.getAfterCut())
                 || (refusal.code.equals(BoltFailure.OUTRUN) && ++expiries <= EXPIRIES_MAX);
         if (!passing || givesUp) {
           throw refusal;
@@ -207,8 +216,10 @@ final class BoltTransaction {
     if (rolledBack || millis <= 0) {
       throw timedOut();
     } else if (!begun) {
-      if (!begin.getStrong() && begin.getAt() == 0) {
+      if (isWeak()) {
         demandFreshness();
+        firstQueryHash = request.getQuery().hashCode();
+        begin.setAfterCut(routing.takeInterruption(terms, firstQueryHash) || interrupted);
       }
       request.setBegin(begin);
       begun = true;
@@ -236,10 +247,17 @@ final class BoltTransaction {
       return routing.sendOn(terms, surroundings());
     } else if (problem.getCode() == ErrorCode.UNAVAILABLE && late) {
       return timedOut();
+    } else if (problem.getCutOff() && isWeak() && !begin.getAfterCut()) {
+      interrupted = true;
+      return routing.interrupt(terms, firstQueryHash);
     } else if (problem.getCode() == ErrorCode.EXPIRED && begin.getAt() == 0) {
       return new BoltFailure(BoltFailure.OUTRUN, problem.getMessage());
     }
     return BoltFailure.of(problem);
+  }
+
+  private boolean isWeak() {
+    return !begin.getStrong() && begin.getAt() == 0;
   }
 
   private Surroundings surroundings() {

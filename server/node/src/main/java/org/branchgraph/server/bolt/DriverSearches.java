@@ -3,7 +3,9 @@ package org.branchgraph.server.bolt;
 import com.google.common.cache.CacheBuilder;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ final class DriverSearches {
 
   /** Longer than a driver pauses between two tries. */
   private static final Duration REFUSAL_KEPT = Duration.ofMinutes(1);
+
+  private static final int INTERRUPTED_MAX = 10_000;
 
   /**
    * @param branch 0 for all those of which this node's side of a partition holds no shard
@@ -32,6 +36,18 @@ final class DriverSearches {
       return new Refusals(firstNanos, ofReads || later.ofReads, ofWrites || later.ofWrites);
     }
   }
+
+  /** Tells the repetition of a transaction from a driver's other work. */
+  record Work(InetAddress machine, int branch, int firstQueryHash) {}
+
+  /** The transactions whose snapshot was too new for a shard that is cut off. */
+  final Set<Work> interrupted =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .expireAfterWrite(REFUSAL_KEPT)
+              .maximumSize(INTERRUPTED_MAX)
+              .<Work, Boolean>build()
+              .asMap());
 
   private final Map<Seeker, Refusals> refusals =
       CacheBuilder.newBuilder().expireAfterWrite(REFUSAL_KEPT).<Seeker, Refusals>build().asMap();

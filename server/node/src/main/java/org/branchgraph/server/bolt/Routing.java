@@ -118,6 +118,22 @@ final class Routing {
     }
   }
 
+  /** The error keeps this node in the driver's table, since only it knows of the interruption. */
+  BoltFailure interrupt(Terms terms, int firstQueryHash) {
+    all.interrupted.add(work(terms, firstQueryHash));
+    return new BoltFailure(
+        BoltFailure.CUT_OFF, "the snapshot is too new for a shard that is cut off; try again");
+  }
+
+  /** True once for each interruption. */
+  boolean takeInterruption(Terms terms, int firstQueryHash) {
+    return all.interrupted.remove(work(terms, firstQueryHash));
+  }
+
+  private DriverSearches.Work work(Terms terms, int firstQueryHash) {
+    return new DriverSearches.Work(machine, terms.branch().getId(), firstQueryHash);
+  }
+
   void noteFreshRead() {
     stale.reset();
   }
