@@ -161,6 +161,7 @@ final class EntityPlanner {
   /** An entity that is not kept is written in any case, which saves it from a sweep. */
   private void update(Subject subject, @Nullable Entity old, Entity row, Collection<Sheet> sheets) {
     plan.entities.increment();
+    plan.listedRows.addEntity(row.id());
     if (old == null) {
       checkSize(subject, Map.of(), row.props());
       write(subject, Edit.newBuilder().setCreate(Edits.encode(row)).build());

@@ -120,7 +120,8 @@ public final class Importer {
     deleted = Math.max(deleted, plan.deleted.sum());
     try {
       if (!new PlanWriter(plan, commits, progress).write()
-          || !plan.premises.postponedListsHold(branch)) {
+          || !plan.premises.postponedListsHold(branch)
+          || (plan.removed.sum() + plan.deleted.sum() > 0 && !plan.listedRows.areOn(branch))) {
         throw new ConflictException("others have changed what the import had read");
       }
     } catch (DeniedException | InvalidArgumentException e) {

@@ -152,6 +152,7 @@ final class LinkPlanner {
     List<Listed> open = new ArrayList<>();
     for (Listed row : distinct(rows)) {
       plan.links.increment();
+      plan.listedRows.addLink(row.link);
       Stored old = row.fact.tag() == Tag.KEYLESS ? null : unclaimed.remove(row.link.key());
       if (old != null) {
         planUpdate(row, old);

@@ -23,6 +23,7 @@ final class Plan {
   final JunctionLinks junctionLinks;
   final LinksInDoubt linksInDoubt;
   final JoinedEnds joinedEnds;
+  final ListedRows listedRows;
 
   /** Those to create, and those only to keep. */
   final Sorter newEntities;
@@ -85,6 +86,7 @@ final class Plan {
     this.newLinks = new Sorter(scratch);
     this.premises = new Premises(staging, scratch);
     this.joinedEnds = new JoinedEnds(scratch);
+    this.listedRows = new ListedRows(staging.options, scratch);
     this.movedKeys = new MovedKeys(scratch);
     this.junctionLinks = new JunctionLinks(staging, graph, premises, scratch);
     this.linksInDoubt = new LinksInDoubt(staging, scratch);

@@ -2,7 +2,6 @@ package org.branchgraph.files;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -147,16 +145,7 @@ final class Premises {
 
   /** Call it after the last commit. */
   boolean postponedListsHold(Branch branch) {
-    var hold = new AtomicBoolean(true);
-    postponed.forEachRange(
-        range -> {
-          if (!Iterators.all(
-              Iterators.partition(range, LISTS_PER_READ),
-              ends -> Workspace.readLatest(branch, reader -> listsHold(reader, ends)))) {
-            hold.set(false);
-          }
-        });
-    return hold.get();
+    return Workspace.allHold(branch, postponed, LISTS_PER_READ, this::listsHold);
   }
 
   private boolean listsHold(Transaction reader, List<Fact> ends) {

@@ -1,9 +1,12 @@
 package org.branchgraph.files;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -53,6 +56,21 @@ final class Workspace implements Graph, AutoCloseable {
             return read.apply(reader);
           }
         });
+  }
+
+  /** Checks the facts against the branch as it is now, so many at a time. */
+  static boolean allHold(
+      Branch branch, Sorter facts, int perRead, BiPredicate<Transaction, List<Fact>> check) {
+    var hold = new AtomicBoolean(true);
+    facts.forEachRange(
+        range -> {
+          if (!Iterators.all(
+              Iterators.partition(range, perRead),
+              some -> readLatest(branch, reader -> check.test(reader, some)))) {
+            hold.set(false);
+          }
+        });
+    return hold.get();
   }
 
   long startStamp() {

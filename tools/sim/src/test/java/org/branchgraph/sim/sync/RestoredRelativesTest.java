@@ -267,16 +267,41 @@ class RestoredRelativesTest {
         });
   }
 
+  @Test
+  @KnownIssue(
+      cause = "the proof that a user deleted an entity does not outlast a rebase",
+      failsWith = "deleted or collected")
+  void aDeletionSinceAnOldBackupIsNoConflictAfterARebase() {
+    play(
+        site -> {
+          site.branch("main").fork("wet");
+          site.populate("wet", "dam", 1);
+          Restore backup = backUp(site);
+          site.remove("wet", "dam0");
+          site.age();
+          site.populate("main", "elsewhere", 1);
+          new Commits(site).rebase("wet", Side.NEITHER);
+          forgetEarlierBackups(site);
+          finish(site, load(site, backup, "wet", "monday"), "monday");
+
+          assertThat(new Merges(site).merge("wet", "monday").getConflictsList()).isEmpty();
+        });
+  }
+
   /** By then the cluster has pruned all that only the backup's stamp had kept. */
   private static void restoreMondayLongAfter(Site site, Runnable changes) {
     Restore backup = backUp(site);
     changes.run();
+    forgetEarlierBackups(site);
+    finish(site, load(site, backup, "monday"), "monday");
+  }
+
+  private static void forgetEarlierBackups(Site site) {
     site.age();
     for (int i = 0; i < 5; i++) {
       backUp(site);
     }
     site.age();
-    finish(site, load(site, backup, "monday"), "monday");
   }
 
   static Restore backUp(Site site) {
@@ -292,7 +317,11 @@ class RestoredRelativesTest {
   }
 
   private static Restore.Loaded load(Site site, Restore backup, String name) {
-    return backup.asMirror("main", name, null, site.client.remote(), site.workers, moved -> {});
+    return load(site, backup, "main", name);
+  }
+
+  private static Restore.Loaded load(Site site, Restore backup, String branch, String name) {
+    return backup.asMirror(branch, name, null, site.client.remote(), site.workers, moved -> {});
   }
 
   static void finish(Site site, Restore.Loaded loaded, String name) {
