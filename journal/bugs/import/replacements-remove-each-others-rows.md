@@ -1,6 +1,6 @@
 # Two imports with `--replace-all` removed each other's rows
 
-**Found by** a model, testing [the fix for two corrections](corrections-remove-each-others-link.md).
+**Partly fixed. Found by** a model, testing [the fix for two corrections](corrections-remove-each-others-link.md).
 
 **How it showed.** Two such imports ran at once, each listing half of the stored links. Both succeeded, and no link was left.
 
@@ -10,6 +10,8 @@
 
 **Weighed and dropped.** Planning again until nothing is left to remove. That would delete what a writer adds meanwhile, and might never end beside one.
 
-**Cost.** Such an import reads its entities and links once more, and keeps their names in the temporary folder. If both imports put rows back at the same moment, some of the loser's can stay beside the winner's, as any writer's would.
+**Cost.** Such an import reads its entities and links once more, and keeps their names in the temporary folder.
 
-**Test.** `TwoReplacementsTest`.
+**Still open.** If both imports put rows back at the same moment, some of the loser's can stay beside the winner's, as any writer's would. The tester's script left 6,000 links in one round and the right 3,000 in the other, where it had left none.
+
+**Test.** `TwoReplacementsTest`, whose last test is marked as expected to fail.

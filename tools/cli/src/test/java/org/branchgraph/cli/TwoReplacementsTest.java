@@ -3,6 +3,7 @@ package org.branchgraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Of two imports with {@code --replace-all}, the one that removes last has all its rows. */
@@ -21,6 +22,16 @@ class TwoReplacementsTest extends Imports {
     replaceAround("--entities", "id\nc\n", "id\nd\n");
     assertThat(entity("c")).isPresent();
     assertThat(entity("d")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "an import cannot tell another's new rows from any writer's, which stay",
+      failsWith = "the earlier import's entity")
+  void andNoneThatTheOtherHasAddedMeanwhile() {
+    replaceAround("--entities", "id\nc\n", "id\nd\n");
+    assertThat(entity("c")).isPresent();
+    assertThat(entity("d")).as("the earlier import's entity").isEmpty();
   }
 
   /** A name that matches no link prints a note between planning and writing. */
