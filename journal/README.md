@@ -47,6 +47,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [thin-sockets](design/thin-sockets.md) | Sockets between nodes without a pipeline |
 | [compiler](design/compiler.md) | What the JIT compiler costs a small node |
 | [cold-nodes](design/cold-nodes.md) | Warming a new JVM before it leads busy shards |
+| [depth-first-image](design/depth-first-image.md) | Keeping a walk within few parts |
+| [in-place](design/in-place.md) | Rows in place, flat entries and less merging |
 
 ## Overload and memory
 
@@ -60,6 +62,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [outside-the-budget](design/outside-the-budget.md) | Finding memory that no budget counts |
 | [request-memory](design/request-memory.md) | Messages that are small on the wire and large in memory |
 | [large-commits](design/large-commits.md) | Booking room for a large commit on its replicas |
+| [client-backlog](design/client-backlog.md) | The queue of an overload stands in the client |
 
 ## Replication
 
@@ -161,6 +164,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [import-and-export-in-parts](design/import-and-export-in-parts.md) | Import and export in parts |
 | [console](design/console.md) | The web console's calls, latencies and drawing |
 | [start-up](design/start-up.md) | Starting the command line sooner |
+| [constructors](design/constructors.md) | What a class is given, and one mechanism for each job |
+| [dates](design/dates.md) | Dates exist only within a query |
 
 ## Testing
 
@@ -173,6 +178,8 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [changed-tests](measurements/changed-tests.md) | Every test that was changed, and whether it stayed as strict |
 | [revival-tests](measurements/revival-tests.md) | The same for the tests of the second design of `revive` |
 | [libraries](design/libraries.md) | Our code, read against the source of its libraries |
+| [store-in-the-simulation](design/store-in-the-simulation.md) | The real store in the simulation |
+| [whole-test](design/whole-test.md) | Making the whole test runnable |
 
 ## Measurements
 
@@ -191,6 +198,10 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [scale](measurements/scale.md) | What broke in those runs, and how it was mended |
 | [speed](measurements/speed.md) | The first profiles of the night. *Replaced* |
 | [baseline](measurements/baseline.md) | The first commit that ran the whole night |
+| [request-path](measurements/request-path.md) | The rebuilt request path, and what is left |
+| [bulk-jobs](measurements/bulk-jobs.md) | Loading, saving, collecting and repairing: where each aim stands |
+| [eased-tests](measurements/eased-tests.md) | Fault tests that had been eased |
+| [tests-that-failed-by-chance](measurements/tests-that-failed-by-chance.md) | Tests that failed by chance |
 
 ## Bugs
 
