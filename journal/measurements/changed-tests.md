@@ -523,3 +523,15 @@ Models that had not written these changes read them, and did not run them.
 Nobody else has checked the longer wait in the new `PurgeAfterRebaseTest`, or the restaged tests of undoing an import.
 
 Nor has anyone checked the last change to `Twins`, which eases it: after a reset it excuses [an unreachable entity that survives a deletion](../bugs/merge/garbage-survives-a-deletion.md), whose cause is not traced.
+
+That easing has since been taken back, and `RebaseTwinsTest` and `SyncThroughCrashesTest` have their full forms again. Models that had not written the further changes read them, and found the tests as strict, apart from these.
+
+| Test | Objection |
+| --- | --- |
+| `Twins` | Its narrower excuse for a missing conflict now also applies to histories without replays. Its histories come from a random stream of their own, so every seed plays a new one |
+| `test_tls_and_the_loss_of_a_node` | No driver runs with both default settings and Python's `ssl` as it is |
+| Bolt's long query, slow reader and large batch | In the shared scenarios they no longer cover auto-commit |
+| The drill in `RepositoryFaultsTest` | It no longer checks the restored data |
+| `SyncThroughCrashesTest` | The crashed sync no longer goes through the command |
+| `MissedUpgradeTest` | It no longer restarts its survivor |
+| `ArchiveIT` | It repeats a command that timed out, after one such failure on a saturated machine that was not traced |
