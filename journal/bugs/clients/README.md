@@ -6,8 +6,10 @@
 | [bolt-batch-crowds-itself-out](bolt-batch-crowds-itself-out.md) | An idle node refused a Bolt batch of 2 MB |
 | [bolt-bookmark-falls](bolt-bookmark-falls.md) | A strong Bolt read handed on an older bookmark |
 | [bolt-bookmarks-of-two-branches](bolt-bookmarks-of-two-branches.md) | A Bolt query on one branch erased another's bookmark |
+| [bolt-counters](bolt-counters.md) | Bolt's counters were not the query's net effect |
 | [bolt-counts-absent-props](bolt-counts-absent-props.md) | Bolt's counters counted props that never existed |
 | [bolt-cut-in-a-transaction](bolt-cut-in-a-transaction.md) | A Bolt transaction whose node was cut off was not repeated |
+| [bolt-driver-is-stranded-too-soon](bolt-driver-is-stranded-too-soon.md) | A Bolt driver sometimes settles for an old snapshot (open) |
 | [bolt-expired-is-final](bolt-expired-is-final.md) | Drivers did not repeat a transaction whose snapshot had expired |
 | [bolt-frozen-node](bolt-frozen-node.md) | A driver waited for ever at a frozen node |
 | [bolt-large-query-after-sign-in](bolt-large-query-after-sign-in.md) | Bolt refused a query over 16 KiB after a change of user |
@@ -18,7 +20,9 @@
 | [bolt-stale-shard](bolt-stale-shard.md) | Over Bolt, a node that lacked only a shard's majority served an old snapshot |
 | [bolt-stale-though-fresh-nodes-answer](bolt-stale-though-fresh-nodes-answer.md) | Weak reads over Bolt gave a cut-off node's old snapshot |
 | [bolt-steady-reader](bolt-steady-reader.md) | Bolt ended a steady reader after a minute |
+| [bolt-strong-work-ends-a-search](bolt-strong-work-ends-a-search.md) | A driver's strong work can end its search for a fresh snapshot |
 | [bolt-table-lists-a-frozen-node](bolt-table-lists-a-frozen-node.md) | Routing tables went on listing a frozen node |
+| [bolt-writers-sent-beyond-a-cut](bolt-writers-sent-beyond-a-cut.md) | Open: a strong write over Bolt can wait a minute in a split |
 | [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [call-meets-a-redial](call-meets-a-redial.md) | A call that met another thread's redial threw a foreign exception |
@@ -32,9 +36,11 @@
 | [fork-after-two-nodes-hang](fork-after-two-nodes-hang.md) | A fork's outcome was unknown after two nodes hung and restarted |
 | [forked-child-hangs-on-transaction](forked-child-hangs-on-transaction.md) | A forked worker hung on its parent's open transaction |
 | [frame-after-a-join](frame-after-a-join.md) | A joined frame turned integers among doubles into doubles |
+| [frame-compared-with-the-past](frame-compared-with-the-past.md) | A frame's double was stored as an integer that the entity no longer had |
 | [frame-judges-props-by-another-snapshot](frame-judges-props-by-another-snapshot.md) | A frame was refused for a prop that its own snapshot had |
 | [frame-loses-branch-names](frame-loses-branch-names.md) | The frame of a query on many branches could lose their names |
 | [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
+| [frame-with-added-rows](frame-with-added-rows.md) | Adding rows of doubles to a frame turned its integers into doubles |
 | [handler-waits-for-a-first-call](handler-waits-for-a-first-call.md) | A signal handler that waited for another thread's first call hung |
 | [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
 | [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
@@ -67,6 +73,7 @@
 | [table-of-absent-prop](table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |
 | [table-written-back-retypes](table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |
 | [tls-error-spreads](tls-error-spreads.md) | Under TLS, a dead node's error broke a Python program's other connections |
+| [weak-query-in-a-split](weak-query-in-a-split.md) | A weak query used up its timeout in a split of five nodes |
 | [worker-loses-commits-after-thread](worker-loses-commits-after-thread.md) | A pool's worker lost commits if another thread had used the pipeline first |
 | [worker-misses-senders-commit](worker-misses-senders-commit.md) | A worker that was given the `Database` missed the sender's commits |
 | [write-frame-hides-unknown-pieces](write-frame-hides-unknown-pieces.md) | `write_frame` hid commits that landed later |

@@ -26,6 +26,7 @@
 | [tag-taken-for-the-id](tag-taken-for-the-id.md) | A field such as `gnis:id` replaced the id |
 | [time-of-a-revision](time-of-a-revision.md) | A read at the time of a revision missed it |
 | [torture-disk-faults-alone](torture-disk-faults-alone.md) | `torture` met disk faults one at a time |
+| [torture-records-reads-without-a-stamp](torture-records-reads-without-a-stamp.md) | Torture reported wrong snapshots on a branch of over 16 shards |
 | [up-options-and-stopping](up-options-and-stopping.md) | `up` kept options that had failed, and overlooked a stopping node |
 | [url-becomes-local-folder](url-becomes-local-folder.md) | A backup to a URL wrote a local folder |
 | [usage-errors-exit-with-1](usage-errors-exit-with-1.md) | Usage errors that a command found itself exited with 1 |

@@ -51,7 +51,9 @@
 | [old-imports-from-mirrors](old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
 | [old-imports-without-trace](old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
 | [old-lists-and-tags](old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
+| [old-tags-undo-other-commits](old-tags-undo-other-commits.md) | Reverting an import by tags beyond retention undoes others' commits |
 | [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
+| [one-typed-row-hides-the-untyped](one-typed-row-hides-the-untyped.md) | One row of a typed entity made the codes of untyped ones numbers |
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
 | [parts-assume-a-new-root](parts-assume-a-new-root.md) | An import in parts took `root` to be as in a new cluster |
@@ -65,6 +67,7 @@
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
 | [rename-hits-renamed-column](rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
+| [replacements-remove-each-others-rows](replacements-remove-each-others-rows.md) | Two imports with `--replace-all` removed each other's rows |
 | [resumed-import-changes-types](resumed-import-changes-types.md) | A resumed import stored doubles where one run stores integers |
 | [retyped-root](retyped-root.md) | An export with a retyped root was refused, while parts retyped it unasked |
 | [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
@@ -82,4 +85,5 @@
 | [types-from-a-sample](types-from-a-sample.md) | The type of a rare prop was missed |
 | [undo-leaves-the-first-run](undo-leaves-the-first-run.md) | Undoing a resumed import left what its first run wrote |
 | [undo-takes-other-commits](undo-takes-other-commits.md) | Undoing an import undid other users' commits |
+| [unmatched-name-is-silent](unmatched-name-is-silent.md) | A line for `--remove-links` that matched no link was passed over in silence |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |

@@ -52,6 +52,7 @@
 | [reset-leaves-incoming-links](reset-leaves-incoming-links.md) | A reset after a revival left wrong incoming links |
 | [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](restored-merges-differ.md) | Two kinds of merge differ after a restore |
+| [restored-namesakes-differ](restored-namesakes-differ.md) | Three histories merged otherwise after a restore (open) |
 | [restored-partner-doubts-a-deletion](restored-partner-doubts-a-deletion.md) | A restored partner doubted a deletion that passed through a study |
 | [retyped-entity-loses-its-remains](retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
@@ -70,4 +71,5 @@
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
 | [undone-deletion-loses-collected-links](undone-deletion-loses-collected-links.md) | An undone deletion did not give back the collected links to its entity |
 | [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |
+| [undone-deletion-on-two-routes](undone-deletion-on-two-routes.md) | An undone deletion still loses a collected link on two routes (open) |
 | [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |

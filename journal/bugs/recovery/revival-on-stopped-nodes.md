@@ -1,19 +1,19 @@
 # A revival that only stopped nodes know of takes effect late
 
-**Found by** a model, reading the code.
+**Still open: its fix was taken back. Found by** a model, reading the code.
 
 **How it shows.** The commanding node's proposal reaches one other node, and both die. The operator starts the lost nodes, and the cluster goes on. When the two return, all follow their revival, and a branch that was forked meanwhile is gone. [The earlier entry](late-revival.md) had only reasoned this; it is now staged.
 
 **Cause.** A node adopts a proposal for good, while the others' consent lapses after 10 s.
 
-**Fix.** A node stores its consent. If that lapses with no revival, and the former catalog gets a leader again, the node adds a record to that catalog's list of revivals (`Consents`). The late revival's list then does not go on from the cluster's, so nobody follows it. The record's id is the negated id of the revival, by which the returning nodes know that they are the ones to turn clients away.
+**The fix that was tried.** A node stores its consent. If that lapses with no revival, and the former catalog gets a leader again, the node adds a record to that catalog's list of revivals (`Consents`). The late revival's list then does not go on from the cluster's, so nobody follows it. The record's id is the negated id of the revival, by which the returning nodes know that they are the ones to turn clients away.
 
 **Considered.** Claims that hold until an admin calls them off. That needs a new command, and does not stop the staged case, in which the two lost nodes are the catalog's majority and hold no claim. A third round before the adoption only moves the window, since some node is always the first to adopt. The returning nodes could also set their data aside by themselves. But a revival that did succeed can be called off too, by a node that missed it and meets only the lost ones, and the live cluster would then discard itself.
 
 **What the first version broke.** I had reasoned that case, and took it for an outage. A model staged it on real processes: after a `revive` that succeeded, the live nodes turned their clients away, and the clients' strong reads went to the side that lacked the new commits. So the command now marks its revival as confirmed in the new catalog before it answers, and so does the acceptance of a branch. A confirmed revival overrules its calling-off, and the other side follows it as in 0.4.0.
 
-**Cost.** A flush on each node in a revival of the catalog. The nodes that had adopted it need empty folders, and a shard whose majority they were needs `revive`. The fix waits for version 2.
+**What the second version broke.** A first `revive` failed, and a second succeeded. Lost nodes that had agreed to the first then called that one off, which the confirmation of the second did not overrule. They stayed a rival cluster, served stale strong reads, and acknowledged a commit. Release 0.4.0 passes that script. Retired nodes that had called a revival off ran on too.
 
-**What is left.** Lost nodes that no consenting node reaches before the others return. That is [the case without a fix](lost-nodes-run-on.md). And a revival whose command gave no answer can take commits on branches that it did not quarantine. If it is then called off, those stay only in the folders of the nodes that turn clients away.
+**Why it was taken back.** A record that lost nodes can add makes their history part from the live one, and only a history that is merely behind gives way by itself. Each repair left another such case, and each was as bad as the bug.
 
-**Test.** `LimitsOfRevivalTest.aRevivalThatOnlyStoppedNodesKnowOfDoesNotComeLate`.
+**Test.** `LimitsOfRevivalTest.aRevivalThatOnlyStoppedNodesKnowOfDoesNotComeLate`, marked as expected to fail.

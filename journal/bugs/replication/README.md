@@ -5,6 +5,8 @@
 | [failed-dial-taken-for-cut](failed-dial-taken-for-cut.md) | One lost packet passed for a cut, and another program could take dials |
 | [full-accept-queue](full-accept-queue.md) | A full accept queue passed for a partition |
 | [gone-back-during-finish](gone-back-during-finish.md) | A node that goes back unheard halts when the upgrade is finished |
+| [no-leader-after-a-missed-change](no-leader-after-a-missed-change.md) | The catalog had no leader after a missed change of members (open) |
+| [node-waits-for-itself](node-waits-for-itself.md) | A node waited for itself after a boot (open) |
 | [one-broken-link](one-broken-link.md) | With one broken link, calls were refused although a majority was in reach |
 | [restart-deadlock](restart-deadlock.md) | A node that restarted could hang before it served |
 | [resumed-shard-goes-unheard](resumed-shard-goes-unheard.md) | After a full stop, weak reads were refused and then stale although every shard ran |

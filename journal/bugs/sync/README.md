@@ -61,6 +61,7 @@
 | [prune-ignores-protection](prune-ignores-protection.md) | `sync --prune` deletes a mirror that is protected for the user who syncs |
 | [prune-takes-lost-commits](prune-takes-lost-commits.md) | `sync --prune` deletes a mirror that has commits which a revival lost |
 | [racing-backup-undoes-full](racing-backup-undoes-full.md) | A backup that races `--full` makes later ones go on from the old chain |
+| [rebase-loses-the-proof-of-a-deletion](rebase-loses-the-proof-of-a-deletion.md) | A rebased branch has false conflicts with its old backup |
 | [receipts-of-a-vast-run](receipts-of-a-vast-run.md) | A vast first mirror filled the catalog |
 | [relay-overwrites-lost-commits](relay-overwrites-lost-commits.md) | A relay overwrites a mirror that is ahead, without `--take-over` |
 | [remembered-mark](remembered-mark.md) | A gateway trusted a mark that the shard had lost |
@@ -99,6 +100,8 @@
 | [sync-gives-up-under-crashes](sync-gives-up-under-crashes.md) | A sync gives up when two of the partner's nodes crash under one call |
 | [tag-through-fork-of-mirror](tag-through-fork-of-mirror.md) | A tag on a fork, at an earlier stamp of its mirror, was lost |
 | [take-over-after-a-fork](take-over-after-a-fork.md) | A take-over fails for good if a fork was synced first |
+| [take-over-leaves-a-drill-undisputed](take-over-leaves-a-drill-undisputed.md) | After a direct take-over, a restore by time gave a drill's data |
+| [take-over-settles-the-wrong-backups](take-over-settles-the-wrong-backups.md) | A take-over left its own earlier backups in dispute |
 | [time-on-mirror-skips-a-sync](time-on-mirror-skips-a-sync.md) | A time on a mirror gives an older sync once the right one has expired |
 | [two-exports-share-a-file](two-exports-share-a-file.md) | An export reported success while its files held another snapshot |
 | [undeleted-mirror-is-nameless](undeleted-mirror-is-nameless.md) | A replaced mirror that was undeleted is overwritten although it is ahead |

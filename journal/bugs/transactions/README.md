@@ -34,3 +34,4 @@
 | [weak-run-fails-in-a-split](weak-run-fails-in-a-split.md) | A weak `run` failed throughout a split of five nodes |
 | [weak-scan-of-a-wide-branch-in-a-partition](weak-scan-of-a-wide-branch-in-a-partition.md) | A cut-off node refused every weak scan of a wide branch |
 | [weak-snapshot-moves-back](weak-snapshot-moves-back.md) | A weak snapshot moved back after the client had been told it |
+| [weak-transaction-fails-in-a-split](weak-transaction-fails-in-a-split.md) | A weak transaction outside `run` fails throughout a split |

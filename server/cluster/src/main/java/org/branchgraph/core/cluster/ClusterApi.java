@@ -31,7 +31,6 @@ import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Receipt;
-import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.placement.SplitPoints;
 import org.branchgraph.core.cluster.placement.Spread;
@@ -127,7 +126,6 @@ public final class ClusterApi {
           branches.stream()
               .filter(Quarantine::covers)
               .forEach(each -> change.requireUnchanged(update, each));
-          RevivalLog.confirmAll(update);
           Quarantine.accept(update, branches, clock.now());
           return Receipt.newBuilder();
         });

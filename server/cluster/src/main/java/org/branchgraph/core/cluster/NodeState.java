@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Delta;
-import org.branchgraph.core.cluster.recovery.RevivalConsent;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -21,7 +20,6 @@ public final class NodeState {
   private static final byte[] DISK = key('D');
   private static final byte[] CHARTER = key('C');
   private static final byte[] TIME = key('T');
-  private static final byte[] CONSENT = key('P');
   private static final char TENANCIES = 'R';
   private static final char VACANCIES = 'V';
 
@@ -61,16 +59,6 @@ public final class NodeState {
   public void setTimeDurably(long stamp) {
     setTime(stamp);
     store.flush();
-  }
-
-  /** The last revival of the catalog that this node agreed to; its id is 0 if there was none. */
-  public RevivalConsent consent() {
-    byte[] stored = store.get(Column.META, CONSENT);
-    return Protos.parse(RevivalConsent.parser(), stored == null ? new byte[0] : stored);
-  }
-
-  public void setConsent(RevivalConsent consent) {
-    put(CONSENT, consent.toByteArray());
   }
 
   public List<Tenancy> tenancies() {

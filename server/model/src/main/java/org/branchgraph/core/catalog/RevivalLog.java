@@ -33,20 +33,4 @@ public final class RevivalLog {
       update.put(TABLE, HexFormat.of().toHexDigits(place), all.get(place));
     }
   }
-
-  /** Whether it is one of the catalog that a node which missed it can still call off. */
-  public static boolean isUnconfirmed(RevivalRecord revival) {
-    return revival.getDisksCount() > 0 && !revival.getConfirmed();
-  }
-
-  public static void confirmAll(Catalog.Update update) {
-    update
-        .rows(TABLE, "")
-        .forEach(
-            (key, revival) -> {
-              if (isUnconfirmed(revival)) {
-                update.put(TABLE, key, revival.toBuilder().setConfirmed(true).build());
-              }
-            });
-  }
 }

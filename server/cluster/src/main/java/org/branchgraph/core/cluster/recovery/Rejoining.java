@@ -44,8 +44,7 @@ import org.slf4j.LoggerFactory;
  *       the catalog was revived without its folder, it sets its data aside, and joins as an empty
  *       node.
  *   <li>If neither does, each revival has given up the other's nodes. Nothing says which one the
- *       operator wants, so they stay apart. But if one has {@linkplain Consents called the other
- *       off}, that one's nodes turn their clients away.
+ *       operator wants, so they stay apart.
  * </ul>
  */
 public final class Rejoining implements Identity {
@@ -72,7 +71,7 @@ public final class Rejoining implements Identity {
   private final long disk;
   private final Standing standing;
   private final LongSupplier ownCertificate;
-  private final Consents consents;
+
   private final Map<String, Deadline> nextNotice = new HashMap<>();
   private final Map<String, Deadline> rivals = new TreeMap<>();
   private long claim;
@@ -93,7 +92,7 @@ public final class Rejoining implements Identity {
     this.standing = standing;
     claimEnd = lane.deadline(0);
     nextWarning = lane.deadline(0);
-    consents = new Consents(parts, () -> claimEnd.passed());
+
     readIdentity();
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
     ownCertificate = parts.settings().certificate();
@@ -122,7 +121,7 @@ public final class Rejoining implements Identity {
   }
 
   public void start() {
-    consents.settleInBackground();
+
     network.listen(
         new Network.Listener() {
           @Override
@@ -232,13 +231,13 @@ public final class Rejoining implements Identity {
     }
     claim = request.getId();
     claimEnd = lane.deadline(CLAIM_MILLIS);
-    consents.give(claim);
+
     return Empty.getDefaultInstance();
   }
 
   private void hear(String node, RevivalNotice notice) {
-    List<Long> own = Consents.inForce(RevivalLog.ids(catalog.view()), notice.getConfirmedList());
-    List<Long> its = Consents.inForce(notice.getRevivalsList(), confirmed());
+    List<Long> own = RevivalLog.ids(catalog.view());
+    List<Long> its = notice.getRevivalsList();
     if (notice.getShutOut() != 0 && notice.getShutOut() == ownCertificate.getAsLong()) {
       beShutOut(node, notice);
     } else if (notice.hasProposedUnder()) {
@@ -248,11 +247,11 @@ public final class Rejoining implements Identity {
     } else if (cluster == 0 || own.equals(its)) {
       return;
     } else if (goesOnFrom(own, its)) {
-      judge(node, notice, its.size());
+      judge(node, notice);
     } else if (goesOnFrom(its, own)) {
       follow(node, notice);
     } else {
-      meetRival(node, its);
+      meetRival(node);
     }
   }
 
@@ -267,12 +266,8 @@ public final class Rejoining implements Identity {
     }
   }
 
-  private void meetRival(String node, List<Long> its) {
-    if (Consents.hasCalledOff(its, catalog.view())) {
-      standing.exclude(
-          "this node took part in a revival that was interrupted, and the cluster has gone on"
-              + " without it; stop the node, move its folder away, and start it again");
-    }
+  private void meetRival(String node) {
+
     if (rivals.put(node, lane.deadline(RIVAL_MILLIS)) == null) {
       LOG.warn("{} is in another revival of this cluster, so the two stay apart", node);
       send(node, notice());
@@ -289,10 +284,10 @@ public final class Rejoining implements Identity {
     return later.size() > earlier.size() && later.subList(0, earlier.size()).equals(earlier);
   }
 
-  private void judge(String node, RevivalNotice behind, int shared) {
+  private void judge(String node, RevivalNotice behind) {
     boolean tookPart =
         RevivalLog.all(catalog.view()).stream()
-            .skip(shared)
+            .skip(behind.getRevivalsCount())
             .map(RevivalRecord::getDisksList)
             .allMatch(disks -> disks.isEmpty() || disks.contains(behind.getDisk()));
     send(
@@ -328,17 +323,7 @@ public final class Rejoining implements Identity {
   }
 
   private RevivalNotice.Builder notice() {
-    return RevivalNotice.newBuilder()
-        .addAllRevivals(RevivalLog.ids(catalog.view()))
-        .setDisk(disk)
-        .addAllConfirmed(confirmed());
-  }
-
-  private List<Long> confirmed() {
-    return RevivalLog.all(catalog.view()).stream()
-        .filter(RevivalRecord::getConfirmed)
-        .map(RevivalRecord::getId)
-        .toList();
+    return RevivalNotice.newBuilder().addAllRevivals(RevivalLog.ids(catalog.view())).setDisk(disk);
   }
 
   private void send(String node, RevivalNotice.Builder notice) {

@@ -84,10 +84,6 @@ public final class UnsafeRecovery {
               ? reviveShards(token, census, request, deadline)
               : reviveCatalog(token, census, request, deadline));
     }
-    if (request.getAcceptLoss()
-        && RevivalLog.all(catalog.view()).stream().anyMatch(RevivalLog::isUnconfirmed)) {
-      catalog.change(deadline, RevivalLog::confirmAll);
-    }
     for (Branch branch : Quarantine.branches(catalog.view())) {
       reply
           .addQuarantinedBuilder()
