@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `ReplaysOverRemainsTest.soItDoesWhereTheUndoComesByAnotherRoute`, marked as expected to fail.

@@ -281,6 +281,33 @@ class ReplaysOverRemainsTest {
         });
   }
 
+  @Test
+  @KnownIssue(cause = "not traced", failsWith = "the keeper's graph")
+  void soItDoesWhereTheUndoComesByAnotherRoute() {
+    play(
+        site -> {
+          Merges merges = new Merges(site);
+          Graph wanted = site.graph("keeper");
+          site.branch("main").fork("dry");
+          long before = site.branch("main").fork("wet").latestStamp();
+          long slip =
+              site.branch("wet")
+                  .write(
+                      tx -> {
+                        tx.unlink("root", "to", "river");
+                        tx.delete("river");
+                      });
+          merges.merge("wet", "dry");
+          merges.merge("wet", "keeper");
+          undo(site, "wet", before, slip);
+
+          assertThat(merges.merge("wet", "dry").getConflictsList()).isEmpty();
+          assertThat(merges.merge("dry", "keeper").getConflictsList()).isEmpty();
+
+          assertThat(site.graph("keeper")).as("the keeper's graph").isEqualTo(wanted);
+        });
+  }
+
   private static void undo(Site site, String branch, long before, long commit) {
     if (site.world.seed() % 2 == 0) {
       new Commits(site).reset(branch, before);
