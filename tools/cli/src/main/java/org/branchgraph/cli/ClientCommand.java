@@ -1,6 +1,7 @@
 package org.branchgraph.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.branchgraph.client.Database;
 import picocli.CommandLine.Mixin;
@@ -19,8 +20,16 @@ abstract class ClientCommand implements Callable<Integer> {
     return client.connect();
   }
 
+  final Database connectAgain() throws IOException {
+    return connect(client);
+  }
+
   final Database connectWithToken() throws IOException {
     return client.connect();
+  }
+
+  final Database connectToPartner(Path config) {
+    return client.connectForBulk(config);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package org.branchgraph.cli;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.branchgraph.client.Config;
 import org.branchgraph.client.Database;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import picocli.CommandLine.Option;
 /** The {@code @Mixin} of commands that talk to a running cluster. */
 public final class ClientOptions {
   private static final int BULK_STREAMS = 8;
+  private static final Duration TIMEOUT_MAX = Duration.ofDays(24);
 
   @Option(
       names = "--config",
@@ -20,9 +23,33 @@ public final class ClientOptions {
               + " last started by `up`.")
   private @Nullable Path config;
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description =
+          "The time for each call to the cluster, as in 30s or 5m. Default: 10s, and 1m for each"
+              + " page of a query's result.")
+  private @Nullable Duration timeout;
+
   /** Connects to the cluster; close the result. */
   public Database connect() throws IOException {
-    return Database.connect(configFile());
+    return Database.connect(load(configFile()));
+  }
+
+  /** A short timeout is meant for the query, and not for the calls around it. */
+  Database connectFor(QueryOptions queries) throws IOException {
+    Config usual = Config.load(configFile());
+    if (timeout != null) {
+      queries.timeout = timeout;
+    }
+    return timeout != null && timeout.compareTo(usual.timeout()) > 0
+        ? connect()
+        : Database.connect(usual);
+  }
+
+  Config load(Path file) {
+    Config loaded = Config.load(file);
+    return timeout == null ? loaded : loaded.withTimeout(Comparators.min(timeout, TIMEOUT_MAX));
   }
 
   /** Returns the client.json to use, which exists. */
@@ -40,8 +67,8 @@ public final class ClientOptions {
     return connectForBulk(configFile());
   }
 
-  static Database connectForBulk(Path config) {
-    return Database.connect(Config.load(config).withStreams(BULK_STREAMS));
+  Database connectForBulk(Path file) {
+    return Database.connect(load(file).withStreams(BULK_STREAMS));
   }
 
   private static Path defaultConfig() throws IOException {

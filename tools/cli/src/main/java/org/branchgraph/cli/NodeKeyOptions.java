@@ -27,7 +27,7 @@ final class NodeKeyOptions {
   private @Nullable String via;
 
   Database connect(ClientOptions client) throws IOException {
-    Config config = Config.load(client.configFile());
+    Config config = client.load(client.configFile());
     if (key != null) {
       config = config.withToken(Credentials.nodeToken(key));
     }

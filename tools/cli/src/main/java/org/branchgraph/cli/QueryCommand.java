@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import java.io.IOException;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.QueryResult;
 import picocli.CommandLine.Command;
@@ -16,6 +17,11 @@ final class QueryCommand extends ClientCommand {
   @Override
   void checkOptions() {
     options.parameters();
+  }
+
+  @Override
+  Database connect(ClientOptions client) throws IOException {
+    return client.connectFor(options);
   }
 
   @Override

@@ -38,11 +38,8 @@ final class QueryOptions {
   @Option(names = "--isolation", description = "strong or weak. Default: strong.")
   private Isolation isolation = Isolation.STRONG;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "TIME",
-      description = "The time for each page of the result, as in 30s or 5m. Default: 1m.")
-  private Duration timeout = Duration.ofMinutes(1);
+  /** For each page. {@link ClientOptions} has the option. */
+  Duration timeout = Duration.ofMinutes(1);
 
   @Mixin private MessageOption message;
 

@@ -52,6 +52,11 @@ final class ShellCommand extends ClientCommand {
   }
 
   @Override
+  Database connect(ClientOptions client) throws IOException {
+    return client.connectFor(options);
+  }
+
+  @Override
   void run(Database db) throws IOException {
     Console console = System.console();
     if (console != null && console.isTerminal()) {
@@ -83,13 +88,13 @@ final class ShellCommand extends ClientCommand {
                   Files.createDirectories(LastCluster.stateDir()).resolve("shell-history"))
               .build();
       output.progress("End a query with a semicolon. :help lists the commands.");
-      Database db = connectWithToken();
+      Database db = connectAgain();
       while (!leaving) {
         try {
           String prompt = options.branch + (options.when == null ? "" : "@" + options.when);
           String typed = reader.readLine(Printable.line(prompt) + "> ");
           if (!answer(db, terminal, typed)) {
-            db = connectWithToken();
+            db = connectAgain();
           }
         } catch (UserInterruptException e) {
           // Ctrl-C at the prompt drops the line.

@@ -1,11 +1,14 @@
 package org.branchgraph.cli;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.client.Database;
 import org.branchgraph.pump.Mirroring;
+import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
 import org.branchgraph.pump.Pump;
 import org.jspecify.annotations.Nullable;
@@ -82,13 +85,25 @@ final class SyncCommand extends BulkCommand {
 
   @Mixin private CarryOption carrying;
 
+  private final Consumer<Moved> pace;
+
+  SyncCommand() {
+    this(_ -> {});
+  }
+
+  /** The pace hears of each chunk that a partner has taken, and may hold the sync back. */
+  @VisibleForTesting
+  SyncCommand(Consumer<Moved> pace) {
+    this.pace = pace;
+  }
+
   @Override
   void run(Database db) {
     Transfer transfer = new Transfer(output);
     Pump pump = carrying.of(new Pump(db::call, Transfer.workers(), takeOver), transfer);
     Mirroring mirroring = new Mirroring(db::call, Transfer.workers());
     if (way.partner != null) {
-      try (Database partner = ClientOptions.connectForBulk(way.partner)) {
+      try (Database partner = connectToPartner(way.partner)) {
         sync(
             pump,
             mirroring,
@@ -113,7 +128,7 @@ final class SyncCommand extends BulkCommand {
     Pump.Result sent =
         selected.branches().isEmpty()
             ? Pump.Result.NOTHING
-            : pump.sync(partner, selected.branches(), chunkSize, transfer::progress);
+            : pump.sync(partner, selected.branches(), chunkSize, pace.andThen(transfer::progress));
     if (verify) {
       output.progress("Comparing digests...");
       List<String> differing = mirroring.differing(sent.branches(), partner);

@@ -15,10 +15,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.branchgraph.bench.Mirrors;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Isolation;
 import org.branchgraph.client.Transaction;
@@ -28,6 +28,7 @@ import org.branchgraph.local.LocalNode;
 import org.branchgraph.local.Ports;
 import org.branchgraph.pump.Moved;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 /** One sync of 5,000 chunks ends well, though each of the partner's nodes is killed every 12 s. */
 class SyncThroughCrashesTest {
@@ -44,8 +45,7 @@ class SyncThroughCrashesTest {
     try (LocalCluster source = SyncCommandsTest.oneNode();
         LocalCluster partner =
             LocalCluster.temporary(ClusterSpec.defaults().withNodes(3).withPort(Ports.freeFor(3)));
-        Database db = ClientOptions.connectForBulk(source.clientConfig());
-        Database mirrors = ClientOptions.connectForBulk(partner.clientConfig());
+        Database db = source.connect();
         ExecutorService killers = Executors.newVirtualThreadPerTaskExecutor()) {
       edit(db, (tx, i) -> put(tx, "old" + i, 0));
       Cli.json(
@@ -72,18 +72,27 @@ class SyncThroughCrashesTest {
               .map(node -> killers.submit(() -> crashOften(node, begun, chunks)))
               .toList();
 
+      var sent = new AtomicLong();
       Consumer<Moved> pace =
           moved -> {
             begun.countDown();
+            sent.accumulateAndGet(moved.chunks(), Math::max);
             if (moved.chunks() <= 3 * CRASHES_PER_NODE * CHUNKS_PER_CRASH) {
               assertThat(Uninterruptibles.tryAcquireUninterruptibly(chunks, Duration.ofMinutes(10)))
                   .isTrue();
             }
           };
-      Moved moved = new Mirrors(db, mirrors, "origin").sync(List.of("main"), 1, pace).moved();
+      int exitCode =
+          new CommandLine(new SyncCommand(pace))
+              .execute(
+                  "--config=" + source.clientConfig(),
+                  "--to=" + partner.clientConfig(),
+                  "--branch=main",
+                  "--chunk-size=1");
       long ended = System.nanoTime();
 
-      assertThat(moved.chunks()).isGreaterThanOrEqualTo(ENTITIES);
+      assertThat(exitCode).isZero();
+      assertThat(sent.get()).isGreaterThanOrEqualTo(ENTITIES);
       assertThat(crashes).map(Futures::getUnchecked).allMatch(last -> last < ended);
       partner.awaitHealthy(Duration.ofMinutes(3));
       assertThat(digest(partner, "origin/main")).isEqualTo(digest(source, "main"));

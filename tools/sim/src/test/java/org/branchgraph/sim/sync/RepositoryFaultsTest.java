@@ -261,7 +261,10 @@ class RepositoryFaultsTest {
     play(
         (live, store) -> {
           Backup real = backUp(live, store, true);
+          String saved = live.digest("main");
           Site drill = restore(live, store, real);
+          drill.populate("main", "drilled", 1);
+          live.populate("main", "later", 1);
           Backup trial = backUp(drill, store, false);
           Repository repository = repository(live, store);
           assertThat(repository.rivalOf(trial)).isEmpty();
@@ -269,11 +272,14 @@ class RepositoryFaultsTest {
           assertThatThrownBy(() -> backUp(live, store, false)).hasMessageContaining("--take-over");
           assertThat(repository.rivalOf(backUp(drill, store, true))).contains(real);
           assertThat(repository.rivalOf(real)).isEmpty();
+          assertThat(restore(live, store, real).digest("main")).isEqualTo(saved);
 
           takeOver(live, store);
           assertThatThrownBy(() -> backUp(drill, store, false)).hasMessageContaining("--take-over");
           assertThat(repository.rivalOf(backUp(live, store, false))).isEmpty();
           assertThat(repository.rivalOf(trial)).contains(real);
+          assertThat(restore(live, store, repository.list().getLast()).digest("main"))
+              .isEqualTo(live.digest("main"));
         });
   }
 
