@@ -1,6 +1,6 @@
 # Two imports with `--replace-all` removed each other's rows
 
-**Partly fixed. Found by** a model, testing [the fix for two corrections](corrections-remove-each-others-link.md).
+**Found by** a model, testing [the fix for two corrections](corrections-remove-each-others-link.md).
 
 **How it showed.** Two such imports ran at once, each listing half of the stored links. Both succeeded, and no link was left.
 
@@ -12,6 +12,6 @@
 
 **Cost.** Such an import reads its entities and links once more, and keeps their names in the temporary folder.
 
-**Still open.** If both imports put rows back at the same moment, some of the loser's can stay beside the winner's, as any writer's would. The tester's script left 6,000 links in one round and the right 3,000 in the other, where it had left none.
+That left [the opposite fault](replacements-leave-both-files.md).
 
-**Test.** `TwoReplacementsTest`, whose last test is marked as expected to fail.
+**Test.** `TwoReplacementsTest.itsLinksAreThere`, `soAreItsEntities`.

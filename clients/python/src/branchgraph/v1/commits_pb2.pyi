@@ -7,10 +7,11 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CommitInfo(_message.Message):
-    __slots__ = ["author", "changes", "import_began", "message", "stamp", "stamp_before", "unix_micros"]
+    __slots__ = ["author", "changes", "import_began", "import_replaces_all", "message", "stamp", "stamp_before", "unix_micros"]
     AUTHOR_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     IMPORT_BEGAN_FIELD_NUMBER: _ClassVar[int]
+    IMPORT_REPLACES_ALL_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     STAMP_BEFORE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -18,11 +19,12 @@ class CommitInfo(_message.Message):
     author: str
     changes: _compare_pb2.DiffPage
     import_began: int
+    import_replaces_all: bool
     message: str
     stamp: int
     stamp_before: int
     unix_micros: int
-    def __init__(self, stamp: _Optional[int] = ..., unix_micros: _Optional[int] = ..., author: _Optional[str] = ..., message: _Optional[str] = ..., stamp_before: _Optional[int] = ..., changes: _Optional[_Union[_compare_pb2.DiffPage, _Mapping]] = ..., import_began: _Optional[int] = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., unix_micros: _Optional[int] = ..., author: _Optional[str] = ..., message: _Optional[str] = ..., stamp_before: _Optional[int] = ..., changes: _Optional[_Union[_compare_pb2.DiffPage, _Mapping]] = ..., import_began: _Optional[int] = ..., import_replaces_all: bool = ...) -> None: ...
 
 class GetCommitRequest(_message.Message):
     __slots__ = ["branch", "stamp"]

@@ -9,13 +9,20 @@ import java.util.regex.Pattern;
  */
 public final class ImportMarks {
   private static final String LABEL = "\036import ";
-  private static final Pattern MARK = Pattern.compile(LABEL + "([0-9a-f]{1,16})\\z");
+  private static final String REPLACES_ALL = "!";
+  private static final Pattern MARK =
+      Pattern.compile(LABEL + "([0-9a-f]{1,16})(" + REPLACES_ALL + ")?\\z");
 
   private ImportMarks() {}
 
   /** The message to commit with, for the import that began at the stamp. */
   public static String marked(String message, long began) {
     return message + LABEL + Long.toHexString(began);
+  }
+
+  /** The same for an import that replaces all rows of its types. */
+  public static String markedAsReplacingAll(String message, long began) {
+    return marked(message, began) + REPLACES_ALL;
   }
 
   /** Has the user's message, and the import if there is one. */
@@ -25,12 +32,13 @@ public final class ImportMarks {
         ? CommitInfo.newBuilder()
             .setMessage(stored.substring(0, mark.start()))
             .setImportBegan(Long.parseUnsignedLong(mark.group(1), 16))
+            .setImportReplacesAll(mark.group(2) != null)
             .build()
         : CommitInfo.newBuilder().setMessage(stored).build();
   }
 
   /** A node of release 0.4.0 leaves the mark in the message. */
-  public static boolean belongs(CommitInfo commit, long began) {
-    return commit.getImportBegan() == began || read(commit.getMessage()).getImportBegan() == began;
+  public static CommitInfo read(CommitInfo logged) {
+    return logged.getImportBegan() != 0 ? logged : read(logged.getMessage());
   }
 }

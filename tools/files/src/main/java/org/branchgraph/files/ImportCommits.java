@@ -30,6 +30,7 @@ final class ImportCommits {
   private final String message;
   private final String tag;
   private final boolean isResumed;
+  private final boolean replacesAll;
   private final AtomicLong last = new AtomicLong();
   private long began;
 
@@ -42,6 +43,7 @@ final class ImportCommits {
     files.putUnencodedChars(options.meaning());
     this.branch = branch;
     this.message = options.message;
+    this.replacesAll = options.existing == ImportOptions.Existing.REPLACE_ALL;
     this.tag = "unfinished-import-of-" + files.hash();
     this.began = Retry.patiently(this::tagged);
     this.isResumed = began != 0;
@@ -96,7 +98,7 @@ final class ImportCommits {
     try {
       return branch
           .log(LogRequest.newBuilder().setSince(before).setUntil(last.get()).build())
-          .filter(commit -> ImportMarks.belongs(commit, before))
+          .filter(commit -> ImportMarks.read(commit).getImportBegan() == before)
           .map(CommitInfo::getStamp)
           .findFirst()
           .orElse(before);
@@ -124,7 +126,10 @@ final class ImportCommits {
             Retry.patiently(this::tagged); // An earlier try, or the same import elsewhere, made it.
       }
     }
-    return branch.withMessage(ImportMarks.marked(message, began));
+    return branch.withMessage(
+        replacesAll
+            ? ImportMarks.markedAsReplacingAll(message, began)
+            : ImportMarks.marked(message, began));
   }
 
   private long tagged() {

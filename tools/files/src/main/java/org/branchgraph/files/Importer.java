@@ -1,6 +1,9 @@
 package org.branchgraph.files;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.ConflictException;
@@ -40,6 +43,9 @@ public final class Importer {
   private final Progress progress;
   private final ImportCommits commits;
 
+  /** The latest plan has seen all commits up to this stamp. */
+  private long plannedAt;
+
   // The most of any plan, since a later plan holds only the rest.
   private long removed;
   private long deleted;
@@ -62,6 +68,7 @@ public final class Importer {
     var progress = new Progress(progressLines);
     var importer = new Importer(branch, options, progress);
     for (int plans = 1; ; plans++) {
+      Stopwatch planning = Stopwatch.createStarted();
       try {
         return importer.planAndWrite();
       } catch (ConflictException | NotFoundException | StillLinkedException e) {
@@ -70,6 +77,7 @@ public final class Importer {
           throw e;
         }
         progress.note("starting over with what is not written yet, because " + e.getMessage());
+        importer.giveWay(planning.elapsed().multipliedBy(plans + 1L));
       }
     }
   }
@@ -77,6 +85,7 @@ public final class Importer {
   private Result planAndWrite() throws IOException {
     try (var workspace = new Workspace(branch);
         var scratch = new Scratch()) {
+      plannedAt = workspace.startStamp();
       Staging staging = stage(workspace, scratch);
       String tag = "unfinished-import-" + Long.toHexString(staging.fingerprint.sum());
       boolean resumed = workspace.hasTag(tag);
@@ -123,10 +132,25 @@ public final class Importer {
           || !plan.premises.postponedListsHold(branch)
           || (plan.removed.sum() + plan.deleted.sum() > 0 && !plan.listedRows.areOn(branch))) {
         throw new ConflictException("others have changed what the import had read");
+      } else if (plan.edits() > 0 && !rivals().isEmpty()) {
+        throw new ConflictException("another import with --replace-all has written meanwhile");
       }
     } catch (DeniedException | InvalidArgumentException e) {
       commits.endIfUnwritten(this::untag);
       throw e;
+    }
+  }
+
+  private Set<Long> rivals() {
+    return options.existing == ImportOptions.Existing.REPLACE_ALL && plannedAt != 0
+        ? new OtherReplacements(branch, commits).since(plannedAt)
+        : Set.of();
+  }
+
+  private void giveWay(Duration patience) {
+    Set<Long> rivals = rivals();
+    if (!rivals.isEmpty()) {
+      new OtherReplacements(branch, commits).giveWay(rivals, patience);
     }
   }
 

@@ -145,6 +145,10 @@ final class Plan {
     return List.of(newEntities, newLinks, linkChanges, reachChanges, linkRemovals, entityChanges);
   }
 
+  long edits() {
+    return steps().stream().mapToLong(Sorter::size).sum();
+  }
+
   /** Plans edits to a link of a row. A first import has no reach to keep consistent. */
   void addForRow(Fact row, Link link, Sorter otherwise, Edit... edits) {
     if (staging.sheet(row).isRiver() && existingEntities.sum() > 0) {

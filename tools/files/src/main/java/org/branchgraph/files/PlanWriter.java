@@ -37,7 +37,7 @@ final class PlanWriter {
    * each plan is smaller than the last, however busy the branch is.
    */
   boolean write() {
-    progress.begin("changes written", plan.steps().stream().mapToLong(Sorter::size).sum());
+    progress.begin("changes written", plan.edits());
     plan.newEntities.forEachRange(edits -> write(edits, this::create));
     for (Sorter step : Iterables.skip(plan.steps(), 1)) {
       if (!isOutdated) {
