@@ -17,6 +17,7 @@
 | [lost-output-exits-with-0](lost-output-exits-with-0.md) | A result that could not be written was lost with exit code 0 |
 | [many-globs](many-globs.md) | One call with many globs froze every node |
 | [missing-locale-garbles-arguments](missing-locale-garbles-arguments.md) | With a locale that the machine lacks, arguments were garbled |
+| [no-way-to-give-a-timeout](no-way-to-give-a-timeout.md) | Errors advise a longer timeout, which commands could not be given |
 | [notes-dir-under-up](notes-dir-under-up.md) | `up` could not put the notes on another volume |
 | [param-takes-its-line](param-takes-its-line.md) | A parameter of the shell took the rest of its line |
 | [probe-fails-on-a-slow-machine](probe-fails-on-a-slow-machine.md) | `probe reservoir` failed on a slow machine |

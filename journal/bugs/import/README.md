@@ -51,7 +51,7 @@
 | [old-imports-from-mirrors](old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
 | [old-imports-without-trace](old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
 | [old-lists-and-tags](old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
-| [old-tags-undo-other-commits](old-tags-undo-other-commits.md) | Reverting an import by tags beyond retention undoes others' commits |
+| [old-tags-undo-other-commits](old-tags-undo-other-commits.md) | Reverting an import by tags beyond retention undid others' commits |
 | [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
 | [one-typed-row-hides-the-untyped](one-typed-row-hides-the-untyped.md) | One row of a typed entity made the codes of untyped ones numbers |
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
@@ -67,6 +67,7 @@
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
 | [rename-hits-renamed-column](rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
+| [replacements-leave-both-files](replacements-leave-both-files.md) | Two imports with `--replace-all` left the rows of both files |
 | [replacements-remove-each-others-rows](replacements-remove-each-others-rows.md) | Two imports with `--replace-all` removed each other's rows |
 | [resumed-import-changes-types](resumed-import-changes-types.md) | A resumed import stored doubles where one run stores integers |
 | [retyped-root](retyped-root.md) | An export with a retyped root was refused, while parts retyped it unasked |

@@ -16,14 +16,14 @@
 | [deleted-name-hides-a-glob](deleted-name-hides-a-glob.md) | A deleted branch that was named like a glob stops the sync of all that it matches |
 | [deleted-quarantine-stops-backups](deleted-quarantine-stops-backups.md) | A deleted branch in quarantine makes every backup fail |
 | [digest-at-tag-before-rebase](digest-at-tag-before-rebase.md) | A digest at a tag from before a rebase expires |
-| [drill-backs-up-first](drill-backs-up-first.md) | A cluster that was restored for a drill takes the repository over if it backs up first (open) |
+| [drill-backs-up-first](drill-backs-up-first.md) | A cluster that was restored for a drill takes the repository over if it backs up first |
 | [drill-buries-live-backups](drill-buries-live-backups.md) | A cluster that was restored for a drill buries the live one's backups |
 | [dying-remover-strands-a-backup](dying-remover-strands-a-backup.md) | A `--keep` that dies in a race removes the base of a backup that succeeded |
 | [export-after-revival-repeats-parent](export-after-revival-repeats-parent.md) | After a revival, a whole export carries the parent once for each older fork |
 | [export-ends-a-backups-pins](export-ends-a-backups-pins.md) | An export that ended during a backup released the backup's snapshots |
 | [export-since-of-mirrors](export-since-of-mirrors.md) | `sync --export --since` of mirrors wrote a set that could never be applied |
 | [export-since-refused](export-since-refused.md) | An export was refused for a branch that the earlier one lacked |
-| [failed-backup-stops-a-restore](failed-backup-stops-a-restore.md) | A plain restore is refused after a backup has failed in a race with `--keep` (open) |
+| [failed-backup-stops-a-restore](failed-backup-stops-a-restore.md) | A plain restore is refused after a backup has failed in a race with `--keep` |
 | [failed-exports-drop-the-base](failed-exports-drop-the-base.md) | Four failed exports made the source forget the last good one |
 | [false-past-through-fork](false-past-through-fork.md) | A new fork in a restored cluster read a past that was never restored |
 | [fork-of-mirror-moves-the-clock](fork-of-mirror-moves-the-clock.md) | A fork of a mirror moved the partner's clock |
@@ -71,6 +71,7 @@
 | [rescue-without-a-witness](rescue-without-a-witness.md) | A merge that rescues lost commits from a partner is sometimes refused (open) |
 | [rescued-commits-do-not-merge](rescued-commits-do-not-merge.md) | Commits that were rescued from a mirror did not merge home |
 | [restore-drops-commit](restore-drops-commit.md) | A commit during the last step of a restore was lost |
+| [restore-fills-the-disk](restore-fills-the-disk.md) | A restore that does not fit fills the disk |
 | [restore-forgets-lost-history](restore-forgets-lost-history.md) | A restore forgot which copies hold a lost history |
 | [restore-forgets-own-fork-point](restore-forgets-own-fork-point.md) | After a restore, a rebased branch cannot be read at its fork point |
 | [restore-loses-tag-at-former-fork-point](restore-loses-tag-at-former-fork-point.md) | A restore loses a rebased branch's tag at its former fork point |
@@ -89,7 +90,7 @@
 | [rollback-with-memory](rollback-with-memory.md) | After a rollback with memory, merges missed the lost history |
 | [run-named-by-the-order-of-its-maps](run-named-by-the-order-of-its-maps.md) | A run's name depended on the order of its maps |
 | [second-rescue-replays](second-rescue-replays.md) | A second study of a lost history brought its commits again |
-| [skipped-folder-exits-with-0](skipped-folder-exits-with-0.md) | A restore that skips a middle `--out` folder succeeds with older branches (open) |
+| [skipped-folder-exits-with-0](skipped-folder-exits-with-0.md) | A restore that skips a middle `--out` folder succeeds with older branches |
 | [snapshots-at-different-moments](snapshots-at-different-moments.md) | A merge undid a commit that fell between the snapshots of two nodes |
 | [stale-mirror](stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
 | [stamps-misorder-backups](stamps-misorder-backups.md) | After a backup under a clock that was ahead, a restore takes a stale backup |

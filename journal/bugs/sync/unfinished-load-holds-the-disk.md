@@ -10,6 +10,6 @@
 
 **Other ways.** Dropping loads whenever a disk is full would throw away days of work that a larger disk would save, and files that may never be given again. A check beforehand knows only the compressed size.
 
-**Cost.** The restore still fills the disk before it fails. What a sync wrote into an existing mirror stays until the next sync or that mirror's deletion.
+**Cost.** The restore still filled the disk before it failed, which was [fixed later](restore-fills-the-disk.md). What a sync wrote into an existing mirror stays until the next sync or that mirror's deletion.
 
 **Test.** `RestoreIntoUsedClusterTest.whatARestoreHasLoadedCanBeGivenUp`, `soCanASyncWhoseMirrorStays`.

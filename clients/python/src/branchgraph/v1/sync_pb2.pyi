@@ -292,16 +292,18 @@ class Manifest(_message.Message):
         value: int
         def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     class Pin(_message.Message):
-        __slots__ = ["holder", "key", "stamp", "tagger"]
+        __slots__ = ["holder", "key", "other_commit", "stamp", "tagger"]
         HOLDER_FIELD_NUMBER: _ClassVar[int]
         KEY_FIELD_NUMBER: _ClassVar[int]
+        OTHER_COMMIT_FIELD_NUMBER: _ClassVar[int]
         STAMP_FIELD_NUMBER: _ClassVar[int]
         TAGGER_FIELD_NUMBER: _ClassVar[int]
         holder: SourceBranch
         key: str
+        other_commit: int
         stamp: int
         tagger: str
-        def __init__(self, key: _Optional[str] = ..., stamp: _Optional[int] = ..., holder: _Optional[_Union[SourceBranch, _Mapping]] = ..., tagger: _Optional[str] = ...) -> None: ...
+        def __init__(self, key: _Optional[str] = ..., stamp: _Optional[int] = ..., holder: _Optional[_Union[SourceBranch, _Mapping]] = ..., tagger: _Optional[str] = ..., other_commit: _Optional[int] = ...) -> None: ...
     class SentByEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -593,12 +595,14 @@ class SourceBranch(_message.Message):
     def __init__(self, cluster: _Optional[int] = ..., id: _Optional[int] = ..., forked_at: _Optional[int] = ...) -> None: ...
 
 class SpreadRequest(_message.Message):
-    __slots__ = ["origin", "runs"]
+    __slots__ = ["origin", "restore_bytes", "runs"]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    RESTORE_BYTES_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     origin: Origin
+    restore_bytes: int
     runs: _containers.RepeatedCompositeFieldContainer[RunSize]
-    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[RunSize, _Mapping]]] = ...) -> None: ...
+    def __init__(self, origin: _Optional[_Union[Origin, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[RunSize, _Mapping]]] = ..., restore_bytes: _Optional[int] = ...) -> None: ...
 
 class SpreadResult(_message.Message):
     __slots__ = []

@@ -99,6 +99,14 @@ public final class Partner {
         : SendChunksRequest.newBuilder().setPartner(access).setOrigin(origin).build();
   }
 
+  /** Refuses a restore whose chunks are larger than the cluster's free space. */
+  void requireRoom(long bytes) {
+    if (bytes >= SPREAD_BYTES_MIN) {
+      var request = SpreadRequest.newBuilder().setOrigin(origin).setRestoreBytes(bytes).build();
+      cluster.call(SyncTargetGrpc.getSpreadMethod(), request);
+    }
+  }
+
   /**
    * Has the cluster make room for runs of which it has the first chunks. No chunk travels
    * meanwhile, and a crash prolongs that, so it is only for runs that would hold up the job.

@@ -181,6 +181,7 @@ public final class Restore {
             .filter(pick -> pick.use() != Use.JOIN)
             .flatMap(pick -> chunks.getOrDefault(pick.run(), List.of()).stream())
             .toList();
+    partner.requireRoom(all.stream().mapToLong(StoredChunk::size).sum());
     Loader loader = new Loader(cluster, workers, fetching, all, meter);
     for (List<Pick> wave : picked) {
       load(only(Use.PART, wave), parts, loader);

@@ -15,6 +15,7 @@ import org.branchgraph.core.cluster.recovery.TornCommits;
 import org.branchgraph.core.collector.CollectorApi;
 import org.branchgraph.core.commits.BranchLog;
 import org.branchgraph.core.commits.CommitsApi;
+import org.branchgraph.core.commits.ImportLog;
 import org.branchgraph.core.compare.ChangeService;
 import org.branchgraph.core.compare.CompareApi;
 import org.branchgraph.core.merge.MergeApi;
@@ -58,7 +59,12 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     ViewReader reader = gateway.reader();
     HeapBudget heap = gateway.heap();
 
-    new BranchApi(catalog, clock, router, views, reader).register(api);
+    var logs = new BranchLog.Factory(catalog, clock, router, views, reader, heap);
+    new BranchApi(catalog, clock, router, views, reader)
+        .register(
+            api,
+            (branch, stamp, deadline) ->
+                new ImportLog(logs, branch, deadline).otherCommitToTag(stamp));
     new SettingsApi(catalog, clock, router).register(api);
     new IndexApi(catalog, clock).register(api, views);
     new Upgrades(catalog, router, membership).register(api);
@@ -75,8 +81,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
     replicas.typeLists().allow(lanesHeap / TYPE_LISTS_SHARE);
     ChangeService.serve(rpc, host.store(), replicas, host.heap(), lanesHeap / CHANGE_LISTS_SHARE);
     CommitService.serve(rpc, host.store(), replicas);
-    new CommitsApi(views, new BranchLog.Factory(catalog, clock, router, views, reader, heap))
-        .register(api);
+    new CommitsApi(views, logs).register(api);
     Gate longJobs = new Gate(LONG_JOBS_AT_ONCE, LONG_JOBS_WAITING);
     CompareApi.register(
         api, rpc, catalog, router, views, reader, heap, gateway.transactions(), longJobs);

@@ -35,6 +35,12 @@ public final class BranchApi {
   private static final int PAGE = 2000;
   private static final long REFRESH_MILLIS = 1000;
 
+  /** Tells a new tag about the import that it may end. */
+  public interface ImportEnds {
+    /** The pin's field of that name. */
+    long otherCommit(Branch branch, long stamp, Deadline deadline);
+  }
+
   private final Catalog catalog;
   private final Clock clock;
   private final Router router;
@@ -49,11 +55,11 @@ public final class BranchApi {
     forks = new Forks(catalog, clock, router, views, reader);
   }
 
-  public void register(Api api) {
+  public void register(Api api, ImportEnds imports) {
     Caller.Role reader = Caller.Role.READER;
     Caller.Role writer = Caller.Role.WRITER;
     Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
-    Tags tags = new Tags(catalog, clock, router, views, forks);
+    Tags tags = new Tags(catalog, clock, router, views, forks, imports);
     api.serve(BranchesGrpc.getGetBranchMethod(), reader, this::get);
     api.serve(BranchesGrpc.getListBranchesMethod(), reader, this::list);
     api.serve(BranchesGrpc.getListUsageMethod(), reader, this::usage);

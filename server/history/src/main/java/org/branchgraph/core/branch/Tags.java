@@ -25,6 +25,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.PublishedStamps;
@@ -41,9 +42,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Names for stamps. A tag is a pin, so its snapshot outlives retention. */
-record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks forks) {
+record Tags(
+    Catalog catalog,
+    Clock clock,
+    Router router,
+    Views views,
+    Forks forks,
+    BranchApi.ImportEnds imports) {
   private static final Logger LOG = LoggerFactory.getLogger(Tags.class);
   private static final Pattern STAMP = Pattern.compile("[0-9]+");
+  private static final long LOG_MILLIS = 5000;
 
   Tag create(Caller caller, Tag request, Deadline deadline) {
     String name = request.getName();
@@ -61,7 +69,10 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks fork
     caller.requireWriterOf(branch);
     Branch holder = Rebases.holderOf(catalog.view(), branch, request.getStamp());
     long stamp = forks.closedAt(holder, request.getStamp(), change.deadline()).stamp();
-    Pin pin = Pins.tag(holder.getId(), stamp, caller.user());
+    Pin pin =
+        Pins.tag(holder.getId(), stamp, caller.user()).toBuilder()
+            .setOtherCommit(otherCommit(branch, stamp, change.deadline()))
+            .build();
     return update -> {
       change.requireUnchanged(update, branch);
       Forks.requireKept(update, branch.getId(), holder.getId(), stamp);
@@ -78,6 +89,14 @@ record Tags(Catalog catalog, Clock clock, Router router, Views views, Forks fork
       update.put(CatalogTable.PINS, key(pin.getBranch(), name), pin);
       return Receipt.newBuilder().setStamp(stamp);
     };
+  }
+
+  /** The tag will outlive the log, and a revert up to it must still spare the work of others. */
+  private long otherCommit(Branch branch, long stamp, Deadline deadline) {
+    return branch.getMirror()
+            || !ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())
+        ? 0
+        : imports.otherCommit(branch, stamp, deadline.halfWithin(LOG_MILLIS));
   }
 
   Tag delete(Caller caller, Tag request, Deadline deadline) {

@@ -3,18 +3,17 @@ package org.branchgraph.core.merge;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.CommitRange;
-import org.branchgraph.api.LogPage;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.commits.BranchLog;
+import org.branchgraph.core.commits.ImportLog;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 
@@ -31,14 +30,11 @@ record ImportRange(
     long before,
     Deadline deadline) {
   private static final int COMMITS_SHOWN = 20;
-  private static final int PAGE = 1000;
 
   /** Refuses a range that is an import's, or may be, and has other commits in it. */
   void requireNoOthers() {
     try {
-      logs.newest(branch, 0, range.getLast(), 1, deadline).getCommitsList().stream()
-          .findFirst()
-          .ifPresent(this::checkUpTo);
+      log().newest(range.getLast()).ifPresentOrElse(this::checkUpTo, this::checkTags);
     } catch (Failure failure) {
       if (failure.kind() != EXPIRED) {
         throw failure;
@@ -47,19 +43,33 @@ record ImportRange(
     }
   }
 
+  private void checkTags() {
+    long other = log().otherCommitInTags(range.getLast());
+    if (other > before) {
+      throw other == range.getLast()
+          ? unlogged(
+              "the log no longer shows whether others committed during an import in this range")
+          : unlogged("this would undo other commits along with the import, the last at " + other);
+    }
+  }
+
+  private static Failure unlogged(String cause) {
+    return INVALID_ARGUMENT.because(
+        "nothing was changed, since %s; to undo the whole range, pass --all, or `all` in a client"
+            .formatted(cause));
+  }
+
+  private ImportLog log() {
+    return new ImportLog(logs, branch, deadline);
+  }
+
   private List<CommitInfo> othersDuring(CommitInfo last) {
-    long began = last.getImportBegan();
     try {
-      return find(
-          Math.max(before, began),
-          commit ->
-              commit.getImportBegan() != began || !commit.getAuthor().equals(last.getAuthor()));
+      return log().othersDuring(last, before, COMMITS_SHOWN);
     } catch (Failure failure) {
       throw failure.kind() != EXPIRED
           ? failure
-          : INVALID_ARGUMENT.because(
-              "nothing was changed, since the log no longer shows whether others committed during"
-                  + " this import; to undo the whole range, pass --all, or `all` in a client");
+          : unlogged("the log no longer shows whether others committed during this import");
     }
   }
 
@@ -95,18 +105,8 @@ record ImportRange(
     return Rebases.tagHolders(branch).anyMatch(id -> Pins.named(catalog, id).contains(stamp));
   }
 
-  /** The newest few. A revert leaves the collector's commits, which have no author. */
   private List<CommitInfo> find(long since, Predicate<CommitInfo> wanted) {
-    List<CommitInfo> found = new ArrayList<>();
-    for (long until = range.getLast(); until > since && found.size() < COMMITS_SHOWN; ) {
-      LogPage page = logs.newest(branch, since, until, PAGE, deadline);
-      page.getCommitsList().stream()
-          .filter(wanted.and(commit -> !commit.getAuthor().isEmpty()))
-          .limit(COMMITS_SHOWN - found.size())
-          .forEach(found::add);
-      until = page.getRest().getUntil();
-    }
-    return found;
+    return log().find(since, range.getLast(), COMMITS_SHOWN, wanted);
   }
 
   private void refuseAny(String what, List<CommitInfo> others) {

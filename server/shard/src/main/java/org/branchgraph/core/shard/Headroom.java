@@ -23,6 +23,20 @@ public final class Headroom {
   /** The spare bytes fall with each write that is let through, until the node reports again. */
   private record Account(AtomicLong spareBytes, long reserveBytes) {}
 
+  /** How far a write may go into the reserve, in quarters of it. */
+  private enum Claim {
+    /** A sync or restore that does not fit leaves room for the commits of others. */
+    CHUNK(-1),
+    GROWTH(0),
+    NO_GROWTH(2);
+
+    final int quarters;
+
+    Claim(int quarters) {
+      this.quarters = quarters;
+    }
+  }
+
   private final Map<String, Account> accounts = new ConcurrentHashMap<>();
 
   public void note(String node, long spareBytes, long reserveBytes) {
@@ -38,7 +52,7 @@ public final class Headroom {
       boolean grows =
           addsData(Writes.of(commit))
               || commit.getOperationsList().stream().anyMatch(each -> each.getAmountsCount() > 0);
-      admit(log, commit.getSerializedSize(), grows);
+      admit(log, commit.getSerializedSize(), grows ? Claim.GROWTH : Claim.NO_GROWTH);
     }
   }
 
@@ -53,16 +67,17 @@ public final class Headroom {
         && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
             || !rewrite.getPackedPuts().isEmpty()
             || adminCommand.getStaging().getWritesCount() > 0)) {
+      Claim growth = rewrite.getPackedPuts().isEmpty() ? Claim.GROWTH : Claim.CHUNK;
       admit(
           log,
           adminCommand.getSerializedSize(),
-          adminCommand.hasRewrite() && rewrite.getPieceOf() == 0);
+          adminCommand.hasRewrite() && rewrite.getPieceOf() == 0 ? growth : Claim.NO_GROWTH);
     }
   }
 
   /** Whether a stage may store its next piece, which ranks with deletions too. */
   public boolean admitsDrain(ReplicatedLog log, LongSupplier bytes) {
-    return accounts.isEmpty() || take(log, bytes.getAsLong(), false).isEmpty();
+    return accounts.isEmpty() || take(log, bytes.getAsLong(), Claim.NO_GROWTH).isEmpty();
   }
 
   private static boolean addsData(Writes writes) {
@@ -73,8 +88,8 @@ public final class Headroom {
     return write.valid();
   }
 
-  private void admit(ReplicatedLog log, long bytes, boolean grows) {
-    List<Member> full = take(log, bytes, grows);
+  private void admit(ReplicatedLog log, long bytes, Claim claim) {
+    List<Member> full = take(log, bytes, claim);
     if (!full.isEmpty()) {
       throw UNAVAILABLE.because(
           "the disks of %s are full; free or add space, see `branchgraph status`"
@@ -86,10 +101,10 @@ public final class Headroom {
    * Takes the room, or else returns the members that lack it. A full disk in the minority stops no
    * commit, any more than a dead node does.
    */
-  private List<Member> take(ReplicatedLog log, long bytes, boolean grows) {
+  private List<Member> take(ReplicatedLog log, long bytes, Claim claim) {
     List<Member> members = log.members();
     List<Member> full = new ArrayList<>(members);
-    full.removeIf(member -> hasRoom(member, COPIES * bytes, grows));
+    full.removeIf(member -> hasRoom(member, COPIES * bytes, claim));
     if (!full.isEmpty()) {
       List<Member> lagging = log.lagging();
       long fit = members.stream().filter(m -> !full.contains(m) && !lagging.contains(m)).count();
@@ -106,10 +121,9 @@ public final class Headroom {
     return List.of();
   }
 
-  /** What adds no data may use half of the reserve. */
-  private boolean hasRoom(Member member, long bytes, boolean grows) {
+  private boolean hasRoom(Member member, long bytes, Claim claim) {
     Account account = accounts.get(member.getNode());
     return account == null
-        || bytes <= account.spareBytes().get() + (grows ? 0 : account.reserveBytes() / 2);
+        || bytes <= account.spareBytes().get() + claim.quarters * account.reserveBytes() / 4;
   }
 }

@@ -22,6 +22,7 @@ import org.branchgraph.core.sync.receive.Bookings;
 import org.branchgraph.core.sync.receive.ChunkInbox;
 import org.branchgraph.core.sync.receive.PartnerReports;
 import org.branchgraph.core.sync.receive.Pruning;
+import org.branchgraph.core.sync.receive.RestoreRoom;
 import org.branchgraph.core.sync.receive.Settler;
 import org.branchgraph.core.sync.receive.Spreader;
 import org.branchgraph.core.sync.receive.UnfinishedLoads;
@@ -145,8 +146,11 @@ public final class SyncApi {
         SyncTargetGrpc.getSpreadMethod(),
         Caller.Role.PARTNER,
         (caller, request, deadline) -> {
-          new Spreader(rpc, catalog, origin(caller, request.getOrigin().getName()), deadline)
-              .spread(request.getRunsList());
+          String origin = origin(caller, request.getOrigin().getName());
+          if (request.getRestoreBytes() > 0) {
+            RestoreRoom.require(rpc, catalog.refresh(deadline), origin, request.getRestoreBytes());
+          }
+          new Spreader(rpc, catalog, origin, deadline).spread(request.getRunsList());
           return SpreadResult.getDefaultInstance();
         });
     api.serve(

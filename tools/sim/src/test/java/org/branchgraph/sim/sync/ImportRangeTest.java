@@ -6,15 +6,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.function.Consumer;
 import org.branchgraph.api.Begin;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.ImportMarks;
+import org.branchgraph.api.Tag;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.client.SimUser;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Which ranges a node undoes only when it is told to undo all. */
@@ -25,9 +26,6 @@ class ImportRangeTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a tag does not store that it ends an import, and the log that shows it is gone",
-      failsWith = "the links after the revert")
   void soItIsOnceOnlyTagsKeepIt() {
     revertTaggedImport(true);
   }
@@ -50,6 +48,45 @@ class ImportRangeTest {
           assertThat(refusal).hasMessageContaining(beyondRetention ? "--all" : other + " by ");
 
           revert(site, began, last, true);
+          assertThat(site.graph("main").links()).isEmpty();
+        });
+  }
+
+  @Test
+  void soItIsByARenamedTagInARestoredCluster() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          long began = main.latestStamp();
+          link(main, "other", "");
+          long last = link(main, "last", ImportMarks.marked("", began));
+          site.tag("main", "before", began);
+          site.tag("main", "after", last);
+          site.age();
+          site.tag("main", "renamed", last);
+          site.client.call(
+              BranchesGrpc.getDeleteTagMethod(),
+              Tag.newBuilder().setBranch("main").setName("after").build());
+          Site heir = site.restoredAs("heir");
+
+          assertThatThrownBy(() -> revert(heir, began, last, false)).hasMessageContaining("--all");
+          assertThat(heir.graph("main").links()).hasSize(2);
+        });
+  }
+
+  @Test
+  void oldTagsUndoAnImportThatWasAloneAndWhatCameBeforeIt() {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          long before = main.latestStamp();
+          long began = link(main, "other", "");
+          long last = link(main, "last", ImportMarks.marked("", began));
+          site.tag("main", "before", before);
+          site.tag("main", "after", last);
+          site.age();
+
+          revert(site, before, last, false);
           assertThat(site.graph("main").links()).isEmpty();
         });
   }

@@ -3,6 +3,7 @@ package org.branchgraph.core.cluster.hosting;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.protobuf.Empty;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,17 +51,8 @@ public final class RoomCheck {
           .getMembersList()
           .forEach(member -> needs.merge(member.getNode(), share * bytes, Double::sum));
     }
-    Deadline deadline = rpc.lane().deadline(ASK_MILLIS);
     List<String> full =
-        needs.keySet().stream()
-            .map(
-                node ->
-                    rpc.call(
-                        node, Exchange.CONTROL_SLOT, ASK, Empty.getDefaultInstance(), deadline))
-            .toList()
-            .stream()
-            .filter(answer -> answer.settle() == null)
-            .map(Promise::await)
+        ask(rpc, needs.keySet()).stream()
             .filter(room -> room.getSpareBytes() < needs.getOrDefault(room.getNode(), 0.0))
             .map(RoomNotice::getNode)
             .toList();
@@ -73,5 +65,26 @@ public final class RoomCheck {
       }
     }
     return null;
+  }
+
+  /** What the nodes have to spare together, which is endless if one is silent. Waits. */
+  public static double spareBytes(Rpc rpc, List<String> nodes) {
+    List<RoomNotice> rooms = ask(rpc, nodes);
+    return rooms.size() < nodes.size()
+        ? Double.POSITIVE_INFINITY
+        : rooms.stream().mapToDouble(room -> (double) Math.max(0, room.getSpareBytes())).sum();
+  }
+
+  private static List<RoomNotice> ask(Rpc rpc, Collection<String> nodes) {
+    Deadline deadline = rpc.lane().deadline(ASK_MILLIS);
+    return nodes.stream()
+        .map(
+            node ->
+                rpc.call(node, Exchange.CONTROL_SLOT, ASK, Empty.getDefaultInstance(), deadline))
+        .toList()
+        .stream()
+        .filter(answer -> answer.settle() == null)
+        .map(Promise::await)
+        .toList();
   }
 }

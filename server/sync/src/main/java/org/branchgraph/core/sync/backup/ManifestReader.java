@@ -100,7 +100,12 @@ final class ManifestReader {
     String key = layer + "/" + pin.getKey();
     boolean restorable = ManifestWriter.isRestorable(key);
     if (restorable) {
-      update.put(CatalogTable.PINS, key, Pins.tag(layer, pin.getStamp(), pin.getTagger()));
+      update.put(
+          CatalogTable.PINS,
+          key,
+          Pins.tag(layer, pin.getStamp(), pin.getTagger()).toBuilder()
+              .setOtherCommit(pin.getOtherCommit())
+              .build());
     }
     return restorable;
   }

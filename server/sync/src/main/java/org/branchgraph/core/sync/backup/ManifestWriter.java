@@ -156,6 +156,7 @@ public final class ManifestWriter {
         .setKey(key.substring(key.indexOf('/') + 1))
         .setStamp(pin.getStamp())
         .setTagger(pin.getTagger())
+        .setOtherCommit(pin.getOtherCommit())
         .setHolder(keep(pin.getBranch(), pin.getStamp()));
   }
 
