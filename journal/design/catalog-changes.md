@@ -52,4 +52,4 @@ faults, and in the campaign. Without receipts for refusals 7 of its 8 seeds fail
 
 ## What remains
 
-A merge is a commit with receipts of its own, and has no ticket. The steps of a sync are safe to repeat and take none either; the one that could undo a later call [has a check of its own](../bugs/branches/late-plan.md).
+A merge is a commit with receipts of its own, and [carries only a ticket's version](../bugs/merge/late-copy-of-a-stopped-merge.md). The steps of a sync are safe to repeat and take none; the one that could undo a later call [has a check of its own](../bugs/branches/late-plan.md).

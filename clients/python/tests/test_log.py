@@ -135,6 +135,16 @@ def test_a_rebase_that_was_made_is_not_reported_as_unavailable(branch: Branch) -
         set_flow(old, 4)
 
 
+def test_changes_of_a_large_commit_that_a_rebase_brought(branch: Branch) -> None:
+    old = branch.fork(uuid.uuid4().hex)
+    with branch.transaction() as tx:
+        tx.set("a", {"log": "x" * 600_000})
+    assert tx.stamp is not None
+    changes = list(old.rebase().changes(tx.stamp))
+    assert len(changes) == 1
+    assert changes == list(branch.changes(tx.stamp))
+
+
 def test_rebase(branch: Branch) -> None:
     old = branch.fork(uuid.uuid4().hex)
     set_flow(old, 2)

@@ -6,10 +6,14 @@
 
 **Cause.** Only requests that commit [leave their id for good](late-copy-of-a-reset.md). The [verdict on the others](stopped-merge-lands-later.md) left the catalog after ten minutes.
 
-**Fix.** After ten minutes the row becomes a short refusal, and the newest 10,000 of those stay.
+**Fix.** A client takes a [ticket](../../design/catalog-changes.md) before its first copy, and the request carries the ticket's version. Discarding a verdict raises a figure to the version of its row, and a request that began earlier, and has neither a verdict nor a job, is `Expired`. So no clock takes part.
 
-**Ways not taken.** Writing the id into the target would be a commit, which a stopped merge promises not to make. A ticket in the request would close the gap wholly, but helps no existing client.
+For clients that send no version, the row becomes a short refusal after ten minutes, and the newest 10,000 of those stay. That was the whole of the first fix.
 
-**Cost.** Up to 10,000 small rows on every node. A copy that is overtaken by that many stopped, empty or large merges, and is over ten minutes late, is still tried anew.
+**Ways not taken.** Writing the id into the target would be a commit, which a stopped merge promises not to make. A last valid stamp in the request would need the client's clock, and would end a merge that rightly waits for long. Renewing the ticket while a merge runs is wrong: one taken after the verdict would outlive it.
 
-**Test.** `LateMergeRequestTest.mergeThatAConflictStoppedDoesNotCommitMuchLater`.
+**Cost.** One more call to a node for each merge, with no log entry. A request that has to begin anew after over ten minutes and 10,000 other verdicts is refused, and must be run again. Up to 10,000 small rows stay on every node.
+
+**Still open.** A copy from a client of 0.4.0 says nothing of its age, and is tried anew once its row has gone. Only a memory of every id, without bound, could stop it.
+
+**Test.** `LateMergeRequestTest.mergeThatAConflictStoppedDoesNotCommitMuchLater` and `norOnceItsVerdictHasMadeWayForOthers`. `norIfItsClientTookNoTicket` is marked as expected to fail.

@@ -12,7 +12,7 @@ from branchgraph._errors import Denied, Error, OutcomeUnknown, Unavailable
 from branchgraph._nodes import Nodes
 from branchgraph._pages import pages
 from branchgraph._values import Link, decode_link, decode_props
-from branchgraph.v1 import compare_pb2, merge_pb2
+from branchgraph.v1 import changes_pb2, compare_pb2, merge_pb2
 
 _MERGE_TIMEOUT = 120.0  # For each call; a long merge takes many.
 _SIDES = {
@@ -204,6 +204,8 @@ def merge(
 
 def _see_through(nodes: Nodes, request: merge_pb2.MergeRequest) -> merge_pb2.MergeResult:
     timeout = max(nodes.config.timeout, _MERGE_TIMEOUT)
+    begin = changes_pb2.BeginChangeRequest()
+    request.begun_in = nodes.call("Changes/BeginChange", begin, changes_pb2.Ticket, timeout).version
     ask = partial(nodes.call, "Merges/Merge", request, merge_pb2.MergeResult, timeout)
     reply = ask()
     try:

@@ -73,7 +73,7 @@ class Log(NamedTuple):
                 request = page.rest
 
     def changes(self, stamp: int) -> Changes:
-        request = pb.GetCommitRequest(branch=self.branch, stamp=stamp)
+        request = pb.GetCommitRequest(branch=self.branch, stamp=stamp, takes_snapshots=True)
         return self.changes_of(self.nodes.call("Commits/GetCommit", request, pb.CommitInfo))
 
     def _neighbours(self, newest_first: list[pb.CommitInfo], author: str) -> Iterator[Commit]:
@@ -108,5 +108,7 @@ def _commit(info: pb.CommitInfo, read_changes: Callable[[pb.CommitInfo], Changes
 def changes_of(nodes: Nodes, branch: str, commit: pb.CommitInfo) -> Changes:
     if commit.HasField("changes"):
         return _compare.changes_in(commit.changes)
+    if commit.HasField("before"):
+        return _compare.diff(nodes, commit.before, commit.after, Selection())
     before = _compare.snapshot(nodes, branch, commit.stamp_before)
     return _compare.diff(nodes, before, _compare.snapshot(nodes, branch, commit.stamp), Selection())

@@ -7,8 +7,10 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CommitInfo(_message.Message):
-    __slots__ = ["author", "changes", "import_began", "import_replaces_all", "message", "stamp", "stamp_before", "unix_micros"]
+    __slots__ = ["after", "author", "before", "changes", "import_began", "import_replaces_all", "message", "stamp", "stamp_before", "unix_micros"]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
     AUTHOR_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     IMPORT_BEGAN_FIELD_NUMBER: _ClassVar[int]
     IMPORT_REPLACES_ALL_FIELD_NUMBER: _ClassVar[int]
@@ -16,7 +18,9 @@ class CommitInfo(_message.Message):
     STAMP_BEFORE_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     UNIX_MICROS_FIELD_NUMBER: _ClassVar[int]
+    after: _compare_pb2.Snapshot
     author: str
+    before: _compare_pb2.Snapshot
     changes: _compare_pb2.DiffPage
     import_began: int
     import_replaces_all: bool
@@ -24,15 +28,17 @@ class CommitInfo(_message.Message):
     stamp: int
     stamp_before: int
     unix_micros: int
-    def __init__(self, stamp: _Optional[int] = ..., unix_micros: _Optional[int] = ..., author: _Optional[str] = ..., message: _Optional[str] = ..., stamp_before: _Optional[int] = ..., changes: _Optional[_Union[_compare_pb2.DiffPage, _Mapping]] = ..., import_began: _Optional[int] = ..., import_replaces_all: bool = ...) -> None: ...
+    def __init__(self, stamp: _Optional[int] = ..., unix_micros: _Optional[int] = ..., author: _Optional[str] = ..., message: _Optional[str] = ..., stamp_before: _Optional[int] = ..., before: _Optional[_Union[_compare_pb2.Snapshot, _Mapping]] = ..., after: _Optional[_Union[_compare_pb2.Snapshot, _Mapping]] = ..., changes: _Optional[_Union[_compare_pb2.DiffPage, _Mapping]] = ..., import_began: _Optional[int] = ..., import_replaces_all: bool = ...) -> None: ...
 
 class GetCommitRequest(_message.Message):
-    __slots__ = ["branch", "stamp"]
+    __slots__ = ["branch", "stamp", "takes_snapshots"]
     BRANCH_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    TAKES_SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
     branch: str
     stamp: int
-    def __init__(self, branch: _Optional[str] = ..., stamp: _Optional[int] = ...) -> None: ...
+    takes_snapshots: bool
+    def __init__(self, branch: _Optional[str] = ..., stamp: _Optional[int] = ..., takes_snapshots: bool = ...) -> None: ...
 
 class LogPage(_message.Message):
     __slots__ = ["commits", "rest"]

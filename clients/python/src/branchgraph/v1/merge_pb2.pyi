@@ -47,10 +47,11 @@ class MergeProgress(_message.Message):
     def __init__(self, phase: _Optional[_Union[MergeProgress.Phase, str]] = ..., share: _Optional[float] = ...) -> None: ...
 
 class MergeRequest(_message.Message):
-    __slots__ = ["allow_unrelated", "dry_run", "from_fork_point", "message", "only", "pick", "piece_records", "prefer", "rebase_at", "request_id", "reset_to", "revert", "revert_all", "source", "target"]
+    __slots__ = ["allow_unrelated", "begun_in", "dry_run", "from_fork_point", "message", "only", "pick", "piece_records", "prefer", "rebase_at", "request_id", "reset_to", "revert", "revert_all", "source", "target"]
     class Side(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     ALLOW_UNRELATED_FIELD_NUMBER: _ClassVar[int]
+    BEGUN_IN_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     FROM_FORK_POINT_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
@@ -69,6 +70,7 @@ class MergeRequest(_message.Message):
     TARGET: MergeRequest.Side
     TARGET_FIELD_NUMBER: _ClassVar[int]
     allow_unrelated: bool
+    begun_in: int
     dry_run: bool
     from_fork_point: bool
     message: str
@@ -83,7 +85,7 @@ class MergeRequest(_message.Message):
     revert_all: bool
     source: str
     target: str
-    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ..., message: _Optional[str] = ..., revert_all: bool = ..., pick: _Optional[_Union[CommitRange, _Mapping]] = ..., revert: _Optional[_Union[CommitRange, _Mapping]] = ..., reset_to: _Optional[int] = ..., rebase_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, source: _Optional[str] = ..., target: _Optional[str] = ..., prefer: _Optional[_Union[MergeRequest.Side, str]] = ..., dry_run: bool = ..., request_id: _Optional[int] = ..., begun_in: _Optional[int] = ..., piece_records: _Optional[int] = ..., from_fork_point: bool = ..., allow_unrelated: bool = ..., only: _Optional[_Union[_compare_pb2.Selection, _Mapping]] = ..., message: _Optional[str] = ..., revert_all: bool = ..., pick: _Optional[_Union[CommitRange, _Mapping]] = ..., revert: _Optional[_Union[CommitRange, _Mapping]] = ..., reset_to: _Optional[int] = ..., rebase_at: _Optional[int] = ...) -> None: ...
 
 class MergeResult(_message.Message):
     __slots__ = ["conflict_count", "conflicts", "entities", "links", "progress", "rebased", "stamp"]

@@ -13,9 +13,11 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.branchgraph.api.AlterBranchRequest;
 import org.branchgraph.api.Begin;
+import org.branchgraph.api.BeginChangeRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ChangesGrpc;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.CompareGrpc;
@@ -33,7 +35,9 @@ import org.branchgraph.api.Selection;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.api.SnapshotsRequest;
 import org.branchgraph.api.Tag;
+import org.branchgraph.api.Ticket;
 import org.branchgraph.pump.Inspector;
+import org.branchgraph.pump.Remote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -304,10 +308,16 @@ public final class Branch {
 
   /** Merges into this branch. The merge counts as one of the client's own commits. */
   MergeResult takeMerge(MergeRequest request, Consumer<MergeProgress> progress) {
+    Ticket ticket =
+        database.call(
+            ChangesGrpc.getBeginChangeMethod(),
+            BeginChangeRequest.getDefaultInstance(),
+            Remote.PATIENCE);
     MergeResult result =
         Database.merge(
             database::call,
             MergeRequest.newBuilder()
+                .setBegunIn(ticket.getVersion())
                 .setMessage(message)
                 .mergeFrom(request)
                 .setTarget(ref())

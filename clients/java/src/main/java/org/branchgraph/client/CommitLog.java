@@ -22,13 +22,20 @@ record CommitLog(Database database, String branch) {
   }
 
   CommitInfo commit(long stamp) {
-    var request = GetCommitRequest.newBuilder().setBranch(branch).setStamp(stamp).build();
+    var request =
+        GetCommitRequest.newBuilder()
+            .setBranch(branch)
+            .setStamp(stamp)
+            .setTakesSnapshots(true)
+            .build();
     return database.call(CommitsGrpc.getGetCommitMethod(), request);
   }
 
   void changes(CommitInfo commit, Consumer<DiffPage> pages) {
     if (commit.hasChanges()) {
       pages.accept(commit.getChanges());
+    } else if (commit.hasBefore()) {
+      database.inspector().diff(commit.getBefore(), commit.getAfter(), pages);
     } else {
       database.inspector().diff(at(commit.getStampBefore()), at(commit.getStamp()), pages);
     }

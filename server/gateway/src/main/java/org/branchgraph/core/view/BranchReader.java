@@ -60,7 +60,10 @@ public final class BranchReader {
     CatalogView map = catalog.view();
     Branch row = BranchRef.of(opened).in(map);
     // A rebased branch stays for its tags. Any other loses them once its shards refuse it.
-    if (row == null || (mayBeErased(row, map) && Pins.named(map, row.getId()).isEmpty())) {
+    if (row == null
+        || (mayBeErased(row, map)
+            && Pins.named(map, row.getId()).isEmpty()
+            && !Pins.lingerOn(map, row))) {
       throw EXPIRED.because("the branch was deleted, and its records are gone");
     }
   }

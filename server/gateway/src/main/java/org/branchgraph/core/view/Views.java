@@ -21,6 +21,7 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
@@ -223,7 +224,9 @@ public final class Views {
     long recent = Math.max(clock.now() - catalog.view().retention(), catalog.view().horizon());
     if (!pinned && (beforeRestore || stamp < recent)) {
       CatalogView current = catalog.refresh(deadline);
-      pinned = Pins.hold(current, branch.getId(), stamp);
+      pinned =
+          Pins.hold(current, branch.getId(), stamp)
+              || Rebases.showsForkPoint(current, branch, stamp);
       Branch maker = Retention.makerOf(current, branch, stamp);
       long keptSince = Retention.keptSince(current, maker.getId(), Ages.at(current, clock.now()));
       if (!pinned && (isLostInRestore(current, branch, stamp) || stamp < keptSince)) {
@@ -306,7 +309,8 @@ public final class Views {
         && stamp != branch.getForkedAt()
         && !Pins.hold(now, branch.getId(), stamp)
         && !Retention.holds(now, branch, stamp)
-        && !Pins.linger(now, branch.getId(), stamp)) {
+        && !Pins.linger(now, branch.getId(), stamp)
+        && !Rebases.showsForkPoint(now, branch, stamp)) {
       throw EXPIRED.because("stamp " + stamp + " is past retention, and its tag is gone");
     }
   }

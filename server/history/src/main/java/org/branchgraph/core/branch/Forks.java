@@ -211,7 +211,8 @@ public record Forks(Catalog catalog, Clock clock, Router router, Views views, Vi
     boolean kept =
         branch.getMirror()
             ? branch.getPublishedList().stream().anyMatch(each -> each.getStamp() == stamp)
-            : Retention.spares(update, branch, stamp);
+            : Retention.spares(update, branch, stamp)
+                || Rebases.showsForkPoint(update, branch, stamp);
     if (!kept && stamp != branch.getForkedAt()) {
       throw EXPIRED.because("stamp " + stamp + " is past retention; choose a later one");
     }

@@ -9,10 +9,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.ImportMarks;
@@ -31,6 +34,7 @@ import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Gate;
 import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Stamps;
@@ -82,6 +86,13 @@ public final class BranchLog {
     this.deadline = deadline;
   }
 
+  /**
+   * A commit that a branch holds.
+   *
+   * @param shownBy the branch itself, or the parent from which a rebase has brought it
+   */
+  public record Found(CommitInfo commit, Branch shownBy) {}
+
   /** Opens logs on one lane. */
   public record Factory(
       Catalog catalog,
@@ -95,9 +106,26 @@ public final class BranchLog {
     }
 
     /** The commit with this stamp that the branch has made or inherits, without its changes. */
-    public CommitInfo commit(Branch branch, long stamp, Deadline deadline) {
+    public Found commit(Branch branch, long stamp, Deadline deadline) {
+      return find(branch, stamp, deadline, log -> log.commit(stamp, false));
+    }
 
-      return ofMaker(branch, stamp, deadline).commit(stamp, false);
+    Found find(Branch branch, long stamp, Deadline deadline, Function<BranchLog, CommitInfo> read) {
+      List<Branch> candidates = new ArrayList<>(List.of(branch));
+      candidates.addAll(Rebases.broughtFrom(catalog.view(), branch, stamp));
+      List<Failure> refusals = new ArrayList<>();
+      for (Branch each : candidates) {
+        try {
+          return new Found(read.apply(ofMaker(each, stamp, deadline)), each);
+        } catch (Failure failure) {
+          // A mirror calls a stamp invalid that no sync has brought.
+          if (!EnumSet.of(NOT_FOUND, EXPIRED, INVALID_ARGUMENT).contains(failure.kind())) {
+            throw failure;
+          }
+          refusals.add(failure);
+        }
+      }
+      throw refusals.getFirst();
     }
 
     /** The first page of the log of whichever branch had the stamp {@code until} as its own. */

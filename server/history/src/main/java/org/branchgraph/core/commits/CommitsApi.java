@@ -1,6 +1,7 @@
 package org.branchgraph.core.commits;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.CommitsGrpc;
@@ -10,6 +11,7 @@ import org.branchgraph.api.LogRequest;
 import org.branchgraph.core.api.Api;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Gate;
@@ -50,7 +52,24 @@ public final class CommitsApi {
 
   private CommitInfo get(Caller caller, GetCommitRequest request, Deadline deadline) {
     Branch branch = views.branch(request.getBranch(), deadline);
-    BranchLog log = logs.ofMaker(branch, request.getStamp(), deadline);
-    return pages.pass(deadline, () -> log.commit(request.getStamp(), true));
+    BranchLog.Found found =
+        logs.find(
+            branch,
+            request.getStamp(),
+            deadline,
+            log -> pages.pass(deadline, () -> log.commit(request.getStamp(), true)));
+    CommitInfo commit = found.commit();
+    if (found.shownBy().getId() == branch.getId()) {
+      return commit;
+    } else if (!commit.hasChanges() && !request.getTakesSnapshots()) {
+      throw NOT_FOUND.because(
+          "a rebase has brought this commit; ask '%s' for it, or use a newer client"
+              .formatted(found.shownBy().getName()));
+    }
+    Snapshots snapshots = new Snapshots(logs.catalog(), views);
+    return commit.toBuilder()
+        .setBefore(snapshots.at(found.shownBy(), commit.getStampBefore(), deadline))
+        .setAfter(snapshots.at(found.shownBy(), commit.getStamp(), deadline))
+        .build();
   }
 }

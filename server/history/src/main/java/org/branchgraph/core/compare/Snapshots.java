@@ -170,6 +170,10 @@ public final class Snapshots {
     }
   }
 
+  public Snapshot at(Branch branch, long stamp, Deadline deadline) {
+    return at(List.of(branch), stamp, deadline).getFirst().getSnapshot();
+  }
+
   /** At a stamp that a user gave. */
   public List<NamedSnapshot> at(List<Branch> branches, long stamp, Deadline deadline) {
     List<NamedSnapshot> found = new ArrayList<>();

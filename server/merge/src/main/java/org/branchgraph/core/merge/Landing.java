@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * has the decision, and every step after it can be repeated by another driver.
  */
 final class Landing {
-  /** Keyed by the request's hexadecimal id. */
-  static final CatalogTable<Ending> ENDINGS = new CatalogTable<>("merged", Ending.parser());
-
   private final JobLease driver;
   private final Catalog catalog;
   private final Clock clock;
@@ -75,10 +72,6 @@ final class Landing {
   /** The one that the job has now. */
   OutcomeSpool openSpool() {
     return spools.get();
-  }
-
-  static @Nullable Ending endingOf(CatalogView catalog, long requestId) {
-    return catalog.get(ENDINGS, Long.toHexString(requestId));
   }
 
   /** A stamp at or above all of the target's commits, and above any that this gave before. */
@@ -193,7 +186,7 @@ final class Landing {
           }
           if (job.hasEnding()) {
             Ending ending = job.getEnding().toBuilder().setAt(clock.now()).build();
-            update.put(ENDINGS, Long.toHexString(job.getRequestId()), ending);
+            Endings.put(update, job.getRequestId(), ending);
           }
         });
   }

@@ -136,7 +136,7 @@ public final class MergeApi {
     boolean begun = jobOf(catalogView, request.getRequestId()).isPresent();
     // A held target could not take a small merge either.
     boolean held = job != null && job.getEpoch() != 0;
-    boolean ended = Landing.endingOf(catalogView, request.getRequestId()) != null;
+    boolean ended = !begun && Endings.include(catalogView, request);
     // A job answers for itself, since it may have committed before the right was taken away.
     if (!begun && !ended) {
       caller.requireWriterOf(target);
@@ -165,8 +165,7 @@ public final class MergeApi {
 
   private boolean hasBegun(long requestId) {
     CatalogView catalogView = catalog.view();
-    return Landing.endingOf(catalogView, requestId) != null
-        || jobOf(catalogView, requestId).isPresent();
+    return Endings.of(catalogView, requestId) != null || jobOf(catalogView, requestId).isPresent();
   }
 
   private static Optional<Job> jobOf(CatalogView catalog, long requestId) {
@@ -177,15 +176,15 @@ public final class MergeApi {
 
   private void forgetPastLackOfRoom(long requestId, Branch target, Deadline deadline) {
     CatalogView catalogView = catalog.view();
-    Ending ending = Landing.endingOf(catalogView, requestId);
+    Ending ending = Endings.of(catalogView, requestId);
     if (ending != null
         && ending.hasLackingBytes()
         && RoomCheck.refusal(rpc, catalogView, target.getId(), ending.getLackingBytes()) == null) {
       catalog.change(
           deadline,
           update -> {
-            if (ending.equals(Landing.endingOf(update, requestId))) {
-              update.remove(Landing.ENDINGS, Long.toHexString(requestId));
+            if (ending.equals(Endings.of(update, requestId))) {
+              Endings.retract(update, requestId);
             }
           });
     }
@@ -308,9 +307,9 @@ public final class MergeApi {
         update -> {
           Job job = JobLease.jobOn(update, target.getId());
           boolean first =
-              Landing.endingOf(update, id) == null && (job == null || job.getRequestId() != id);
+              Endings.of(update, id) == null && (job == null || job.getRequestId() != id);
           if (first) {
-            update.put(Landing.ENDINGS, Long.toHexString(id), ending);
+            Endings.put(update, id, ending);
           }
           return first;
         });
@@ -318,8 +317,7 @@ public final class MergeApi {
 
   private static Optional<Job.Builder> newJob(
       CatalogView catalog, Caller caller, MergeRequest request, Branch target) {
-    return JobLease.jobOn(catalog, target.getId()) == null
-            && Landing.endingOf(catalog, request.getRequestId()) == null
+    return JobLease.jobOn(catalog, target.getId()) == null && !Endings.include(catalog, request)
         ? Optional.of(
             Job.newBuilder()
                 .setTarget(target.getId())
@@ -337,7 +335,7 @@ public final class MergeApi {
   private MergeResult follow(long requestId, Deadline deadline) {
     while (true) {
       CatalogView catalogView = catalog.view();
-      Ending ending = Landing.endingOf(catalogView, requestId);
+      Ending ending = Endings.of(catalogView, requestId);
       if (ending != null && ending.hasResult()) {
         return ending.getResult();
       } else if (ending != null) {

@@ -1,8 +1,5 @@
 package org.branchgraph.core.merge;
 
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Catalog;
@@ -12,7 +9,6 @@ import org.branchgraph.core.catalog.StrayHolds;
 import org.branchgraph.core.cluster.Duties;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
-import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
@@ -23,15 +19,6 @@ public final class MergeJanitor {
   private static final long RELEASE_MILLIS = 5000;
   private static final long SWEEP_MILLIS = 60_000;
   private static final long SILENCE_MAX = 6 * Stamps.SECOND;
-
-  /** Every node holds them on its heap. */
-  private static final int EXPIRED_ENDINGS_MAX = 10_000;
-
-  private static final Ending EXPIRED =
-      Ending.newBuilder()
-          .setFailure(Failure.Kind.INVALID_ARGUMENT.name())
-          .setReason("the request with this id was answered long ago; use a new id")
-          .build();
 
   private final Lane lane;
   private final Catalog catalog;
@@ -100,29 +87,9 @@ public final class MergeJanitor {
 
   private void sweep() {
     long oldest = Ages.now(catalog, clock).ago(MergeReceipts.LIFETIME);
-    catalog.change(lane.deadline(SWEEP_MILLIS), update -> expireEndings(update, oldest));
+    catalog.change(lane.deadline(SWEEP_MILLIS), update -> Endings.expire(update, oldest));
     factory.settleAbandonedPins(lane.deadline(SWEEP_MILLIS));
     releaseBases();
-  }
-
-  /** A request that committed nothing has no receipt, so its row goes on refusing late copies. */
-  private static void expireEndings(Catalog.Update update, long oldest) {
-    List<Map.Entry<String, Ending>> old =
-        update.unguarded().rows(Landing.ENDINGS, "").entrySet().stream()
-            .filter(row -> row.getValue().getAt() < oldest)
-            .sorted(Comparator.comparingLong(row -> -row.getValue().getAt()))
-            .toList();
-    for (int i = 0; i < old.size(); i++) {
-      Ending ending = old.get(i).getValue();
-      if (i >= EXPIRED_ENDINGS_MAX) {
-        update.remove(Landing.ENDINGS, old.get(i).getKey());
-      } else if (!ending.getReason().equals(EXPIRED.getReason())) {
-        update.put(
-            Landing.ENDINGS,
-            old.get(i).getKey(),
-            EXPIRED.toBuilder().setAt(ending.getAt()).build());
-      }
-    }
   }
 
   /** A purge promises its space at once, and a merge base would keep it until the next sweep. */

@@ -254,6 +254,7 @@ final class Rebase {
     MergeRequest merge =
         request.toBuilder()
             .clearKind()
+            .clearBegunIn()
             .setSource(BranchRef.of(old).text())
             .setTarget(BranchRef.of(Snapshots.branch(catalogView, driver.job().getDraft())).text())
             .setMessage(

@@ -2,8 +2,6 @@ package org.branchgraph.core.merge;
 
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
-import java.util.List;
-import java.util.function.LongFunction;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.MergeRequest;
@@ -35,10 +33,11 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
       MergeRequest request,
       Branch branch,
       Deadline deadline) {
-    LongFunction<Snapshot> at =
-        stamp -> snapshots.at(List.of(branch), stamp, deadline).getFirst().getSnapshot();
     if (request.hasResetTo()) {
-      return new Replay(at.apply(request.getResetTo()), null, "Reset to " + request.getResetTo());
+      return new Replay(
+          snapshots.at(branch, request.getResetTo(), deadline),
+          null,
+          "Reset to " + request.getResetTo());
     } else if (!request.hasRevert() && !request.hasPick()) {
       return null;
     }
@@ -46,8 +45,11 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
     long before = range.getAfter();
     String name = before + ".." + range.getLast();
     String message = "";
+    Branch shownBy = branch;
     if (range.hasFirst()) {
-      CommitInfo first = logs.commit(branch, range.getFirst(), deadline);
+      BranchLog.Found found = firstCommit(logs, branch, range, deadline);
+      CommitInfo first = found.commit();
+      shownBy = found.shownBy();
       before = first.getStampBefore();
       boolean alone = range.getFirst() == range.getLast();
       name = (alone ? "" : before + "..") + range.getLast();
@@ -57,15 +59,30 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
       throw INVALID_ARGUMENT.because(
           "the commits end before they begin; give the earlier stamp first");
     }
-    Snapshot start = at.apply(before);
-    Snapshot end = at.apply(range.getLast());
+    Snapshot start = snapshots.at(shownBy, before, deadline);
+    Snapshot end = snapshots.at(shownBy, range.getLast(), deadline);
     if (request.hasRevert() && !request.getRevertAll() && range.getFirst() != range.getLast()) {
-      new ImportRange(logs.catalog().view(), logs, branch, range, before, deadline)
+      new ImportRange(logs.catalog().view(), logs, shownBy, range, before, deadline)
           .requireNoOthers();
     }
     return request.hasRevert()
         ? new Replay(start, end, "Revert " + name)
         : new Replay(
             end, start, message.isEmpty() ? "Pick " + branch.getName() + "@" + name : message);
+  }
+
+  /** No two snapshots enclose both a commit that a rebase has brought and the branch's own. */
+  private static BranchLog.Found firstCommit(
+      BranchLog.Factory logs, Branch branch, CommitRange range, Deadline deadline) {
+    BranchLog.Found first = logs.commit(branch, range.getFirst(), deadline);
+    int parent = first.shownBy().getId();
+    if (parent != branch.getId()
+        && range.getLast() > range.getFirst()
+        && logs.commit(branch, range.getLast(), deadline).shownBy().getId() != parent) {
+      throw INVALID_ARGUMENT.because(
+          "a rebase has brought the first of these commits from '%s', but not the last; give the commits of each branch by themselves"
+              .formatted(first.shownBy().getName()));
+    }
+    return first;
   }
 }

@@ -118,7 +118,7 @@ final class SmallMerge implements Outcome {
     wasEmpty = merge.isWanted() && !merge.writes();
     if (merge.isWanted()) {
       source.requireStanding();
-      if (Landing.endingOf(catalog.view(), request.getRequestId()) != null) {
+      if (Endings.include(catalog.view(), request)) {
         throw Failure.Kind.UNAVAILABLE.because("another node has answered this request; ask again");
       }
       writes.values().forEach(tx::write);

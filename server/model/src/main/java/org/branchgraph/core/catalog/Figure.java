@@ -23,6 +23,8 @@ public enum Figure {
   REVIVALS,
   /** The catalog's version up to which {@link ChangeReceipts} may be gone. */
   RECEIPTS_DISCARDED,
+  /** The same for the endings of merges. */
+  ENDINGS_DISCARDED,
   /** The clock's last era in which the shards were compared for commits that are left in part. */
   ERA_CHECKED,
   /** See {@link OldImports.Survey}. */

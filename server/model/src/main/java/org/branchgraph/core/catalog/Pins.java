@@ -90,6 +90,11 @@ public final class Pins {
     return !catalog.rows(LINGERING, prefix(branch, stamp)).isEmpty();
   }
 
+  /** Whether a transaction may be open at a deleted tag of the branch. A purge heeds none. */
+  public static boolean lingerOn(CatalogView catalog, Branch branch) {
+    return !Purges.covers(branch) && !catalog.rows(LINGERING, branch.getId() + "/").isEmpty();
+  }
+
   private static String prefix(int branch, long stamp) {
     return branch + "/" + stamp + "/";
   }

@@ -184,6 +184,23 @@ public final class Rebases {
     return holder;
   }
 
+  /**
+   * The parents whose commit of that stamp a rebase has brought to the branch, or to one that it
+   * descends from; nearest first. At the stamp itself, the branch did not have that commit.
+   */
+  public static List<Branch> broughtFrom(CatalogView catalog, Branch branch, long stamp) {
+    List<Branch> parents = new ArrayList<>();
+    Branch child = branch;
+    while (stamp <= child.getForkedAt()
+        && catalog.branch(child.getParent()) instanceof Branch parent) {
+      if (child.getRebasedAt() != 0) {
+        parents.add(parent);
+      }
+      child = parent;
+    }
+    return parents;
+  }
+
   /** Those of the line, up to the given one, that had the name after the stamp; oldest first. */
   public static List<Branch> namedAfter(CatalogView catalog, Branch branch, long stamp) {
     List<Branch> line = new ArrayList<>(List.of(branch));
@@ -200,6 +217,21 @@ public final class Rebases {
     } catch (Failure expired) {
       return null;
     }
+  }
+
+  /**
+   * Whether a stored fork was rebased onto this stamp of the branch, and shows its own past there.
+   * Users then reach its fork point through the branch. This looks at every branch.
+   */
+  public static boolean showsForkPoint(CatalogView catalog, Branch branch, long stamp) {
+    return catalog
+        .branches()
+        .anyMatch(
+            fork ->
+                fork.getParent() == branch.getId()
+                    && fork.getForkedAt() == stamp
+                    && !mayBeErased(fork, catalog)
+                    && isBeforeRebase(fork, stamp));
   }
 
   /** Whether the name meant an earlier branch of the line at that stamp. */
@@ -223,8 +255,13 @@ public final class Rebases {
     Branch replaced = replacedIfKept(catalog, heir);
     if (replaced == null) {
       throw EXPIRED.because(
-          "stamp %s is from before '%s' was rebased, and its state of then is no longer kept; choose a later one, or a tag"
-              .formatted(stamp, heir.getName()));
+          "stamp %s is from before '%s' was rebased, and its state of then is no longer kept; %s"
+              .formatted(
+                  stamp,
+                  heir.getName(),
+                  stamp == heir.getForkedAt()
+                      ? "for its fork point, read or fork its parent at it"
+                      : "choose a later one, or a tag"));
     }
     return replaced;
   }

@@ -3,7 +3,9 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.branchgraph.api.BeginChangeRequest;
+import org.branchgraph.api.ChangesGrpc;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.core.catalog.CatalogTable;
@@ -38,21 +40,37 @@ class LateMergeRequestTest {
 
   @Test
   void mergeThatAConflictStoppedDoesNotCommitMuchLater() {
-    assertStoppedMergeStaysSo(_ -> {});
+    assertStoppedMergeStaysSo(false, 0, ErrorCode.INVALID_ARGUMENT);
   }
 
   @Test
-  @KnownIssue(cause = "only the last 10,000 verdicts are kept", failsWith = "flow=1")
   void norOnceItsVerdictHasMadeWayForOthers() {
-    var verdicts = new CatalogTable<>("merged", Ending.parser());
-    assertStoppedMergeStaysSo(
-        site ->
-            site.changeCatalog(
-                update ->
-                    update.rows(verdicts, "").keySet().forEach(id -> update.remove(verdicts, id))));
+    assertStoppedMergeStaysSo(true, 10_000, ErrorCode.EXPIRED);
   }
 
-  private static void assertStoppedMergeStaysSo(Consumer<Site> meanwhile) {
+  @Test
+  @KnownIssue(cause = "the request does not say when it began", failsWith = "flow=1")
+  void norIfItsClientTookNoTicket() {
+    assertStoppedMergeStaysSo(false, 10_000, ErrorCode.INVALID_ARGUMENT);
+  }
+
+  private static long ticket(Site site) {
+    return site.client
+        .call(ChangesGrpc.getBeginChangeMethod(), BeginChangeRequest.getDefaultInstance())
+        .getVersion();
+  }
+
+  private static void addVerdicts(Site site, int count) {
+    var verdicts = new CatalogTable<>("merged", Ending.parser());
+    Ending ending = Ending.newBuilder().setAt(site.branch("main").latestStamp()).build();
+    site.changeCatalog(
+        update ->
+            IntStream.range(0, count)
+                .forEach(id -> update.put(verdicts, Long.toHexString(id), ending)));
+  }
+
+  private static void assertStoppedMergeStaysSo(
+      boolean hasTicket, int laterVerdicts, ErrorCode expected) {
     Seeds.run(
         2,
         world -> {
@@ -60,17 +78,21 @@ class LateMergeRequestTest {
           Merges merges = new Merges(site);
           site.branch("main").fork("wet").write(tx -> tx.set("root", Map.of("flow", 1)));
           long slip = site.branch("main").write(tx -> tx.set("root", Map.of("flow", 2)));
-          var merge = merges.request("wet", "main");
+          var merge = merges.request("wet", "main").setBegunIn(hasTicket ? ticket(site) : 0);
           assertThat(merges.run(merge).getConflictCount()).isOne();
           new Commits(site).revert("main", slip, Side.NEITHER);
+          addVerdicts(site, laterVerdicts);
           world.sleep(800_000);
-          meanwhile.accept(site);
           Graph wanted = site.graph("main");
 
           ErrorCode refusal = ClientError.codeOf(() -> merges.run(merge));
 
           assertThat(site.graph("main")).isEqualTo(wanted);
-          assertThat(refusal).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+          assertThat(refusal).isEqualTo(expected);
+          assertThat(
+                  merges.run(merges.request("wet", "main").setBegunIn(ticket(site))).getEntities())
+              .as("a new request")
+              .isOne();
         });
   }
 

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Revision;
+import org.branchgraph.api.Tag;
 import org.branchgraph.api.TokenRole;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.runtime.Stamps;
@@ -17,6 +19,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.testing.KnownIssue;
@@ -237,6 +240,60 @@ class RebasedNameTest {
 
           site.branch("wet").forkAt("again", point);
           assertThat(site.graph("again")).isEqualTo(site.graph("main"));
+        });
+  }
+
+  @Test
+  void theParentShowsThatForkPointForAsLongAsTheBranchLives() {
+    play(
+        names -> {
+          Site site = names.site();
+          long point = names.setFlow("main", "r0", 1);
+          Graph parent = site.graph("main");
+          names.setFlow("main", "r0", 2);
+          new Commits(site).run("wet", "wet", request -> request.setRebaseAt(point));
+          site.age();
+
+          for (Site each : List.of(site.restoredAs("heir-"), site)) {
+            assertThat(new Names(each).graphAt("main", point)).isEqualTo(parent);
+            each.branch("main").forkAt("again", point);
+            each.client.deleteBranch("wet");
+            each.age();
+            assertThat(each.graph("again")).isEqualTo(parent);
+            assertThat(ClientError.codeOf(() -> each.branch("main").forkAt("late", point)))
+                .isEqualTo(ErrorCode.EXPIRED);
+          }
+        });
+  }
+
+  @Test
+  void anOpenTransactionOutlastsTheLastTagFromBeforeTheRebase() {
+    play(
+        names -> {
+          Site site = names.site();
+          Graph tagged = site.graph("wet");
+          long stamp = site.branch("wet").latestStamp();
+          int replaced = site.branch("wet").id();
+          site.tag("wet", "v1", stamp);
+          names.rebase("wet");
+          site.age();
+          SimTransaction tx = site.branch("wet").at(stamp);
+          tx.number("dam0", "flow");
+
+          site.client.call(
+              BranchesGrpc.getDeleteTagMethod(),
+              Tag.newBuilder().setBranch("wet").setName("v1").build());
+          var aging = site.world.start(site::age);
+          while (!aging.isDone()) {
+            assertThat(Site.graph(tx)).isEqualTo(tagged);
+            site.world.sleep(2000);
+          }
+
+          tx.rollback();
+          site.age();
+          site.world.sleep(400_000);
+          site.age();
+          assertThat(site.cluster.node(0).gateway().catalog().view().branch(replaced)).isNull();
         });
   }
 

@@ -122,6 +122,7 @@ public final class Burials {
   private static boolean isUnneeded(Branch branch, CatalogView catalog, long givenUp) {
     return Rebases.mayBeErased(branch, catalog)
         && (Purges.covers(branch) || !PlanPins.hold(catalog, branch.getId(), givenUp))
+        && !Pins.lingerOn(catalog, branch)
         && catalog.rows(CatalogTable.PINS, branch.getId() + Pins.MERGE).isEmpty();
   }
 

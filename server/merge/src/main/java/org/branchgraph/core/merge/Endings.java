@@ -1,0 +1,84 @@
+package org.branchgraph.core.merge;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.MergeRequest;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.runtime.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the merges ended that may have left no receipt in their targets: the stopped, the empty and
+ * the large. Discarding an ending also ends every request that began before it was written.
+ */
+final class Endings {
+  /** Keyed by the request's hexadecimal id. */
+  private static final CatalogTable<Ending> TABLE = new CatalogTable<>("merged", Ending.parser());
+
+  /** They refuse the requests that do not say when they began. Every node has them on its heap. */
+  private static final int SPENT_MAX = 10_000;
+
+  private static final Ending SPENT =
+      Ending.newBuilder()
+          .setFailure(Failure.Kind.INVALID_ARGUMENT.name())
+          .setReason("the request with this id was answered long ago; use a new id")
+          .build();
+
+  private Endings() {}
+
+  static @Nullable Ending of(CatalogView catalog, long requestId) {
+    return catalog.get(TABLE, Long.toHexString(requestId));
+  }
+
+  static void put(Catalog.Update update, long requestId, Ending ending) {
+    update.put(TABLE, Long.toHexString(requestId), ending);
+  }
+
+  /** Lets the request begin anew. */
+  static void retract(Catalog.Update update, long requestId) {
+    update.remove(TABLE, Long.toHexString(requestId));
+  }
+
+  /** Whether the request has ended. It is refused if that can no longer be told. */
+  static boolean include(CatalogView catalog, MergeRequest request) {
+    if (of(catalog, request.getRequestId()) != null) {
+      return true;
+    } else if (request.getBegunIn() != 0
+        && request.getBegunIn() < Figure.ENDINGS_DISCARDED.in(catalog)) {
+      throw Failure.Kind.EXPIRED.because(
+          "the request began so long ago that the cluster no longer knows whether it was answered;"
+              + " look at the log, and run it again if need be");
+    }
+    return false;
+  }
+
+  /** Turns those from before the stamp into short refusals, and discards the oldest of these. */
+  static void expire(Catalog.Update update, long oldest) {
+    CatalogView all = update.unguarded();
+    List<Map.Entry<String, Ending>> old =
+        all.rows(TABLE, "").entrySet().stream()
+            .filter(row -> row.getValue().getAt() < oldest)
+            .sorted(Comparator.comparingLong(row -> -row.getValue().getAt()))
+            .toList();
+    long discarded = 0;
+    for (int i = 0; i < old.size(); i++) {
+      String key = old.get(i).getKey();
+      Ending ending = old.get(i).getValue();
+      if (i >= SPENT_MAX) {
+        discarded = Math.max(discarded, all.versionOf(TABLE, key));
+        update.remove(TABLE, key);
+      } else if (!ending.getReason().equals(SPENT.getReason())) {
+        update.put(TABLE, key, SPENT.toBuilder().setAt(ending.getAt()).build());
+      }
+    }
+    if (discarded > Figure.ENDINGS_DISCARDED.in(update)
+        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, update)) {
+      Figure.ENDINGS_DISCARDED.set(update, discarded);
+    }
+  }
+}
