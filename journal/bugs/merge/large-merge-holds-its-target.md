@@ -13,10 +13,16 @@ Stages were made for tombstones. They now hold content, their pages keep a read'
 
 **Other ways.** An ordinary staged commit would have had to pass the freeze, and would have made a second kind of decision for the janitor to recover.
 
-**A busy prop.** The likeliest commit to overtake a merge again and again writes a prop that both sides have changed. While the base, the source and the target have three different values, the preference settles it in the same way whatever the
-target's is. `Disputes` checks that, so such a commit no longer spoils the outcome. The conflict is listed with the target's last value, so the receipt is staged last: a stage takes no key twice, since a late copy of the first call could win. That adds one call to every freeze, and a read on each side for such an entity.
+**Busy props.** The likeliest commit to overtake a merge again and again writes a prop that the source has changed. A first fix let such a commit pass only while the prop stayed in conflict, since the outcome is then the same.
+Now `LateTargetProps` decides any such prop anew, and corrects the conflicts, the count, the spool and the stage. Where the target is to keep a prop that the merge had written, the merge writes the target's own value.
+That is sound because every step that looks at an entity's props as a whole notes its header, and a change to such an entity still spoils the outcome.
 
-**Still open.** A merge that the target's commits have spoilt twice in other ways freezes the target for its third comparison and its copy, since it could otherwise starve. It would have to decide again only what those commits touched, and the search for cuts is not local.
+A stage took no key twice, since a late copy of the first call could win. Its calls now carry a round, and a shard ignores those of an earlier one. That is a new field in the log, used from cluster version 2 on.
+A page of such commits costs five reads of its entities, and one write each to the spool and the stage. The receipt is staged last, which adds one call to every freeze.
+
+**A way not taken.** Removing the record from the spool would be tidier than writing the target's value, but a late copy of its first write would bring it back.
+
+**Still open.** A merge that the target's commits have spoilt twice in other ways freezes the target for its third comparison and its copy, since it could otherwise starve. Links and entities cannot be decided anew one by one, because routes and the search for cuts are not local.
 Without room for the stage it also copies under the freeze.
 
-**Test.** `MergeProgressTest.targetOfALargeMergeTakesCommitsMeanwhile` and `StagedMergeTest`. For the busy prop, `MergeProgressTest.targetThatKeepsOvertaking…` and `OvertakenMergeTest.aPropInConflict…`. `MergeProgressTest.soDoesOneThatKeepsMakingNewConflicts` is marked as expected to fail.
+**Test.** `MergeProgressTest.targetOfALargeMergeTakesCommitsMeanwhile` and `StagedMergeTest`. For busy props, `MergeProgressTest.soDoesOneThatKeepsMakingNewConflicts`, `OvertakenMergeTest.anyProps…` and `StageRoundsTest`. `MergeProgressTest.soDoesOneThatKeepsDeletingWhatTheMergeChanges` is marked as expected to fail.

@@ -10,7 +10,7 @@
 
 That would hold the writers of a large branch for the whole merge. So above 2,000 changes the late commits are still merged on top, and `ParentChanges` then decides whether the result may stand. It may not if that merge met a conflict, if the parent has changed one of the same records or its entity's header, or if the late commits hold a merge. Routes and reachability are not local, so late changes to links or entities also need a parent that has removed or altered none, and a first merge without conflicts.
 
-**Cost.** A small busy branch is merged twice, once while frozen, and leaves a deleted draft for a retention. A large one is frozen for a whole merge if its writers meet the parent's changes. That remains a known issue, with the test `soDoThoseWhoWriteWhatTheParentHasChanged`.
+**Cost.** A small busy branch is merged twice, once while frozen, and leaves a deleted draft for a retention. A large one [can be frozen for a whole merge](rebase-holds-writers.md) if its writers meet the parent's changes.
 
 **Other ways, and wrong guesses.** The first version remembered the scan of the parent's changes with Guava's `Suppliers.memoize`. That holds a monitor while the scan waits. The tests passed once, and in the next run the JVM died with a segmentation fault in that supplier. A fiber must not suspend while it holds a monitor.
 

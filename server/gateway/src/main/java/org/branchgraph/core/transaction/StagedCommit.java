@@ -47,6 +47,7 @@ public final class StagedCommit implements AutoCloseable {
   private long bytes;
   private Promise<Done> sending = Promise.of(Done.DONE);
   private boolean closed;
+  private int round;
 
   StagedCommit(
       Router router, Clock clock, Transactions transactions, int layer, boolean collector) {
@@ -75,6 +76,14 @@ public final class StagedCommit implements AutoCloseable {
   public void write(Version version) {
     buffer.addWrites(Records.detached(version));
     added(version.getSerializedSize());
+  }
+
+  /** Writes over any records under these keys, and flushes. It needs the version of 0.4.1. */
+  public void replace(List<Version> records) {
+    flush();
+    round++;
+    records.forEach(this::write);
+    flush();
   }
 
   /** Returns once the shards have all that was guarded and written. */
@@ -138,7 +147,7 @@ public final class StagedCommit implements AutoCloseable {
 
   /** The next buffer fills while this one is on its way. */
   private void send() {
-    Staging full = buffer.build();
+    Staging full = buffer.setRound(round).build();
     buffer = Staging.newBuilder();
     bytes = 0;
     awaitSent();
@@ -150,7 +159,8 @@ public final class StagedCommit implements AutoCloseable {
     Function<ByteString, Staging.Builder> holderOf =
         key ->
             parts.computeIfAbsent(
-                map.shardAt(Keys.position(layer, key)), unused -> Staging.newBuilder());
+                map.shardAt(Keys.position(layer, key)),
+                unused -> Staging.newBuilder().setRound(whole.getRound()));
     whole.getGuardsList().forEach(key -> holderOf.apply(key).addGuards(key));
     whole.getWritesList().forEach(write -> holderOf.apply(write.getKey()).addWrites(write));
     return parts;

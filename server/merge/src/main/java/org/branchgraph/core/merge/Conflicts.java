@@ -33,6 +33,16 @@ final class Conflicts {
 
   private final MergeResult.Builder result = MergeResult.newBuilder();
 
+  /** Goes on from those of an earlier merge. */
+  static Conflicts of(MergeResult earlier) {
+    Conflicts conflicts = new Conflicts();
+    conflicts
+        .result
+        .addAllConflicts(earlier.getConflictsList())
+        .setConflictCount(earlier.getConflictCount());
+    return conflicts;
+  }
+
   boolean any() {
     return result.getConflictCount() > 0;
   }
@@ -107,12 +117,24 @@ final class Conflicts {
     add("prop", id, name, Lists.transform(sides, Conflicts::text));
   }
 
-  /** Gives a prop's conflict, if it is listed, the value that the target has by now. */
-  void restateProp(String id, String name, Value inTarget) {
-    result.getConflictsBuilderList().stream()
-        .filter(each -> each.getKind().equals("prop"))
-        .filter(each -> each.getId().equals(id) && each.getName().equals(name))
-        .forEach(each -> each.setTarget(brief(text(inTarget))));
+  /** A side has changed a prop that was merged already. */
+  void restateProp(String id, String name, PropSides was, PropSides is) {
+    if (was.isConflict()) {
+      result.setConflictCount(result.getConflictCount() - 1);
+      int listed =
+          Iterables.indexOf(
+              result.getConflictsList(),
+              each ->
+                  each.getKind().equals("prop")
+                      && each.getId().equals(id)
+                      && each.getName().equals(name));
+      if (listed >= 0) {
+        result.removeConflicts(listed);
+      }
+    }
+    if (is.isConflict()) {
+      prop(id, name, is.values());
+    }
   }
 
   void content(String id, List<EntityState> sides) {

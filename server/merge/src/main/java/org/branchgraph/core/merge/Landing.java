@@ -11,8 +11,6 @@ import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.branch.Lifecycle;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
-import org.branchgraph.core.catalog.CatalogTable;
-import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.NoBranch;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.catalog.Revoked;
@@ -116,6 +114,12 @@ final class Landing {
         records ->
             records.stream().filter(each -> !each.getKey().equals(last)).forEach(commit::write));
     commit.flush();
+  }
+
+  void restage(List<Version> records) {
+    if (staged != null) {
+      staged.replace(records);
+    }
   }
 
   void stageLast(Version record) {

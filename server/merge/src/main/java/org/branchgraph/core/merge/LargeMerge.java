@@ -193,7 +193,7 @@ final class LargeMerge {
           });
       return merge;
     }
-    long settledAt = spool.flush();
+    spool.flush();
     Failure noRoom = lackOfRoom();
     if (noRoom != null) {
       throw noRoom;
@@ -205,10 +205,10 @@ final class LargeMerge {
     MergeResult restated = merge.restated(result);
     Version receipt = merge.receipt(restated);
     if (!restated.equals(result)) {
-      settledAt = spool.replace(receipt);
+      spool.replace(List.of(receipt));
     }
     stageIfPossible(() -> landing.stageLast(receipt));
-    landing.commit(caller, source, restated, settledAt);
+    landing.commit(caller, source, restated, spool.settledAt());
     return merge;
   }
 
@@ -274,10 +274,12 @@ final class LargeMerge {
     View later = targetAt(stamp);
     ViewDiff delta =
         new ViewDiff(router, reader, targetAt(checked), later, Part::isMerged).withRemains();
+    LateTargetProps.Step props = merge.propsBetween(targetAt(checked), later, spool);
     Predicate<ChangePage> bears =
         page ->
             (request.hasResetTo() && !page.list().isEmpty())
-                || touches(page, later, merge, spool)
+                || touches(page, props, spool)
+                || merge.isStopped()
                 || overfills(page, later, merge, spool)
                 || merge.cutsOffWith(page, later, spool);
     boolean holds = readingTarget(() -> StoredReader.pages(delta, driver::step).noneMatch(bears));
@@ -285,20 +287,35 @@ final class LargeMerge {
     return holds;
   }
 
-  /** A prop that stays in conflict has no bearing, unless the merge rests on all of its entity. */
-  private static boolean touches(ChangePage page, View later, Merge merge, OutcomeSpool spool) {
+  /** A prop is decided anew, and so has no bearing unless the merge rests on all of its entity. */
+  private boolean touches(
+      ChangePage page, LateTargetProps.@Nullable Step props, OutcomeSpool spool) {
     List<Span> affected = page.list().stream().flatMap(LargeMerge::affected).distinct().toList();
     if (!spool.touches(affected)) {
       return false;
     }
-    List<ByteString> props =
+    List<ByteString> keys =
         page.list().stream()
             .filter(each -> each.part() == Part.PROP)
             .map(RecordChange::key)
             .toList();
-    Set<Span> settled =
-        merge.lastingDisputes(spool.touched(props), later).stream().map(Spans::of).collect(toSet());
-    return spool.touches(affected.stream().filter(span -> !settled.contains(span)).toList());
+    Set<Span> ofProps = keys.stream().map(Spans::of).collect(toSet());
+    if (props == null
+        || spool.touches(affected.stream().filter(span -> !ofProps.contains(span)).toList())) {
+      return true;
+    }
+    Set<ByteString> touched = spool.touched(keys);
+    LateTargetProps.Revision revision = props.revise(touched);
+    if (!revision.settled().containsAll(touched)) {
+      return true;
+    } else if (revision.writes().isEmpty()) {
+      return false;
+    } else if (!spool.canReplace()) {
+      return true;
+    }
+    spool.replace(revision.writes());
+    stageIfPossible(() -> landing.restage(revision.writes()));
+    return false;
   }
 
   /** Each side's props may be within the limits, and not both together. */

@@ -6,7 +6,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +84,7 @@ final class Merge {
 
   private @Nullable MergeResult earlier;
 
-  private @Nullable Disputes disputes;
+  private @Nullable LateTargetProps lateProps;
 
   /** Set if the merge removes a link or releases an entity. */
   private @Nullable Sides cutting;
@@ -295,17 +294,28 @@ final class Merge {
             cutting.withTarget(side(() -> later)), outcome, cuts -> cuts.mayLoseBy(changes));
   }
 
-  /** See {@link Disputes#lasting}. */
-  Set<ByteString> lastingDisputes(Set<ByteString> props, View later) {
-    return disputes == null ? Set.of() : disputes.lasting(props, side(() -> later));
+  /** Null for a reset. */
+  LateTargetProps.@Nullable Step propsBetween(View earlier, View later, Outcome outcome) {
+    return lateProps == null
+        ? null
+        : lateProps
+        .new Step(
+            side(() -> earlier), side(() -> later), outcome.written(), this::decidesPropsSingly);
   }
 
-  /** The result, with the values that its disputes have come to. */
+  /** Whether no later step has a say in them. */
+  private boolean decidesPropsSingly() {
+    return basesCount == 1
+        && !isLimited()
+        && !request.getFromForkPoint()
+        && !uncollected.metReturn()
+        && (replay == null || !uncollected.metRemains())
+        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view());
+  }
+
+  /** The result, with what the target's late props have made of it. */
   MergeResult restated(MergeResult result) {
-    return result.toBuilder()
-        .clearConflicts()
-        .addAllConflicts(conflicts.result().getConflictsList())
-        .build();
+    return lateProps == null ? result : lateProps.restated(result);
   }
 
   Version receipt(MergeResult result) {
@@ -341,8 +351,8 @@ final class Merge {
             checked.apply(stored(targetRead)));
     Bygones bygones = bygones(source, views);
     Sides sides = sides(source, views, stored, bygones);
-    disputes = new Disputes(sides, conflicts);
     Edits edits = new Edits(outcome);
+    lateProps = new LateTargetProps(sides, conflicts, edits);
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
     try (WalkMemory memory = new WalkMemory(heap)) {

@@ -103,11 +103,16 @@ final class OutcomeSpool implements Outcome {
     };
   }
 
-  /** Writes over a record that was flushed, and returns as {@link #flush} does. */
-  long replace(Version record) {
+  /** Writes over records that were flushed. */
+  void replace(List<Version> records) {
     advance();
-    write(record);
-    return flush();
+    records.forEach(this::write);
+    flush();
+  }
+
+  /** Whether a replacement would get a stamp of its own, and leave one for the receipt. */
+  boolean canReplace() {
+    return stamp + 1 < LAST;
   }
 
   private void advance() {
@@ -122,8 +127,7 @@ final class OutcomeSpool implements Outcome {
     }
   }
 
-  /** Returns a stamp that a replica has closed only if it has all that was flushed. */
-  long flush() {
+  void flush() {
     List<Version> full = buffer;
     buffer = new ArrayList<>();
     flushedBytes += bytes;
@@ -131,6 +135,10 @@ final class OutcomeSpool implements Outcome {
     full.sort(Comparator.comparing(Version::getKey, Spans.ORDER));
     long written = new LayerWriter(router, layer, 0).put(full, driver.step());
     settledAt = Math.max(settledAt, written);
+  }
+
+  /** A stamp that a replica has closed only if it has all that was flushed. */
+  long settledAt() {
     return settledAt;
   }
 

@@ -27,6 +27,7 @@ import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.commits.LayerLog;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -35,6 +36,7 @@ import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.LayerState;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transactions;
+import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 import org.branchgraph.core.view.Views;
 import org.jspecify.annotations.Nullable;
@@ -167,11 +169,27 @@ final class Rebase {
   }
 
   private MergeResult freezeAndComplete(MergeResult first) {
-    MergeResult result = isLarge(first) ? withLateCommits(first) : first;
-    landing.freeze();
-    if (result != null && withLateCommits(result) instanceof MergeResult complete) {
-      return complete;
+    MergeResult result = caughtUp(first);
+    if (result == null) {
+      // The commit that has spoilt it may be the only one of its kind.
+      MergeResult second = mergeAnew();
+      if (second.getStamp() == 0) {
+        return second;
+      }
+      result = caughtUp(second);
     }
+    landing.freeze();
+    return result != null && withLateCommits(result) instanceof MergeResult complete
+        ? complete
+        : mergeAnew();
+  }
+
+  /** Leaves the freeze little to do. Null if the branch has to be merged anew. */
+  private @Nullable MergeResult caughtUp(MergeResult whole) {
+    return isLarge(whole) ? withLateCommits(whole) : whole;
+  }
+
+  private MergeResult mergeAnew() {
     Forks forks = new Forks(catalog, clock, router, views, reader);
     driver.change(
         (update, job) ->
@@ -196,26 +214,27 @@ final class Rebase {
     }
     driver.lease(() -> transactions.lease(sofar.getStamp()));
     MergeResult late = merge();
-    if (late.getConflictCount() > 0 || meetsParentsChanges(earlier, sofar.getConflictCount() > 0)) {
+    MergeResult.Builder all = late.getStamp() == 0 ? null : combined(sofar, late, earlier);
+    if (all == null) {
       return null;
     }
     CatalogView catalogView = catalog.view();
     Branch draft = Snapshots.branch(catalogView, driver.job().getDraft());
-    MergeResult.Builder all = sofar.toBuilder().setStamp(late.getStamp());
     new Recount(router, reader, Snapshots.inherited(catalogView, draft), driver::step)
         .update(
             all,
             Snapshots.view(catalogView, draft, sofar.getStamp()),
-            Snapshots.view(catalogView, draft, late.getStamp()));
+            Snapshots.view(catalogView, draft, all.getStamp()));
     // Pruning must not have taken anything from under these comparisons.
     return catalog.refresh(driver.step()).horizon() <= sofar.getStamp() ? all.build() : null;
   }
 
-  private boolean meetsParentsChanges(long since, boolean disputed) {
+  /** The stamp and the conflicts of the two merges as one; null if they do not make one. */
+  private MergeResult.@Nullable Builder combined(MergeResult sofar, MergeResult late, long since) {
     CatalogView catalogView = catalog.view();
     Branch old = Snapshots.branch(catalogView, driver.job().getTarget());
+    Branch draft = Snapshots.branch(catalogView, driver.job().getDraft());
     if (parentChanges == null) {
-      Branch draft = Snapshots.branch(catalogView, driver.job().getDraft());
       parentChanges =
           new ParentChanges(
               router,
@@ -224,11 +243,43 @@ final class Rebase {
               Snapshots.inherited(catalogView, draft),
               driver::step);
     }
-    return parentChanges.bearOn(
-            Snapshots.view(catalogView, old, since),
-            Snapshots.view(catalogView, old, merged),
-            disputed)
-        || !new Retained(catalog.refresh(driver.step())).holds(old, since);
+    View earlier = Snapshots.view(catalogView, old, since);
+    View later = Snapshots.view(catalogView, old, merged);
+    MergeResult.Builder all = sofar.toBuilder().setStamp(late.getStamp());
+    Conflicts conflicts = Conflicts.of(sofar);
+    LateBranchProps props =
+        new LateBranchProps(
+            parentChanges.statesWith(earlier, later),
+            MergeSide.of(reader, Snapshots.view(catalogView, draft, late.getStamp()), driver::step),
+            request.getPrefer() == MergeRequest.Side.SOURCE,
+            conflicts,
+            records -> all.setStamp(correct(records, message(old))));
+    boolean spoilt =
+        parentChanges.bearOn(earlier, later, conflicts.any(), props)
+            || late.getConflictCount() != props.conflictsOfLateMerge()
+            || (conflicts.any() && request.getPrefer() == MergeRequest.Side.NEITHER)
+            || !new Retained(catalog.refresh(driver.step())).holds(old, since);
+    return spoilt
+        ? null
+        : all.clearConflicts().clearConflictCount().mergeFrom(conflicts.result().build());
+  }
+
+  /** The log shows the draft's last commit as the rebase, so this has its author and message. */
+  private long correct(List<Version> records, String message) {
+    return transactions.run(
+        driver.job().getDraft(),
+        true,
+        driver.step(),
+        tx -> {
+          tx.actFor(caller);
+          tx.setMessage(message);
+          records.forEach(tx::write);
+          return tx.commit();
+        });
+  }
+
+  private String message(Branch old) {
+    return request.getMessage().isEmpty() ? "Rebase " + old.getName() : request.getMessage();
   }
 
   /** Any other job's snapshot would wait for the outcome of this one. */
@@ -257,8 +308,7 @@ final class Rebase {
             .clearBegunIn()
             .setSource(BranchRef.of(old).text())
             .setTarget(BranchRef.of(Snapshots.branch(catalogView, driver.job().getDraft())).text())
-            .setMessage(
-                request.getMessage().isEmpty() ? "Rebase " + old.getName() : request.getMessage())
+            .setMessage(message(old))
             .setRequestId(router.lane().random().nextLong())
             .build();
     while (true) {

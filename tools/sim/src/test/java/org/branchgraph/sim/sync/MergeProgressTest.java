@@ -163,11 +163,23 @@ class MergeProgressTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCE", "TARGET"})
+  void soDoesOneThatKeepsMakingNewConflicts(Side prefer) {
+    Site.play(
+        1,
+        site -> {
+          AtomicInteger next = new AtomicInteger();
+          overtake(
+              site, prefer, tx -> tx.set("r" + next.getAndIncrement() % 1000, Map.of("flow", -2)));
+        });
+  }
+
   @Test
   @KnownIssue(
       cause = "a large merge that was overtaken twice holds its target while it is made again",
       failsWith = "UNAVAILABLE while the merge holds its target")
-  void soDoesOneThatKeepsMakingNewConflicts() {
+  void soDoesOneThatKeepsDeletingWhatTheMergeChanges() {
     Site.play(
         1,
         site -> {
@@ -175,7 +187,11 @@ class MergeProgressTest {
           overtake(
               site,
               Side.TARGET,
-              tx -> tx.set("r" + next.getAndIncrement() % 1000, Map.of("flow", -2)));
+              tx -> {
+                String id = "r" + next.getAndIncrement();
+                tx.unlink("root", "contains", id);
+                tx.delete(id);
+              });
         });
   }
 

@@ -2,6 +2,8 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -83,6 +85,39 @@ class OvertakenMergeTest {
           assertThat(result.getConflictsList())
               .hasSize(overtaken ? conflicts : 1)
               .allMatch(each -> each.getTarget().equals(Integer.toString(overtaken ? last : 2)));
+        });
+  }
+
+  @Test
+  void anyPropsThatTheTargetGetsMeanwhileGiveWhatAMergeAtOneInstantWould() {
+    Site.play(
+        12,
+        site -> {
+          Merges merges = new Merges(site);
+          site.populate("main", "r", 12);
+          SimBranch main = site.branch("main");
+          FewProps props = new FewProps(site, 12);
+          props.write(main.fork("wet"), 15);
+          site.branch("wet").write(tx -> tx.setContent("r0", ByteString.copyFromUtf8("survey")));
+          Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
+          var request = merges.request("wet", "main").setPieceRecords(2).setPrefer(prefer);
+
+          var merging = site.world.lane().spawn(() -> merges.run(request));
+          while (!merging.isDone()) {
+            props.write(main, 2);
+            site.world.sleep(site.world.random().nextInt(20));
+          }
+
+          MergeResult result = merging.await();
+          main.forkAt("twin", result.getStamp() - 1);
+          MergeResult atOnce = merges.merge("wet", "twin", prefer);
+          assertThat(new Names(site).graphAt("main", result.getStamp()))
+              .isEqualTo(site.graph("twin"));
+          assertThat(result)
+              .returns(atOnce.getEntities(), MergeResult::getEntities)
+              .returns(atOnce.getConflictCount(), MergeResult::getConflictCount);
+          assertThat(result.getConflictsList())
+              .containsExactlyInAnyOrderElementsOf(atOnce.getConflictsList());
         });
   }
 

@@ -2,9 +2,9 @@ package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.core.catalog.Branch;
@@ -32,16 +32,20 @@ class PurgeAfterRebaseTest {
   @Test
   void soDoesADraftThatWasDropped() {
     purgeAfter(
-        3,
+        4,
         names -> {
           Site site = names.site();
           SimBranch old = site.branch("wet");
-          // Late commits to what the parent has changed make the rebase begin a new draft.
-          names.setFlow("main", "r0", -1);
+          // Late commits to a content that the parent has changed make it begin two more drafts.
+          site.branch("main").write(tx -> tx.setContent("r0", ByteString.copyFromUtf8("survey")));
           RebaseBesideWritersTest.rebaseBeside(
               site,
               request -> request.setPieceRecords(10).setPrefer(MergeRequest.Side.SOURCE),
-              () -> old.write(tx -> tx.set("r0", Map.of("flow", site.world.millis()))));
+              () ->
+                  old.write(
+                      tx ->
+                          tx.setContent(
+                              "r0", ByteString.copyFromUtf8("at " + site.world.millis()))));
         });
   }
 

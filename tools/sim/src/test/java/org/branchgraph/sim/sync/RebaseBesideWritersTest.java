@@ -1,12 +1,17 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.branchgraph.api.CommitInfo;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeRequest.Side;
@@ -20,6 +25,7 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
@@ -130,18 +136,77 @@ class RebaseBesideWritersTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a large branch is merged anew while frozen if its writers meet the parent's changes",
-      failsWith = "the freeze")
   void soDoThoseWhoWriteWhatTheParentHasChanged() {
     Site.play(2, site -> assertShortFreeze(site, "a0"));
   }
 
+  @Test
+  void soDoTheyAfterOneCommitThatHasItMergedAnew() {
+    Site.play(
+        2,
+        site -> {
+          AtomicInteger commits = new AtomicInteger();
+          assertShortFreeze(
+              site,
+              tx -> {
+                tx.set("r0", Map.of("flow", site.world.millis()));
+                if (commits.incrementAndGet() == 20) {
+                  tx.unlink("root", "contains", "a0");
+                  tx.delete("a0");
+                }
+              });
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "only props are decided anew one by one, so the branch is merged anew while frozen",
+      failsWith = "the freeze")
+  void soDoThoseWhoKeepWritingAContentThatTheParentHasChanged() {
+    Site.play(
+        2,
+        site ->
+            assertShortFreeze(
+                site,
+                tx -> tx.setContent("a0", ByteString.copyFromUtf8("at " + site.world.millis()))));
+  }
+
+  @Test
+  void anyPropsThatALargeBranchGetsMeanwhileGiveWhatOneMergeWould() {
+    Site.play(
+        12,
+        site -> {
+          site.populate("main", "r", 30);
+          SimBranch old = site.branch("main").fork("wet");
+          site.populate("wet", "dam", 10);
+          FewProps props = new FewProps(site, 30);
+          props.write(old, 10);
+          props.write(site.branch("main"), 30);
+          Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
+
+          MergeResult result =
+              rebaseBeside(
+                  site,
+                  request -> request.setPieceRecords(4).setPrefer(prefer),
+                  () -> props.write(old, 2));
+
+          assertAsAtOneInstant(site, prefer, result);
+          assertThat(new Commits(site).log(Commits.of("wet")))
+              .extracting(CommitInfo::getStamp, CommitInfo::getAuthor, CommitInfo::getMessage)
+              .containsExactly(tuple(result.getStamp(), "admin", "Rebase wet"));
+        });
+  }
+
   private static void assertShortFreeze(Site site, String written) {
+    assertShortFreeze(site, tx -> tx.set(written, Map.of("flow", site.world.millis())));
+  }
+
+  private static void assertShortFreeze(Site site, Consumer<SimTransaction> edit) {
     site.populate("main", "a", 1);
     SimBranch old = site.branch("main").fork("wet");
     site.populate("wet", "r", 1500);
     new Names(site).setFlow("main", "a0", 1);
+    site.branch("main").write(tx -> tx.setContent("a0", ByteString.copyFromUtf8("survey")));
     long began = site.world.millis();
     AtomicLong lastCommit = new AtomicLong(began);
 
@@ -150,7 +215,7 @@ class RebaseBesideWritersTest {
             site,
             request -> request.setPieceRecords(10).setPrefer(Side.SOURCE),
             () -> {
-              old.write(tx -> tx.set(written, Map.of("flow", site.world.millis())));
+              old.write(edit);
               lastCommit.set(site.world.millis());
             });
 

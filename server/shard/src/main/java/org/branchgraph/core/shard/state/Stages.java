@@ -105,6 +105,8 @@ public final class Stages {
     } else if (staging.getAbandon()) {
       abandon(stage, batch);
       return;
+    } else if (staging.getWritesCount() > 0 && staging.getRound() < stage.getRound()) {
+      return;
     }
     staging
         .getGuardsList()
@@ -116,7 +118,11 @@ public final class Stages {
             Column.META, keys.stagedContent(id, write.getKey()), write.getContent().toByteArray());
       }
     }
-    put(stage.toBuilder().setRenewedAt(Math.max(now, stage.getRenewedAt())), batch);
+    put(
+        stage.toBuilder()
+            .setRenewedAt(Math.max(now, stage.getRenewedAt()))
+            .setRound(Math.max(staging.getRound(), stage.getRound())),
+        batch);
   }
 
   /** To be told of every commit, which ends the open stages that rest on what it writes. */
