@@ -6,6 +6,6 @@
 
 **Cause.** A client repeats a call after one node's death, since it cannot tell that from any other loss of a node.
 
-**No fix was tried yet.** Giving up at the first death would break the promise to hide one node's loss.
+**Why a client cannot fix it.** In one run a node dies of the call, and in another its machine loses power while it serves the call. The client sees a closed connection in both. It must go on in the second, since the loss of one node is to be hidden, and so it goes on in the first. A dying node cannot be relied on to say which it was. What remains is to [let no call end a node](wrong-estimate-ends-a-node.md).
 
 **Test.** `FatalCallTest.aFatalCallLeavesAMajorityOfThree` is expected to fail.

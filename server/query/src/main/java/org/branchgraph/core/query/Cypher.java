@@ -1,8 +1,10 @@
 package org.branchgraph.core.query;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.query.error.QueryError;
@@ -12,6 +14,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.session.QueryEngine;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the queries of one transaction, and keeps those whose results are unfinished. */
 public final class Cypher implements QueryEngine {
@@ -25,6 +28,7 @@ public final class Cypher implements QueryEngine {
   private final Clock clock;
   private final Map<Long, OpenQuery> unfinished = new HashMap<>();
   private long lastCursor;
+  private @Nullable Supplier<Instant> transactionTime;
 
   /** For all transactions of one lane. */
   public static QueryEngine.Factory factory(
@@ -84,7 +88,10 @@ public final class Cypher implements QueryEngine {
               + UNFINISHED_MAX
               + " unfinished results; read or close them, or add a LIMIT");
     }
-    unfinished.put(cursor, new OpenQuery(host, router, sites, plans, heapBytes, clock, editsSeen));
+    unfinished.put(
+        cursor,
+        new OpenQuery(host, router, sites, plans, heapBytes, clock, transactionTime, editsSeen));
+    transactionTime = open(cursor).transactionTime();
     return open(cursor)
         .start(
             request.getQuery(),

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.session.QueryEngine;
+import org.jspecify.annotations.Nullable;
 
 /** One query, from its text to the last page of its result. */
 final class OpenQuery {
@@ -90,6 +92,7 @@ final class OpenQuery {
       Plans plans,
       long heapBytes,
       Clock clock,
+      @Nullable Supplier<Instant> transactionTime,
       int editsSeen) {
     this.clock = clock;
     this.host = host;
@@ -107,9 +110,20 @@ final class OpenQuery {
     remote = new RemoteSnapshot(transaction, host.reader(), sites, meter);
     StoredGraph stored = new StoredGraph(host.reader(), new Candidates(indexReader, meter), meter);
     graph = new EditedGraph(stored, meter, random);
+    Supplier<Instant> began = Suppliers.memoize(() -> now(clock));
     environment =
-        new Environment(graph, meter, random, new Regexes(), Suppliers.memoize(() -> now(clock)));
+        new Environment(
+            graph,
+            meter,
+            random,
+            new Regexes(),
+            began,
+            Objects.requireNonNullElse(transactionTime, began));
     data = new ApiValues(graph, meter);
+  }
+
+  Supplier<Instant> transactionTime() {
+    return environment.transactionTime();
   }
 
   private static Instant now(Clock clock) {

@@ -41,7 +41,7 @@ class DatesTest {
       [t IN [time('01:02:03.004005-0330')] | [t.microsecond, t.offsetMinutes]] -> [[4005, -210]]
       datetime({epochMillis: 1500, timezone: 'Asia/Tokyo'}).epochMillis -> 1500
       [d IN [duration('P14M9DT61M')] | [d.years, d.monthsOfYear, d.daysOfWeek, d.minutes]] -> [[1, 2, 2, 61]]
-      [date('2024') = '2024-01-01', (duration('P1D') < duration('P2D')) IS NULL] -> [false, true]
+      [date('2024') = 2024, (duration('P1D') < duration('P2D')) IS NULL] -> [false, true]
       """;
 
   private static final String ERRORS =
@@ -108,6 +108,40 @@ class DatesTest {
           long committed = Stamps.toUnixMillis(tx.commit());
           assertThat(ZonedDateTime.parse(valueOf("datetime()", main)).toInstant().toEpochMilli())
               .isBetween(committed - 1000, committed + 1000);
+        });
+  }
+
+  @Test
+  void textIsNotComparedWithADate() {
+    play(
+        main -> {
+          main.write(tx -> tx.create("m", "Reading", Map.of("day", "2030-05-06")));
+          for (String query :
+              List.of(
+                  "MATCH (m:Reading) WHERE m.day > date('2030') RETURN m",
+                  "MATCH (m:Reading) WHERE date(m.day) >= '2030' RETURN count(m)",
+                  "MATCH (m:Reading) WHERE m.day <> date('2030-05-06') RETURN m",
+                  "MATCH (m:Reading) WHERE m.day IN [date('2030-05-06')] RETURN m",
+                  "MATCH (m:Reading {day: date('2030-05-06')}) RETURN m",
+                  "RETURN duration('P1D') = 'P1D'")) {
+            assertThatThrownBy(() -> main.read(tx -> tx.query(query)), "%s", query)
+                .hasMessageContainingAll("INVALID_ARGUMENT", "toString");
+          }
+        });
+  }
+
+  @Test
+  void aTransactionHasOneTime() {
+    Seeds.run(
+        1,
+        world -> {
+          SimTransaction tx = SimCluster.start(world, SimSpec.of(3)).client().branch("main").weak();
+          String times = "RETURN datetime.transaction(), datetime.statement()";
+          List<Object> first = tx.query(times).getFirst();
+          world.sleep(2000);
+          List<Object> second = tx.query(times).getFirst();
+          assertThat(second.getFirst()).as("the transaction's time").isEqualTo(first.getFirst());
+          assertThat(second.getLast()).isNotEqualTo(first.getLast());
         });
   }
 

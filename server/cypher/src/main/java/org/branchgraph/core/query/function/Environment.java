@@ -6,6 +6,16 @@ import java.util.random.RandomGenerator;
 import org.branchgraph.core.query.value.Elements;
 import org.branchgraph.core.query.value.Meter;
 
-/** What a running query can use. */
+/**
+ * What a running query can use.
+ *
+ * @param now when it began
+ * @param transactionTime when the first query of its transaction did
+ */
 public record Environment(
-    Elements graph, Meter meter, RandomGenerator random, Regexes regexes, Supplier<Instant> now) {}
+    Elements graph,
+    Meter meter,
+    RandomGenerator random,
+    Regexes regexes,
+    Supplier<Instant> now,
+    Supplier<Instant> transactionTime) {}

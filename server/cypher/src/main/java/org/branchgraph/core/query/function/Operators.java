@@ -155,10 +155,6 @@ final class Operators {
     return value;
   }
 
-  private static boolean isOfTime(Object value) {
-    return value instanceof CalendarDuration || Kind.of(value).isTemporal();
-  }
-
   private static Object plus(Arguments it) {
     Object left = it.get(0);
     Object right = it.get(1);
@@ -171,7 +167,7 @@ final class Operators {
       List<Object> joined = new ArrayList<>(first);
       joined.addAll(second);
       return joined;
-    } else if (isOfTime(left) || isOfTime(right)) {
+    } else if (Kind.of(left).isOfTime() || Kind.of(right).isOfTime()) {
       // Props hold dates as text, so to join a string here would hide a forgotten date().
       return withDuration("+", it);
     } else if ((left instanceof String || right instanceof String)

@@ -87,7 +87,7 @@ public final class TemporalFunctions {
             name,
             kind,
             List.of(sources),
-            it -> it.has(0) ? make(kind, it.get(0), it) : current(kind, "Z", it))
+            it -> make(kind, it.has(0) ? it.get(0) : inZone("Z"), it.environment().now()))
         .taking(0, 1);
     for (String clock : List.of(".statement", ".transaction", ".realtime")) {
       define(
@@ -95,7 +95,13 @@ public final class TemporalFunctions {
               name + clock,
               kind,
               List.of(Signature.STRING),
-              it -> current(kind, it.has(0) ? it.text(0) : "Z", it))
+              it ->
+                  make(
+                      kind,
+                      inZone(it.has(0) ? it.text(0) : "Z"),
+                      clock.equals(".transaction")
+                          ? it.environment().transactionTime()
+                          : it.environment().now()))
           .taking(0, 1);
     }
     define(
@@ -153,12 +159,11 @@ public final class TemporalFunctions {
     return call.arguments().isEmpty() && KINDS.containsKey(call.name());
   }
 
-  private static Temporal current(Kind kind, String zone, Arguments it) {
-    return make(kind, Map.of("timezone", zone), it);
+  private static Map<String, String> inZone(String zone) {
+    return Map.of("timezone", zone);
   }
 
-  private static Temporal make(Kind kind, Object source, Arguments it) {
-    Supplier<Instant> now = it.environment().now();
+  private static Temporal make(Kind kind, Object source, Supplier<Instant> now) {
     return source instanceof String text
         ? IsoText.temporal(kind, text, now)
         : new TemporalBuilder(

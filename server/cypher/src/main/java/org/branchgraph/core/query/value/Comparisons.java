@@ -38,7 +38,17 @@ public final class Comparisons {
           ? allEqual(sortedValues(one), sortedValues(other), meter)
           : false;
     }
+    refuseTimeAgainstText(left, right);
     return order(left, right, meter) == 0;
+  }
+
+  private static void refuseTimeAgainstText(Object left, Object right) {
+    if (left instanceof String != right instanceof String) {
+      Kind other = Kind.of(left instanceof String ? right : left);
+      if (other.isOfTime()) {
+        throw other.comparedWithText();
+      }
+    }
   }
 
   private static Object allEqual(List<?> left, List<?> right, Meter meter) {
@@ -67,6 +77,7 @@ public final class Comparisons {
       }
       return test.test(Integer.compare(one.size(), other.size()));
     }
+    refuseTimeAgainstText(left, right);
     Kind kind = Kind.of(left);
     return kind == Kind.of(right)
             && (kind == Kind.STRING || kind == Kind.BOOLEAN || kind.isTemporal())

@@ -66,6 +66,18 @@ public enum Kind {
     return compareTo(DATETIME) >= 0 && compareTo(LOCAL_TIME) <= 0;
   }
 
+  /** Whether props, parameters and results hold it as text. */
+  public boolean isOfTime() {
+    return this == DURATION || isTemporal();
+  }
+
+  /** The error for comparing it with text, which would drop every row in silence. */
+  public QueryError comparedWithText() {
+    return new QueryError(
+        noun
+            + " cannot be compared with text, which is what props and parameters hold; convert one side with date() or its kin, or with toString()");
+  }
+
   public String noun() {
     return noun;
   }

@@ -28,7 +28,7 @@ class BoundedWorkTest {
       Functions.of((Expr.Call) clause.items().getFirst().value())
           .apply(
               List.of(name.endsWith("List") ? List.of(zeros) : zeros),
-              new Environment(null, meter, null, null, null));
+              new Environment(null, meter, null, null, null, null));
 
       assertThat(turns).as(name).hasPositiveValue();
     }

@@ -1,9 +1,11 @@
 package org.branchgraph.core.query.run;
 
+import java.time.Instant;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.query.error.QueryError;
 import org.branchgraph.core.query.function.Environment;
@@ -55,16 +57,13 @@ final class Context {
   static Context detached(Meter meter) {
     RandomGenerator unused = new SplittableRandom(0);
     EditedGraph graph = new EditedGraph(new NoGraph(), meter, unused);
+    Supplier<Instant> unknown =
+        () -> {
+          throw new QueryError("only the gateway knows when the query began");
+        };
     return new Context(
         graph,
-        new Environment(
-            graph,
-            meter,
-            unused,
-            new Regexes(),
-            () -> {
-              throw new QueryError("only the gateway knows when the query began");
-            }),
+        new Environment(graph, meter, unused, new Regexes(), unknown, unknown),
         Map.of(),
         Indexes.NONE,
         null,

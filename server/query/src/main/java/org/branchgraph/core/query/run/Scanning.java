@@ -19,6 +19,7 @@ import org.branchgraph.core.query.plan.Fragment;
 import org.branchgraph.core.query.plan.QueryPlan;
 import org.branchgraph.core.query.plan.Step;
 import org.branchgraph.core.query.syntax.Expr;
+import org.branchgraph.core.query.value.Kind;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Null;
 import org.branchgraph.core.query.value.QueryMemory;
@@ -128,6 +129,8 @@ final class Scanning {
     Iterator<Object[]> having(String prop, Object value) {
       if (value == Null.NULL) {
         return Collections.emptyIterator();
+      } else if (Kind.of(value).isOfTime()) {
+        throw Kind.of(value).comparedWithText();
       }
       Iterator<Object[]> found = null;
       if (++searches <= PUSHED_SEARCHES_MAX && Props.isScalar(value)) {
