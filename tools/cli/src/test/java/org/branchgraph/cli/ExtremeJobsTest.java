@@ -32,6 +32,7 @@ import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -77,14 +78,7 @@ class ExtremeJobsTest {
   @ParameterizedTest
   @EnumSource
   void eachAnswersOrIsRefusedAndTheNodeLives(Shape shape) throws IOException {
-    String heap = shape.name().startsWith("LARGEST") ? "-Xmx384m" : "-Xmx192m";
-    cluster =
-        LocalCluster.temporary(
-            ClusterSpec.defaults()
-                .withNodes(1)
-                .withPort(Ports.freeFor(1))
-                .withJvmOptions(List.of(heap, "-XX:+UseG1GC")));
-    db = Database.connect(Config.load(cluster.clientConfig()).withTimeout(Duration.ofMinutes(2)));
+    start(shape);
     Branch main = db.branch("main");
     long empty = main.forkMany(FORKS).getFirst().forkedAt();
     main.forkMany(FORKS.stream().map(name -> "into/" + name).toList());
@@ -93,9 +87,7 @@ class ExtremeJobsTest {
     Map<String, Long> last = new HashMap<>();
     for (String fork : FORKS) {
       for (int i = 0; i < shape.commits; i++) {
-        Transaction tx = db.branch(fork).transaction(WEAK);
-        shape.write.accept(tx, i);
-        last.put(fork, tx.commit());
+        last.put(fork, write(shape, db.branch(fork), i));
         first.putIfAbsent(fork, last.get(fork));
       }
     }
@@ -132,6 +124,42 @@ class ExtremeJobsTest {
     assertThat(ALARM.matcher(Files.readString(cluster.node(0).log())).results().limit(1))
         .as("an alarm about memory of which the budget knew nothing")
         .allMatch(alarm -> Integer.parseInt(alarm.group(1)) >= 16);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @Timeout(900)
+  void garbageOfEachShapeGoes(Shape shape) {
+    start(shape);
+    for (Branch fork : db.branch("main").forkMany(FORKS)) {
+      for (int i = 0; i < shape.commits; i++) {
+        write(shape, fork, i);
+      }
+    }
+    db.setRetention(Duration.ofSeconds(3));
+
+    while (!FORKS.stream().allMatch(fork -> db.branch(fork).digest().entities() == 1)) {
+      command("gc run");
+    }
+
+    assertThat(cluster.node(0).log()).content().doesNotContainPattern(ALARM);
+  }
+
+  private void start(Shape shape) {
+    String heap = shape.name().startsWith("LARGEST") ? "-Xmx384m" : "-Xmx192m";
+    cluster =
+        LocalCluster.temporary(
+            ClusterSpec.defaults()
+                .withNodes(1)
+                .withPort(Ports.freeFor(1))
+                .withJvmOptions(List.of(heap, "-XX:+UseG1GC")));
+    db = Database.connect(Config.load(cluster.clientConfig()).withTimeout(Duration.ofMinutes(2)));
+  }
+
+  private static long write(Shape shape, Branch fork, int commit) {
+    Transaction tx = fork.transaction(WEAK);
+    shape.write.accept(tx, commit);
+    return tx.commit();
   }
 
   private void read(Function<Transaction, Object> reading) {

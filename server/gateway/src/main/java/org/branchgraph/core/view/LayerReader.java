@@ -67,6 +67,10 @@ public final class LayerReader {
     this.router = router;
   }
 
+  public HeapBudget heap() {
+    return heap;
+  }
+
   /**
    * A weak read. This lane's own replica can mostly answer it at once. It does not wait for a shard
    * to find a leader.

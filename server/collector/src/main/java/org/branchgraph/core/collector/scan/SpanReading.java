@@ -14,6 +14,7 @@ import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.Freshness;
 import org.branchgraph.core.shard.GetRequest;
@@ -120,12 +121,16 @@ public final class SpanReading {
       List<Page> pages =
           source.apply(
               asked.stream().map(Rest::span).toList(), reader.lane().deadline(CALL_MILLIS));
-      for (int i = 0; i < asked.size(); i++) {
-        int index = asked.get(i).index();
-        Pages.versions(pages.get(i)).forEach(version -> visitor.accept(version, index));
-        Span rest = Spans.after(asked.get(i).span(), pages.get(i));
-        if (rest != null && goOn.test(index)) {
-          open.add(new Rest(rest, index));
+      try (Account memory = reader.layers().heap().open()) {
+        // Collection must not starve, so clients' work makes room for these.
+        memory.add(Pages.weight(pages));
+        for (int i = 0; i < asked.size(); i++) {
+          int index = asked.get(i).index();
+          Pages.versions(pages.get(i)).forEach(version -> visitor.accept(version, index));
+          Span rest = Spans.after(asked.get(i).span(), pages.get(i));
+          if (rest != null && goOn.test(index)) {
+            open.add(new Rest(rest, index));
+          }
         }
       }
     }
