@@ -1,6 +1,8 @@
 package org.branchgraph.core.branch;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import org.branchgraph.api.UserQuota;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.usage.QuotaLimits;
@@ -85,15 +88,26 @@ record OwnerUsage(Catalog catalog, Router router) {
     return usage.of(router.lane().offload(() -> stored(catalogView, users)).await(), deadline);
   }
 
-  /** A deleted branch stays stored for its forks, so it counts while its owner has any. */
+  /** A deleted or replaced branch counts while it stays stored for its owner's forks or tags. */
   private static List<Branch> stored(CatalogView catalog, Predicate<String> users) {
     Map<Integer, Branch> found = new LinkedHashMap<>();
     for (Branch live : catalog.branches().filter(Quotas::counts).toList()) {
-      Branch each = users.test(live.getOwner()) ? live : null;
-      while (each != null
-          && each.getOwner().equals(live.getOwner())
-          && found.put(each.getId(), each) == null) {
-        each = catalog.branch(each.getParent());
+      Deque<Integer> needed = new ArrayDeque<>();
+      if (users.test(live.getOwner())) {
+        needed.add(live.getId());
+      }
+      while (!needed.isEmpty()) {
+        Branch each = catalog.branch(needed.remove());
+        if (each != null
+            && each.getOwner().equals(live.getOwner())
+            && found.put(each.getId(), each) == null) {
+          needed.add(each.getParent());
+          if (Quotas.counts(each)) {
+            each.getTagHoldersList().stream()
+                .filter(holder -> !Pins.named(catalog, holder).isEmpty())
+                .forEach(needed::add);
+          }
+        }
       }
     }
     return List.copyOf(found.values());

@@ -2,13 +2,11 @@ package org.branchgraph.core.shard;
 
 import java.util.List;
 import org.branchgraph.core.catalog.Shard;
-import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.net.Method;
 import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.shard.state.Journal;
 import org.branchgraph.core.shard.state.MetaKeys;
-import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
 /** Answers operators' questions about what one lane's shards hold, and who wrote it. */
@@ -19,7 +17,8 @@ public record ActivityService(Replicas replicas, Clock clock) {
       new Method<>("shard.authors", Authorships.parser(), Authorships.parser());
 
   public void serve(Rpc rpc) {
-    rpc.serve(USAGE, (shard, request) -> usage(leader(shard), request));
+    LayerSizes sizes = new LayerSizes();
+    rpc.serve(USAGE, (shard, request) -> usage(leader(shard), request, sizes));
     rpc.serve(AUTHORS, (shard, request) -> authors(leader(shard), request));
   }
 
@@ -28,7 +27,7 @@ public record ActivityService(Replicas replicas, Clock clock) {
     return replicas.get(shard);
   }
 
-  private LayerUsages usage(Replica replica, LayerUsages request) {
+  private LayerUsages usage(Replica replica, LayerUsages request, LayerSizes sizes) {
     replica.applyDecisions();
     Shard shard = replica.shard();
     Store store = replica.store();
@@ -36,18 +35,17 @@ public record ActivityService(Replicas replicas, Clock clock) {
         request.getLayersList().stream()
             .map(asked -> replica.state().activity.of(asked.getLayer(), clock.now()))
             .toList();
-    return replica.lane().offload(() -> withSizes(usages, shard, store)).await();
-  }
-
-  private static LayerUsages withSizes(List<LayerUsage.Builder> usages, Shard shard, Store store) {
-    LayerUsages.Builder reply = LayerUsages.newBuilder();
-    for (LayerUsage.Builder usage : usages) {
-      long from = Math.max(shard.getFrom(), Keys.firstPosition(usage.getLayer()));
-      long to = Math.min(shard.getTo(), Keys.firstPosition(usage.getLayer() + 1));
-      List<KeyRange> ranges = from < to ? KeyRange.ofRecords(from, to) : List.of();
-      reply.addLayers(usage.setBytes(ranges.stream().mapToLong(store::approximateBytes).sum()));
-    }
-    return reply.build();
+    long now = clock.now();
+    return replica
+        .lane()
+        .offload(
+            () -> {
+              sizes.fillIn(usages, shard, store, now);
+              LayerUsages.Builder reply = LayerUsages.newBuilder();
+              usages.forEach(reply::addLayers);
+              return reply.build();
+            })
+        .await();
   }
 
   private static Authorships authors(Replica replica, Authorships request) {
