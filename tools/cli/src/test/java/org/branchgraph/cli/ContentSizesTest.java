@@ -3,8 +3,10 @@ package org.branchgraph.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.client.Isolation.WEAK;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
 import com.google.protobuf.ByteString;
-import java.io.IOException;
+import java.io.File;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
@@ -16,29 +18,55 @@ import org.branchgraph.client.Transaction;
 import org.branchgraph.local.ClusterSpec;
 import org.branchgraph.local.LocalCluster;
 import org.branchgraph.local.Ports;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** On a real node, since the simulated store knows the true size of any range. */
 class ContentSizesTest {
-  @Test
-  void contentCountsForItsBranchWhateverOthersStore() throws IOException {
-    ClusterSpec spec = ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1));
-    try (LocalCluster cluster = LocalCluster.temporary(spec);
-        Database db =
-            Database.connect(
-                Config.load(cluster.clientConfig()).withTimeout(Duration.ofMinutes(2)))) {
-      fill(db.branch("main").fork("notes"), 2000, 600);
-      fill(db.branch("main").fork("rasters"), 6, 3_000_000);
-      // An orderly stop moves all content into files.
-      cluster.node(0).stop();
-      cluster.node(0).start();
+  @AutoClose private LocalCluster cluster;
+  @AutoClose private Database db;
 
-      assertThat(bytesOf(cluster, "notes")).isBetween(1_200_000L, 2_500_000L);
-      assertThat(bytesOf(cluster, "rasters")).isBetween(18_000_000L, 19_000_000L);
+  @BeforeEach
+  void storeManySmallContentsAndAFewLargeOnes() {
+    cluster =
+        LocalCluster.temporary(ClusterSpec.defaults().withNodes(1).withPort(Ports.freeFor(1)));
+    db = Database.connect(Config.load(cluster.clientConfig()).withTimeout(Duration.ofMinutes(2)));
+    fill(db.branch("main").fork("notes"), 2000, 600);
+    fill(db.branch("main").fork("rasters"), 6, 3_000_000);
+    // An orderly stop moves all content into files.
+    cluster.node(0).stop();
+    cluster.node(0).start();
+  }
+
+  @Test
+  void contentCountsForItsBranchWhateverOthersStore() {
+    assertThat(bytesOf("notes")).isBetween(1_200_000L, 2_500_000L);
+    assertThat(bytesOf("rasters")).isBetween(18_000_000L, 19_000_000L);
+  }
+
+  @Test
+  @Timeout(600)
+  void aPurgeFreesTheLargeOnes() throws InterruptedException {
+    assertThat(contentOnDisk()).isGreaterThan(18_000_000L);
+
+    db.deleteBranch("rasters");
+    db.purgeBranch("rasters");
+
+    while (contentOnDisk() > 3_000_000) {
+      Thread.sleep(500);
     }
   }
 
-  private static long bytesOf(LocalCluster cluster, String branch) {
+  private long contentOnDisk() {
+    return Streams.stream(Files.fileTraverser().breadthFirst(cluster.node(0).dir().toFile()))
+        .filter(file -> file.getName().endsWith(".blob"))
+        .mapToLong(File::length)
+        .sum();
+  }
+
+  private long bytesOf(String branch) {
     return Stream.generate(
             () -> Cli.run("branch", "usage", branch, "--json", "--config", cluster.clientConfig()))
         .limit(100)

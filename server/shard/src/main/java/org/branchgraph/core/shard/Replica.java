@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.WRONG_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.WRONG_SHARD;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -362,6 +363,17 @@ public final class Replica implements StateMachine {
   /** About how much has been removed from the store since {@link #reclaiming}. */
   public long freedBytes() {
     return state.freedBytes;
+  }
+
+  /** Covers the content of all layers that were erased since the last call. */
+  public Optional<KeyRange> takeErasedContent() {
+    if (state.erased.isEmpty()) {
+      return Optional.empty();
+    }
+    Range<Long> all = state.erased.span();
+    state.erased.clear();
+    return Optional.of(
+        KeyRange.ofPositions(Column.CONTENT, all.lowerEndpoint(), all.upperEndpoint()));
   }
 
   /** The ranges of the stages that have ended since the last call. */

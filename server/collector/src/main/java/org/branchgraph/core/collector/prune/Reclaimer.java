@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Set;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.collector.scan.CommitRate;
+import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.shard.Replica;
 import org.branchgraph.core.shard.Replicas;
+import org.branchgraph.core.store.Column;
 import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Room;
 import org.branchgraph.core.store.Store;
@@ -22,6 +24,9 @@ public final class Reclaimer {
   private static final long FREED_BYTES_MIN = 256 << 10;
   private static final int SHARD_PER_FREED = 4;
   private static final int REST_PER_WORK = 10;
+  private static final long CONTENT_REST_MILLIS = 60_000;
+  private static final KeyRange ALL_CONTENT =
+      KeyRange.ofPositions(Column.CONTENT, 0, Long.MAX_VALUE);
 
   /**
    * About what commits write in ten minutes, for each one a second. A store that takes that much
@@ -37,16 +42,18 @@ public final class Reclaimer {
   /** The shards for whose last compaction there was no room. */
   private final Set<Integer> owed = new HashSet<>();
 
-  /** Nothing in them lives, so they are always worth it. */
-  private final List<KeyRange> endedStages = new ArrayList<>();
+  /** Ended stages and erased content, which are always worth it. */
+  private final List<KeyRange> dead = new ArrayList<>();
 
   private boolean hasBeenFull;
+  private Deadline contentRest;
 
   public Reclaimer(Lane lane, Replicas replicas, Store store, CommitRate commits) {
     this.commits = commits;
     this.lane = lane;
     this.replicas = replicas;
     this.store = store;
+    contentRest = lane.deadline(0);
   }
 
   public void start() {
@@ -61,7 +68,10 @@ public final class Reclaimer {
       hasBeenFull = true;
       replicas.all().forEach(replica -> owed.add(replica.id()));
     }
-    reclaimStages();
+    if (room.isLow() || room.isFull() || contentRest.passed()) {
+      noteErasedContent();
+    }
+    reclaimDead();
     for (Replica replica : replicas.all()) {
       // A replica can lose its state while the store is asked for its size.
       if (replica.hasState()
@@ -73,10 +83,24 @@ public final class Reclaimer {
     lane.sleep(REST_PER_WORK * (lane.nanos() - began) / 1_000_000);
   }
 
+  /**
+   * The store cannot tell how much content a range had until it has compacted its keys, which is
+   * cheap. It then moves content only if much is dead.
+   */
+  private void noteErasedContent() {
+    List<KeyRange> erased =
+        replicas.all().stream().flatMap(replica -> replica.takeErasedContent().stream()).toList();
+    if (!erased.isEmpty()
+        && lane.offload(() -> store.approximateBytes(ALL_CONTENT)).await() >= FREED_BYTES_MIN) {
+      dead.addAll(erased);
+      contentRest = lane.deadline(CONTENT_REST_MILLIS);
+    }
+  }
+
   /** One for which there is no room waits for the next round. */
-  private void reclaimStages() {
-    replicas.all().forEach(replica -> endedStages.addAll(replica.takeEndedStages()));
-    endedStages.removeIf(range -> lane.offload(() -> store.reclaim(range)).await());
+  private void reclaimDead() {
+    replicas.all().forEach(replica -> dead.addAll(replica.takeEndedStages()));
+    dead.removeIf(range -> lane.offload(() -> store.reclaim(range)).await());
   }
 
   private boolean isWorthwhile(Replica replica, Room room) {

@@ -1,5 +1,8 @@
 package org.branchgraph.core.shard.state;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -61,6 +64,9 @@ public final class ShardState {
 
   /** These two are this replica's own figures, and no part of what all agree on. */
   public long freedBytes;
+
+  /** The positions of the layers that were erased since the store last looked for their content. */
+  public final RangeSet<Long> erased = TreeRangeSet.create();
 
   public long commitsApplied;
 
@@ -451,6 +457,7 @@ public final class ShardState {
       long to = Math.min(next.getShard().getTo(), Keys.firstPosition(layer + 1));
       if (state.getLife() == LayerState.Life.DROPPED && from < to) {
         KeyRange.ofRecords(from, to).forEach(this::erase);
+        erased.add(Range.closedOpen(from, to));
         stages.erase(layer, batch);
         activity.erase(layer, batch);
       }
