@@ -73,6 +73,27 @@ def test_the_comparison_gives_a_writer_of_other_cells_no_conflict(branch: Branch
     assert repr(props(branch)["flow"]) == "2.0"
 
 
+def test_nor_does_it_queue_behind_a_transaction_that_has_read(
+    branch: Branch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Only a strong read of the present takes a turn at a busy entity."""
+    stored, stamps = Transaction._stored, []
+
+    def noting(reader: Transaction, ids: list[str], names: list[str]) -> Any:
+        if ids:
+            stamps.append(reader.snapshot)
+        return stored(reader, ids, names)
+
+    monkeypatch.setattr(Transaction, "_stored", noting)
+    with branch.transaction() as tx:
+        tx.get("a")
+        snapshot = tx.snapshot
+        store(branch, "b", 0.5)
+        tx.set_frame(pd.DataFrame({"flow": 1.0}, ["a", "b"]))
+    assert stamps == [snapshot]
+    assert repr([props(branch, id)["flow"] for id in "ab"]) == "[1, 1.0]"
+
+
 @pytest.mark.parametrize(
     "combine",
     [
@@ -90,9 +111,32 @@ def test_integers_survive_rows_of_doubles_that_are_added(branch: Branch, combine
     assert repr(props(branch)["flow"]) == "1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like astype(float)")
-def test_integers_survive_a_double_that_pandas_puts_among_them(branch: Branch) -> None:
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda read: read.where(read < 2, 2.5),
+        lambda read: read.where(read < 2, 2.5).loc[["a"]],
+        lambda read: read.where(read < 2),
+        lambda read: read.where(read < 2).fillna(0),
+        lambda read: read["flow"].clip(upper=1.5),
+        lambda read: read.assign(depth=0.5).apply(lambda row: row, axis=1),
+    ],
+)
+def test_integers_survive_a_double_that_pandas_puts_among_them(branch: Branch, change: Any) -> None:
     store(branch, "b", 2)
     read = branch.run(lambda tx: tx.entities_frame(ids=["a", "b"]))
-    branch.write_frame(read.where(read < 2, 2.5))
+    branch.write_frame(change(read))
     assert repr(props(branch)["flow"]) == "1"
+
+
+def test_so_do_they_a_change_to_the_doubles_beside_them_row_by_row(branch: Branch) -> None:
+    branch.run(lambda tx: tx.set("a", {"depth": 0.5}))
+    with branch.transaction() as tx:
+        tx.set_frame(tx.entities_frame("Reach").apply(lambda row: row.replace(0.5, 2), axis=1))
+    assert repr(sorted(props(branch).items())) == "[('depth', 2.0), ('flow', 1)]"
+
+
+def test_a_cast_alone_retypes_a_column_with_gaps_beside_others(branch: Branch) -> None:
+    branch.run(lambda tx: tx.set("b", {"depth": 0.5, "name": "Erie"}))
+    branch.write_frame(branch.run(lambda tx: tx.entities_frame()).astype({"flow": float}))
+    assert repr(props(branch)) == "{'flow': 1.0}"

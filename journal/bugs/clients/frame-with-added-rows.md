@@ -12,6 +12,4 @@
 
 **Cost.** One read for such frames.
 
-**Still open.** If pandas puts a double into an existing cell, as `where` does, the dtype, the rows and the note are those of `astype(float)`. Comparing such columns too would take away that way to retype, which programs for 0.4.0 use. Nothing else was tried.
-
-**Test.** The last two of `test_whole_doubles.py`, of which the second is expected to fail.
+**Test.** `test_whole_doubles.py`, `test_integers_survive_rows_of_doubles_that_are_added`.

@@ -5,6 +5,7 @@ What is read and written back unchanged is stored as it was, and what cannot be 
 
 import datetime
 import json
+import zlib
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -26,8 +27,8 @@ _EXACT_INTEGER_MAX = 2**53
 # In DataFrame.attrs, for each column of doubles: the ids whose values are integers, with those.
 # They are JSON text, which pandas hands on without a copy, and saves with Parquet.
 _INTEGERS = "branchgraph.integers"
-# Also there, as JSON text: the columns of numbers that were read, each with its kind and length.
-# `concat` drops notes that differ, and a column that has grown has values from elsewhere.
+# Also there, as JSON text: the columns of numbers that were read, each with its kind, length and
+# checksum. A column that has grown has values from elsewhere.
 _NUMBERS = "branchgraph.numbers"
 
 
@@ -75,13 +76,18 @@ def table(props: Mapping[str, list[Run]], index: Any, ids: list[Any]) -> Any:
     if notes:
         frame.attrs[_INTEGERS] = notes
     numbers = {
-        name: (column.dtype.kind, len(index))
+        name: (column.dtype.kind, len(index), _checksum(frame[name]))
         for name, column in columns.items()
         if props[name] and column.dtype.kind in "if"
     }
     if numbers:
         frame.attrs[_NUMBERS] = json.dumps(numbers)
     return frame
+
+
+def _checksum(numbers: Any) -> int:
+    """Of a Series' values, whatever their dtype."""
+    return zlib.crc32(np.ascontiguousarray(numbers.to_numpy(float, na_value=np.nan)))
 
 
 def _cells(runs: list[Run], kind: str, ids: list[Any]) -> list[tuple[str, Any]]:
@@ -137,13 +143,11 @@ def name_of(label: object) -> str:
 def take_apart(frame: Any, stored: Stored) -> list[list[Run]]:
     """The values in each column of a DataFrame that is indexed by id. The other rows are gaps.
 
-    pandas drops the notes in a join, among other steps. Only the store then knows which whole
-    doubles stand for integers.
+    pandas drops the notes in a join, among other steps, and makes a whole column of integers
+    doubles for the sake of one cell. Only the store then knows which doubles stand for integers.
     """
     columns = [_take_column(frame, position) for position in range(len(frame.columns))]
-    numbers = json.loads(frame.attrs.get(_NUMBERS, "{}"))
-    grown = {name for name, (_, length) in numbers.items() if length < len(frame)}
-    noted = {*numbers, *frame.attrs.get(_INTEGERS, ())} - grown
+    noted = _trusted_notes(frame)
     doubtful: dict[str, int] = {}
     wanted = np.zeros(len(frame), bool)
     for position, name in enumerate(map(name_of, frame.columns)):
@@ -158,6 +162,21 @@ def take_apart(frame: Any, stored: Stored) -> list[list[Run]]:
             integers = set(_cells(found.get(name, []), "i", [ids]))
             columns[position][-1:] = _restore(columns[position][-1], frame.index, integers)
     return columns
+
+
+def _trusted_notes(frame: Any) -> set[str]:
+    """The columns whose doubles are meant as doubles, but for the integers that are noted."""
+    numbers = json.loads(frame.attrs.get(_NUMBERS, "{}"))
+    doubles = {name_of(label): each for label, each in frame.items() if each.dtype.kind == "f"}
+    cast = {name for name, (kind, _, _) in numbers.items() if kind == "i" and name in doubles}
+    # If no double differs from what was read, the new type is all that the write can be for.
+    if cast and all(
+        name in numbers and numbers[name][1:] == [len(frame), _checksum(column)]
+        for name, column in doubles.items()
+    ):
+        return set(doubles)
+    grown = {name for name, (_, length, _) in numbers.items() if length < len(frame)}
+    return {*numbers, *frame.attrs.get(_INTEGERS, ())} - grown - cast
 
 
 def _take_column(frame: Any, position: int) -> list[Run]:
