@@ -16,7 +16,9 @@ def session(cluster: Cluster, branch: Branch) -> Iterator[neo4j.Session]:
         yield opened
 
 
-def counts(runner: neo4j.Session | neo4j.ManagedTransaction, text: str) -> dict[str, int]:
+def counts(
+    runner: neo4j.Session | neo4j.Transaction | neo4j.ManagedTransaction, text: str
+) -> dict[str, int]:
     counters = vars(runner.run(text).consume().counters)
     return {name: count for name, count in counters.items() if not name.startswith("_")}
 
@@ -46,9 +48,45 @@ def test_indexes_count_if_they_come_or_go(session: neo4j.Session) -> None:
     assert lone == managed == [{"indexes_added": 1}, {}, {"indexes_removed": 1}, {}]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the commit reads the links that it detaches"
-)
 def test_detached_relationships_count_as_deleted(session: neo4j.Session) -> None:
     deleted = counts(session, "MATCH (n:Reach) DETACH DELETE n")
     assert deleted == {"nodes_deleted": 1, "relationships_deleted": 2}
+
+
+@pytest.mark.parametrize(
+    ("text", "deleted"),
+    [
+        ("MATCH (w:Weir) DETACH DELETE w", 5),
+        ("MATCH (w:Weir), (again:Weir) DETACH DELETE w, again", 5),
+        ("MATCH (w:Weir {n: 1})-[r:to]->() DELETE r DETACH DELETE w", 4),
+        ("MATCH (w:Weir {n: 1})-[r:to]->() DETACH DELETE w DELETE r", 4),
+        ("MATCH (w:Weir {n: 1}), ()-[r:ends]->() DELETE r DETACH DELETE w", 5),
+        ("MATCH (w:Weir {n: 2}) CREATE (w)-[:brief]->(w) DETACH DELETE w", 3),
+        ("MATCH (w:Weir {n: 2})-[r]-() SET r.km = 1 DETACH DELETE w", 3),
+        ("MATCH p = (:Sea)-->() DETACH DELETE p", 5),
+    ],
+)
+def test_each_of_them_counts_once(session: neo4j.Session, text: str, deleted: int) -> None:
+    graph = """CREATE (a:Weir {n: 1})-[:to]->(b:Weir {n: 2})-[:ends]->(:Sea)-[:rains]->(a),
+        (a)-[:to]->(b), (a)-[:loop]->(a)"""
+    with session.begin_transaction() as tx:
+        counts(tx, graph)
+        assert counts(tx, text)["relationships_deleted"] == deleted
+        rest = counts(tx, "MATCH (w:Weir) DETACH DELETE w")
+        assert rest.get("relationships_deleted", 0) == 5 - deleted
+        tx.rollback()
+    counts(session, graph)
+    assert counts(session, text)["relationships_deleted"] == deleted
+
+
+def test_a_hub_is_counted_and_deleted_though_it_gets_another_link(
+    session: neo4j.Session, branch: Branch
+) -> None:
+    link = "MATCH (a:Lake), (h:Hub) UNWIND range(1, $links) AS i CREATE (a)-[:to]->(h)"
+    branch.query("CREATE (:Hub {`~id`: 'hub'})")
+    branch.query(link, {"links": 30_000})
+    with session.begin_transaction() as tx:
+        deleted = counts(tx, "MATCH (h {`~id`: 'hub'}) DETACH DELETE h")
+        branch.query(link, {"links": 1})
+    assert deleted == {"nodes_deleted": 1, "relationships_deleted": 30_000}
+    assert list(branch.query("MATCH ()-[r:to]->() RETURN count(r)")) == [(0,)]

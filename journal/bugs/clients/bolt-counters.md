@@ -1,8 +1,8 @@
 # Bolt's counters were not the query's net effect
 
-**Partly fixed. Found by** a model, reading the manual.
+**Found by** a model, reading the manual.
 
-**How it showed.** A replaced label did not count as removed, and an index command counted nothing. Setting one prop of a relationship counted all its props. `DETACH DELETE` counts no stored relationship.
+**How it showed.** A replaced label did not count as removed, and an index command counted nothing. Setting one prop of a relationship counted all its props. `DETACH DELETE` counted no stored relationship.
 
 **Cause.** The counts came from the final state of each change, without the state before it.
 
@@ -10,6 +10,8 @@
 
 **Cost.** Such a command asks the catalog once more. It goes by the indexes of that moment, so it misses a rival's command in the same instant, and earlier ones of its own transaction, which wait for the commit.
 
-**Still open.** `DETACH DELETE` sends one edit, and only the commit reads the links, after the summary has gone out if the transaction is explicit. Counting them in the query was weighed and not built: it would read a hub's links twice, and within one request's timeout, where the commit takes as many requests as it needs. Deletes that work today would fail for the sake of a figure.
+**`DETACH DELETE`** sends one edit, and only the commit read the links, after the summary had gone out. Over Bolt the query now counts their keys, page by page, with the transaction's earlier edits over them. A link between two deleted entities counts at its source.
 
-**Tests.** `test_bolt_counters.py`, whose last test is marked as expected to fail.
+Listing them as a query does was weighed and not built: they would count as read, and a hub that keeps getting links could never be deleted. So the count is that of the snapshot. It costs one more read of those links, within the query's timeout. Our own clients report no counters, and do not pay it.
+
+**Tests.** `test_bolt_counters.py`.

@@ -37,9 +37,10 @@ class Datum(_message.Message):
     def __init__(self, flag: bool = ..., integer: _Optional[int] = ..., real: _Optional[float] = ..., text: _Optional[str] = ..., data: _Optional[bytes] = ..., list: _Optional[int] = ..., map: _Optional[_Union[Datum.Keys, _Mapping]] = ..., entity: _Optional[_Union[_graph_pb2.Entity, _Mapping]] = ..., link: _Optional[_Union[_graph_pb2.Link, _Mapping]] = ..., path: _Optional[int] = ...) -> None: ...
 
 class Query(_message.Message):
-    __slots__ = ["close", "cursor", "parameter_names", "parameters", "read_only", "sends_index_changes", "text"]
+    __slots__ = ["close", "cursor", "over_bolt", "parameter_names", "parameters", "read_only", "sends_index_changes", "text"]
     CLOSE_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    OVER_BOLT_FIELD_NUMBER: _ClassVar[int]
     PARAMETERS_FIELD_NUMBER: _ClassVar[int]
     PARAMETER_NAMES_FIELD_NUMBER: _ClassVar[int]
     READ_ONLY_FIELD_NUMBER: _ClassVar[int]
@@ -47,12 +48,13 @@ class Query(_message.Message):
     TEXT_FIELD_NUMBER: _ClassVar[int]
     close: bool
     cursor: int
+    over_bolt: bool
     parameter_names: _containers.RepeatedScalarFieldContainer[str]
     parameters: _containers.RepeatedCompositeFieldContainer[Datum]
     read_only: bool
     sends_index_changes: bool
     text: str
-    def __init__(self, text: _Optional[str] = ..., parameter_names: _Optional[_Iterable[str]] = ..., parameters: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., read_only: bool = ..., cursor: _Optional[int] = ..., close: bool = ..., sends_index_changes: bool = ...) -> None: ...
+    def __init__(self, text: _Optional[str] = ..., parameter_names: _Optional[_Iterable[str]] = ..., parameters: _Optional[_Iterable[_Union[Datum, _Mapping]]] = ..., read_only: bool = ..., cursor: _Optional[int] = ..., close: bool = ..., sends_index_changes: bool = ..., over_bolt: bool = ...) -> None: ...
 
 class QueryPage(_message.Message):
     __slots__ = ["anchor", "columns", "counts", "cursor", "edits", "index_change", "problem", "values"]

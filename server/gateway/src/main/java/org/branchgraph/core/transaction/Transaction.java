@@ -150,7 +150,11 @@ public final class Transaction extends Bag.Member {
     if (snapshot instanceof StrongSnapshot) {
       payForReadSet(spans);
     }
-    List<Page> pages = snapshot.read(spans, limit, content, deadline());
+    return withEdits(spans, snapshot.read(spans, limit, content, deadline()));
+  }
+
+  /** The snapshot's pages as this transaction's own writes leave them. */
+  public List<Page> withEdits(List<Span> spans, List<Page> pages) {
 
     if (steps.isEmpty()) {
       return pages;

@@ -140,7 +140,7 @@ final class OpenQuery {
     Compiled compiled = compile(request);
     running = true;
     return switch (compiled) {
-      case Planned planned -> run(planned, alone);
+      case Planned planned -> run(planned, request.getOverBolt(), alone);
       case OnIndexes(IndexCommand command) -> run(command, request);
     };
   }
@@ -158,14 +158,14 @@ final class OpenQuery {
     };
   }
 
-  private QueryPage.Builder run(Planned compiled, boolean alone) {
+  private QueryPage.Builder run(Planned compiled, boolean countsDetached, boolean alone) {
     if (compiled.writes()) {
       host.requireWriter().run();
     } else if (alone) {
       transaction.forgoWrites();
     }
     rows = compiled.execution().open();
-    QueryPage.Builder first = compiled.writes() ? write() : next();
+    QueryPage.Builder first = compiled.writes() ? write(countsDetached) : next();
     if (first.getEdits() == 0) {
       // Also a query that reads nothing has a stamp.
       transaction.fixSnapshot();
@@ -250,15 +250,16 @@ final class OpenQuery {
     }
   }
 
-  private QueryPage.Builder write() {
+  private QueryPage.Builder write(boolean countsDetached) {
     do {
       ready.add(fill(transaction.deadline()));
     } while (!exhausted);
     List<Edit> edits = graph.edits();
+    Map<String, Long> counts = graph.counts(countsDetached ? host.reader()::countLinksOf : _ -> 0);
     QueryError.checking(() -> host.edits().accept(edits));
     return next()
         .setEdits(edits.size())
-        .putAllCounts(graph.counts())
+        .putAllCounts(counts)
         .setAnchor(edits.isEmpty() ? "" : Anchors.of(edits.getFirst()));
   }
 

@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
@@ -16,6 +18,7 @@ import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.transaction.Transaction;
 import org.branchgraph.core.transaction.plan.RecordSource;
+import org.branchgraph.core.view.SpanReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,33 @@ public final class BatchReader {
       read++;
     }
     return pages.subList(0, read);
+  }
+
+  /**
+   * How many links have an end among these entities. That does not count as a read of the links, or
+   * a hub that keeps getting new ones could never be deleted.
+   */
+  public long countLinksOf(Set<String> ids) {
+    LongAdder count = new LongAdder();
+    SpanReader links =
+        new SpanReader(
+            ids.stream().map(id -> Spans.entity(id, Part.OUT, Part.IN)).toList(),
+            spans -> transaction.withEdits(spans, transaction.readAtSnapshot(spans)));
+    while (links.hasNext()) {
+      links.next((_, page) -> count.add(countOnce(page, ids)));
+    }
+    return count.sum();
+  }
+
+  /** A link between two of the entities counts at its source. */
+  private int countOnce(Page links, Set<String> ids) {
+    transaction.deadline().giveWay("counting the deleted relationships");
+    int count = 0;
+    for (PageCursor link = PageCursor.of(links); link.valid(); link.next()) {
+      ByteString key = link.key();
+      count += Keys.part(key) == Part.OUT || !ids.contains(Keys.link(key).getSource()) ? 1 : 0;
+    }
+    return count;
   }
 
   /** Whether a {@link #scan} for the type would leap over the other entities. */

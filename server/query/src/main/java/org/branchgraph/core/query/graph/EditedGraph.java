@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.graph.Keys;
@@ -436,9 +437,20 @@ public final class EditedGraph implements Graph, Elements {
     return new NetEdits(this, meter).of(nodes, links);
   }
 
-  /** That effect in figures. */
-  public Map<String, Long> counts() {
+  /**
+   * That effect in figures.
+   *
+   * @param linksOf counts the stored links of some entities, or gives 0 to leave those out
+   */
+  public Map<String, Long> counts(ToLongFunction<Set<String>> linksOf) {
     NetCounts counts = new NetCounts(nodes.values(), links.values());
+    Set<String> detached = new LinkedHashSet<>();
+    nodes.keySet().stream().filter(this::isDetached).forEach(node -> detached.add(node.id()));
+    long counted =
+        Maps.filterValues(links, change -> change.deletesStored).keySet().stream()
+            .filter(link -> isDetached(link.source()) || isDetached(link.target()))
+            .count();
+    counts.addDetached(linksOf.applyAsLong(detached) - counted);
     List<NodeValue> compared =
         List.copyOf(Maps.filterValues(nodes, NetCounts::dependsOnStored).keySet());
     for (Iterator<NodeValue> each = stored.existing(compared); each.hasNext(); ) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.branchgraph.core.query.value.NodeBody;
 
-/** Counts a query's changes. The stored links that a detaching delete removes are never read. */
+/** Counts a query's changes. */
 final class NetCounts {
   private final Map<String, Long> counts = new TreeMap<>();
 
@@ -33,6 +33,10 @@ final class NetCounts {
     }
     node.props.forEach(
         (name, value) -> add("properties-set", value == NULL && stored.prop(name) != NULL ? 1 : 0));
+  }
+
+  void addDetached(long links) {
+    add("relationships-deleted", links);
   }
 
   private void add(NodeChange node) {

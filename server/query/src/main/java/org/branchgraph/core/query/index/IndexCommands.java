@@ -78,8 +78,10 @@ public record IndexCommands(QueryEngine.Host host, IndexReader reader, Clock clo
             change, Indexes.in(catalog.refresh(host.transaction().deadline())).rows())) {
       page.putCounts(change.getDrops() ? "indexes-removed" : "indexes-added", 1);
     }
+    // Other clients may send it to a node of 0.4.0, which lacks the call.
     if (request.getSendsIndexChanges()
-        && ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view())) {
+        && (request.getOverBolt()
+            || ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view()))) {
       return page.setIndexChange(change);
     }
     QueryError.checking(
