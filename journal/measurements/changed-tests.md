@@ -529,8 +529,8 @@ That easing has since been taken back, and `RebaseTwinsTest` and `SyncThroughCra
 | Test | Objection |
 | --- | --- |
 | `Twins` | Its narrower excuse for a missing conflict now also applies to histories without replays. Its histories come from a random stream of their own, so every seed plays a new one |
-| `test_tls_and_the_loss_of_a_node` | No driver runs with both default settings and Python's `ssl` as it is |
-| Bolt's long query, slow reader and large batch | In the shared scenarios they no longer cover auto-commit |
+| `test_tls_and_the_loss_of_a_node` | No driver runs with both default settings and Python's `ssl` as it is. Mended: a test beside it does, and is expected to fail |
+| Bolt's long query, slow reader and large batch | In the shared scenarios they no longer cover auto-commit. Mended: all three also run in auto-commit, the reader with one row for each fetch |
 | The drill in `RepositoryFaultsTest` | It no longer checks the restored data |
 | `SyncThroughCrashesTest` | The crashed sync no longer goes through the command |
 | `MissedUpgradeTest` | It no longer restarts its survivor |

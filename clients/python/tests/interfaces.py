@@ -155,6 +155,22 @@ class Bolt(Interface):
         self._driver.close()
 
 
+class AutoCommit(Bolt):
+    """Each query is a transaction of its own, which the node commits and repeats."""
+
+    def begin(self, branch: str, timeout: float) -> None:
+        self._session = self._driver.session(database=branch, fetch_size=1)
+        self._timeout = timeout
+
+    @_common_errors()
+    def query(self, text: str, params: Any) -> None:
+        self._result = self._session.run(neo4j.Query(text, timeout=self._timeout), params)
+
+    @_common_errors()
+    def commit(self) -> None:
+        self._session.close()
+
+
 class Java(Interface):
     """Each call is a line of JSON to JavaInterface.java, and so is its answer."""
 
@@ -202,3 +218,4 @@ class Java(Interface):
 
 
 ALL: list[type[Interface]] = [Python, Java, Bolt]
+WITH_AUTO_COMMIT: list[type[Interface]] = [*ALL, AutoCommit]

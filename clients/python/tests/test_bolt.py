@@ -12,6 +12,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,7 @@ HANDSHAKE = bytes.fromhex("6060b017 00000405 00000000 00000000 00000000")
 SUCCESS, IGNORED, FAILURE = 0x70, 0x7E, 0x7F
 RESET = b"\xb0\x0f"
 ENDLESS = "UNWIND range(1, 2000000000) AS i UNWIND range(1, i) AS j RETURN count(*)"
+BEYOND_BUFFERS = 16 << 20
 PULL = b"\xb1\x3f\xa1\x81n\xff"
 
 
@@ -74,7 +76,24 @@ def flow(branch: Branch) -> Any:
     return next(iter(branch.query("MATCH (r:Reach) RETURN r.flow")))[0]
 
 
-@pytest.mark.skipif("NODE_PATH" not in os.environ, reason="./test installs the driver with npm")
+needs_javascript = pytest.mark.skipif(
+    "NODE_PATH" not in os.environ, reason="./test installs the driver with npm"
+)
+
+
+@needs_javascript
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it repeats a commit in doubt")
+def test_the_javascript_driver_commits_once_if_the_reply_is_lost(
+    cluster: Cluster, branch: Branch
+) -> None:
+    host, port = address(cluster)
+    given = {"host": host, "port": port, "token": config(cluster)["token"], "database": branch.name}
+    program = Path(__file__).with_name("bolt_lost_commit.cjs")
+    subprocess.run(["node", program], input=json.dumps(given), text=True, check=True)
+    assert flow(branch) == 2
+
+
+@needs_javascript
 def test_the_javascript_driver(cluster: Cluster, branch: Branch, tmp_path: Path) -> None:
     host, port = address(cluster)
     authority = tmp_path / "ca.pem"
@@ -127,6 +146,48 @@ def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPa
             mended.setattr(ssl.SSLSocket, "close", close_without_trace)
             assert count_dams(plain) == [1] * 5
         assert count_dams(checking) == [1] * 5
+
+
+def test_tls_keeps_a_dead_nodes_error_from_a_default_drivers_other_connections(
+    tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    with Cluster(tmp_path / "secure", "--node-option=--tls") as secure, ExitStack() as stack:
+        drivers = [stack.enter_context(connect(secure, None, "bolt", node)) for node in (0, 1)]
+        dead, live = (stack.enter_context(each.session(database="main")) for each in drivers)
+        assert value(dead, "RETURN 1") == value(live, "RETURN 1") == 1
+        probes = [stack.enter_context(tls_socket(secure, node)) for node in (0, 1)]
+        secure.signal(signal.SIGKILL, 0)
+        secure.await_exit(0)
+        spreads = stack.enter_context(ThreadPoolExecutor(1)).submit(error_spreads, *probes).result()
+        request.applymarker(
+            pytest.mark.xfail(
+                spreads, strict=True, raises=exceptions.ServiceUnavailable, reason="a bug in ssl"
+            )
+        )
+        with pytest.raises(exceptions.ServiceUnavailable):
+            value(dead, "RETURN $x", x=bytes(BEYOND_BUFFERS))
+        # Only a read that has to wait meets the error.
+        with pytest.raises(exceptions.Neo4jError):
+            value(live, neo4j.Query(ENDLESS, timeout=3))
+
+
+def tls_socket(cluster: Cluster, node: int) -> socket.socket:
+    context, target = tls(cluster), address(cluster, node)
+    assert context
+    opened = context.wrap_socket(socket.create_connection(target), server_hostname=target[0])
+    opened.sendall(HANDSHAKE)
+    assert opened.recv(4)  # A session ticket that is still unread would clear the error.
+    return opened
+
+
+def error_spreads(dead: socket.socket, live: socket.socket) -> bool:
+    """Whether this Python has CPython's issue 148594."""
+    with suppress(OSError):
+        dead.sendall(bytes(BEYOND_BUFFERS))
+    live.setblocking(False)
+    with pytest.raises(OSError) as raised:
+        live.recv(1)
+    return not isinstance(raised.value, ssl.SSLWantReadError)
 
 
 def use_every_node(cluster: Cluster, driver: neo4j.Driver) -> None:

@@ -32,18 +32,18 @@ class Stage:
         db = cleanup.enter_context(cluster.connect(timeout=interfaces.TIMEOUT))
         self.fork = db.branch("main").fork(uuid.uuid4().hex)
         with self.fork.transaction() as tx:
-            for kind in interfaces.ALL:
+            for kind in interfaces.WITH_AUTO_COMMIT:
                 tx.create(kind.__name__, "Gauge", {"level": 0}, kept=True)
         self.leader = cluster.index_of(cluster.shards_of(self.fork)[0]["leader"])
 
     def connect(self, kind: type[Interface], only: interfaces.Address | None = None) -> Interface:
         return self.cleanup.enter_context(closing(kind(self.cluster, only)))
 
-    def free_clients(self) -> list[Interface]:
-        return [self.connect(kind) for kind in interfaces.ALL]
+    def free_clients(self, kinds: list[type[Interface]] = interfaces.ALL) -> list[Interface]:
+        return [self.connect(kind) for kind in kinds]
 
-    def leaders_clients(self) -> list[Interface]:
-        return [self.connect(k, k.address(self.cluster, self.leader)) for k in interfaces.ALL]
+    def leaders_clients(self, kinds: list[type[Interface]] = interfaces.ALL) -> list[Interface]:
+        return [self.connect(kind, kind.address(self.cluster, self.leader)) for kind in kinds]
 
     def raise_level(self, client: Interface, times: int = ROUNDS) -> None:
         """Each commit must count once, and show in the client's next weak read."""
@@ -115,12 +115,12 @@ def test_a_large_batch_fits_an_idle_node(stage: Stage) -> None:
     rows = [
         {"code": i, "name": f"reach {i}", "x": i / 3, "y": i / 7, "km": 1.5} for i in range(33_000)
     ]
-    for client in stage.leaders_clients():
+    for client in stage.leaders_clients(interfaces.WITH_AUTO_COMMIT):
         client.begin(stage.fork.name, AMPLE_SECONDS)
         client.query(batch, {"rows": rows})
         assert client.fetch(2) == [[len(rows)]]
         client.commit()
-    assert list(stage.fork.query("MATCH (r:Reach) RETURN sum(r.km)")) == [(3 * 1.5 * len(rows),)]
+    assert list(stage.fork.query("MATCH (r:Reach) RETURN sum(r.km)")) == [(4 * 1.5 * len(rows),)]
 
 
 def test_a_lost_reply_neither_doubles_a_commit_nor_denies_it(stage: Stage) -> None:
@@ -174,9 +174,10 @@ def test_long_queries_and_slow_readers_outlast_the_lease(stage: Stage) -> None:
         client.commit()
         assert stage.stored_level(client) == 1
 
+    kinds = interfaces.WITH_AUTO_COMMIT
     with ThreadPoolExecutor(1) as beside:
-        readers = beside.submit(side_by_side, read_slowly, stage.free_clients())
-        side_by_side(compute, stage.free_clients())
+        readers = beside.submit(side_by_side, read_slowly, stage.free_clients(kinds))
+        side_by_side(compute, stage.free_clients(kinds))
         readers.result()
 
 

@@ -8,8 +8,8 @@
 
 **Fix.** After any error on its socket, our client starts a handshake in memory, which clears the queue. A node cannot do that for a driver. The manual gives the driver's setting `liveness_check_timeout=0`, with which it replaces such a connection and keeps the node.
 
-**What did not work.** The first guesses were all in the node: a sign-in refused during the election, a token that a lagging node lacked, and the keep-alives. The log's plain address, where a new router would have had a resolved one, showed that the connections were old. Two ways for a node to help were weighed. Another spelling of a router's address would force a handshake, but fails the check of its certificate. Another port for routers would need new firewall rules everywhere.
+**What did not work.** The first guesses were all in the node: a sign-in refused during the election, a token that a lagging node lacked, and the keep-alives. The log's plain address, where a new router would have had a resolved one, showed that the connections were old. Two ways for a node to help were weighed. Another spelling of a router's address would force a handshake, but fails the check of its certificate. Another port for routers would need new firewall rules everywhere. An unread session ticket clears the queue too, so a node might leave a key update behind each reply. That was not built, since every transaction of every driver would pay for a bug of some Pythons.
 
 **Cost.** None while no connection fails.
 
-**Test.** `test_tls.py`, `test_a_connection_that_breaks_takes_no_other_with_it`. `test_tls_and_the_loss_of_a_node` now connects to every node first, which made it fail at once. It has one driver with that setting, and one with defaults whose queue is cleared when it closes a socket. Nothing else changed between its failing and its passing.
+**Test.** `test_tls.py`, `test_a_connection_that_breaks_takes_no_other_with_it`. `test_tls_and_the_loss_of_a_node` now connects to every node first, which made it fail at once. It has one driver with that setting, and one with defaults whose queue is cleared when it closes a socket. Nothing else changed between its failing and its passing. The test after it shows the bug with a default driver, and is expected to fail on a Python that has it.

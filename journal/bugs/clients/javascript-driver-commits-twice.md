@@ -1,0 +1,13 @@
+# Neo4j's JavaScript driver can commit twice (open)
+
+**Found by** a model, testing independently.
+
+**How it showed.** A node was killed under a load of `executeQuery`. Some calls succeeded, and had created two entities.
+
+**Cause.** That driver repeats a transaction after any broken connection, also once it has sent `COMMIT`. The Python driver does not.
+
+**Fix.** None is possible in a node. The repetition has the same text, parameters and bookmarks as a second call made at the same time, and no id. Refusing equal transactions would lose real ones. The manual says what to do.
+
+**Cost.** None.
+
+**Test.** `test_bolt.py`, `test_the_javascript_driver_commits_once_if_the_reply_is_lost`, marked as expected to fail.
