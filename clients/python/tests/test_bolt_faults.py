@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from itertools import combinations
 from pathlib import Path
 from typing import Any
 
@@ -40,7 +41,9 @@ def set_level(cluster: Cluster, level: int) -> Any:
         )
 
 
-def read_weakly(driver: neo4j.Driver, branch: str = "main", mode: Any = "r") -> tuple[Any, Any]:
+def read_weakly(
+    driver: neo4j.Driver, branch: str | None = "main", mode: Any = "r"
+) -> tuple[Any, Any]:
     """The level, and the snapshot's age if it is stale."""
     query = neo4j.Query(LEVEL, metadata=WEAK)
     result = driver.execute_query(query, database_=branch, routing_=mode, bookmark_manager_=None)
@@ -100,15 +103,14 @@ def test_a_stale_snapshot_is_only_for_a_driver_that_has_no_other_node(own: Clust
             await_staleness(own)
             with connect(own) as new:
                 assert {read_weakly(each) for each in [routing, new] * 20} == {(2, None)}
+            with connect(own) as nameless:  # It asks its first node for a table each time.
+                assert {read_weakly(nameless, None) for _ in range(5)} == {(2, None)}
             level, age = read_weakly(direct)
             assert level == 1
             assert age > 5000
 
 
 @needs_nft
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a driver is sometimes taken to have tried all"
-)
 def test_nodes_that_hear_the_catalog_send_a_driver_to_a_shards_majority(tmp_path: Path) -> None:
     patient: Any = {"max_transaction_retry_time": 300, "retry_delay_multiplier": 1}
     small = ["--jvm-option=-Xmx512m", "--jvm-option=-XX:ActiveProcessorCount=2"]
@@ -140,16 +142,21 @@ def test_nodes_that_hear_the_catalog_send_a_driver_to_a_shards_majority(tmp_path
 
 
 def fork_apart_from_the_catalog(cluster: Cluster) -> tuple[str, list[int]]:
-    """A fork's name, and two nodes that are a majority of its shard and not of the catalog."""
-    catalog = cluster.status()["shards"][0]
+    """A fork's name, and two nodes that are a majority of its shard and not of the catalog.
+
+    They also have a copy of all that it inherits, without which no side could read it afresh.
+    """
+    catalog, *shards = cluster.status()["shards"]
     with cluster.connect() as db:
+        inherited = [s for s in shards if s["from"] >> 32 == db.branch("main")._route.branch]
         # A lane takes 48 before the next gets any, so this many reach every node.
         forks = db.branch("main").fork_many([f"fork-{i}" for i in range(500)])
         for fork, shard in zip(forks, cluster.shards_of(*forks), strict=True):
-            pair = sorted(shard["replicas"], key=catalog["replicas"].count)[:2]
-            if pair[0] not in catalog["replicas"]:
-                return fork.name, [cluster.index_of(node) for node in pair]
-    raise LookupError("all shards have the catalog's nodes")
+            for pair in ({*two} for two in combinations(shard["replicas"], 2)):
+                has_all = all(pair.intersection(each["replicas"]) for each in inherited)
+                if has_all and not pair.issubset(catalog["replicas"]):
+                    return fork.name, sorted(map(cluster.index_of, pair))
+    raise LookupError("no two nodes will do")
 
 
 @needs_nft

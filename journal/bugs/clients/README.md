@@ -9,7 +9,7 @@
 | [bolt-counters](bolt-counters.md) | Bolt's counters were not the query's net effect |
 | [bolt-counts-absent-props](bolt-counts-absent-props.md) | Bolt's counters counted props that never existed |
 | [bolt-cut-in-a-transaction](bolt-cut-in-a-transaction.md) | A Bolt transaction whose node was cut off was not repeated |
-| [bolt-driver-is-stranded-too-soon](bolt-driver-is-stranded-too-soon.md) | A Bolt driver sometimes settles for an old snapshot (open) |
+| [bolt-driver-is-stranded-too-soon](bolt-driver-is-stranded-too-soon.md) | A Bolt driver sometimes settled for an old snapshot |
 | [bolt-expired-is-final](bolt-expired-is-final.md) | Drivers did not repeat a transaction whose snapshot had expired |
 | [bolt-frozen-node](bolt-frozen-node.md) | A driver waited for ever at a frozen node |
 | [bolt-large-query-after-sign-in](bolt-large-query-after-sign-in.md) | Bolt refused a query over 16 KiB after a change of user |
@@ -22,7 +22,7 @@
 | [bolt-steady-reader](bolt-steady-reader.md) | Bolt ended a steady reader after a minute |
 | [bolt-strong-work-ends-a-search](bolt-strong-work-ends-a-search.md) | A driver's strong work can end its search for a fresh snapshot |
 | [bolt-table-lists-a-frozen-node](bolt-table-lists-a-frozen-node.md) | Routing tables went on listing a frozen node |
-| [bolt-writers-sent-beyond-a-cut](bolt-writers-sent-beyond-a-cut.md) | Open: a strong write over Bolt can wait a minute in a split |
+| [bolt-writers-sent-beyond-a-cut](bolt-writers-sent-beyond-a-cut.md) | A strong write over Bolt could wait a minute in a split |
 | [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](busy-interpreter.md) | A transaction expired while Python ran compiled code |
 | [call-meets-a-redial](call-meets-a-redial.md) | A call that met another thread's redial threw a foreign exception |
@@ -41,6 +41,7 @@
 | [frame-loses-branch-names](frame-loses-branch-names.md) | The frame of a query on many branches could lose their names |
 | [frame-of-absent-prop](frame-of-absent-prop.md) | A frame refused a prop that only other rows had |
 | [frame-with-added-rows](frame-with-added-rows.md) | Adding rows of doubles to a frame turned its integers into doubles |
+| [frame-with-one-double](frame-with-one-double.md) | One double in a column of integers turned them all into doubles |
 | [handler-waits-for-a-first-call](handler-waits-for-a-first-call.md) | A signal handler that waited for another thread's first call hung |
 | [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
 | [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
@@ -49,6 +50,7 @@
 | [java-listing-misses-edits-after-frame](java-listing-misses-edits-after-frame.md) | Java's lazy listings missed the transaction's own edits after a frame |
 | [java-run-misses-wrapped-conflict](java-run-misses-wrapped-conflict.md) | Java's `run` did not retry a conflict that `join()` had wrapped |
 | [java-unchecked-exceptions](java-unchecked-exceptions.md) | An unchecked exception in the Java client dropped edits, or hung a call |
+| [javascript-driver-commits-twice](javascript-driver-commits-twice.md) | Neo4j's JavaScript driver can commit twice (open) |
 | [joining-threads-hangs](joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
 | [kept-reads-outlive-revival](kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
 | [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS took seconds beside a thread that computes |
@@ -68,6 +70,7 @@
 | [run-counts-computing-as-waiting](run-counts-computing-as-waiting.md) | `run` did not retry a lost node after a long computation |
 | [run-does-not-repeat-outrun-read](run-does-not-repeat-outrun-read.md) | `run` did not repeat a weak read that a sweep had outrun |
 | [run-repeats-after-its-commit](run-repeats-after-its-commit.md) | `run` repeated a function that had committed |
+| [set-frame-queues-behind-itself](set-frame-queues-behind-itself.md) | `set_frame` queued behind its own transaction |
 | [slow-line-taken-for-lost-node](slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
 | [streams-learn-no-nodes](streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |
 | [table-of-absent-prop](table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |

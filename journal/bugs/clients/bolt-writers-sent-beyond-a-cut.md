@@ -1,4 +1,4 @@
-# Open: a strong write over Bolt can wait a minute in a split
+# A strong write over Bolt could wait a minute in a split
 
 **Found by** a model, testing independently. 0.4.0 stalls too.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The refused read sends all writers of its machine to the other side. Why the node there did not end the write was only read from the code: it spares a transaction while it can confirm the branch.
 
-**Fix.** None was tried yet. A driver cannot say which shards its work needs, so no one table suits both kinds of work. The node that gets the write would have to refuse it with a transient error once it needs a shard beyond the cut.
+**Fix.** A node that holds part of a branch sends on only connections that have read weakly. A node ends a waiting strong read by the rule by which it sends all drivers away, with a transient error, so a driver that mixes both kinds comes back.
 
-**Cost.** None.
+**Cost.** On a node that lacks the catalog and some of a branch's shards, a strong query ends after 2 s even if it needs none of those. A commit is never ended so.
 
-**Test.** `SharedTableTest`, expected to fail. It shows the table, and not the wait.
+**Test.** `SharedTableTest`, and `RoutingTest.strongWorkThatFollowsASearchToAMinorityIsSentBack`.

@@ -16,10 +16,11 @@ final class BoltFailure extends RuntimeException {
   static final String TIMED_OUT = "Neo.ClientError.Transaction.TransactionTimedOut";
   static final String CONFLICT = "Neo.TransientError.Transaction.Outdated";
   static final String OUTRUN = "Neo.TransientError.Transaction.LeaseExpired";
-  static final String UNAVAILABLE = "Neo.TransientError.General.DatabaseUnavailable";
-
-  /** Unlike that, it leaves the node in the driver's tables, where it may be the last router. */
+  static final String UNAVAILABLE = "Neo.TransientError.Database.DatabaseUnavailable";
   static final String CUT_OFF = "Neo.TransientError.Network.CommunicationError";
+
+  /** The only error for which drivers take a node out of their tables. See {@link Routing}. */
+  static final String USE_ANOTHER_NODE = "Neo.TransientError.General.DatabaseUnavailable";
 
   static final String OUTCOME_UNKNOWN = "Neo.DatabaseError.Transaction.TransactionCommitFailed";
 

@@ -1,5 +1,6 @@
 package org.branchgraph.server.bolt;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.handler.ssl.JdkSslContext;
@@ -77,7 +78,7 @@ public final class BoltServer {
             "Branchgraph/" + release,
             identity == null ? null : tls(identity),
             heap,
-            new DriverSearches());
+            new DriverSearches(Ticker.systemTicker()));
     InetSocketAddress address = node.boltSocket();
     ServerSocket listener = new ServerSocket();
     try {

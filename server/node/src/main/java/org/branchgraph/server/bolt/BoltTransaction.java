@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.branchgraph.api.Begin;
-import org.branchgraph.api.BranchName;
-import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Commit;
 import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Committed;
@@ -216,7 +214,7 @@ final class BoltTransaction {
     if (rolledBack || millis <= 0) {
       throw timedOut();
     } else if (!begun) {
-      if (isWeak()) {
+      if (terms.isWeak()) {
         demandFreshness();
         firstQueryHash = request.getQuery().hashCode();
         begin.setAfterCut(routing.takeInterruption(terms, firstQueryHash) || interrupted);
@@ -247,17 +245,13 @@ final class BoltTransaction {
       return routing.sendOn(terms, surroundings());
     } else if (problem.getCode() == ErrorCode.UNAVAILABLE && late) {
       return timedOut();
-    } else if (problem.getCutOff() && isWeak() && !begin.getAfterCut()) {
+    } else if (problem.getCutOff() && terms.isWeak() && !begin.getAfterCut()) {
       interrupted = true;
       return routing.interrupt(terms, firstQueryHash);
     } else if (problem.getCode() == ErrorCode.EXPIRED && begin.getAt() == 0) {
       return new BoltFailure(BoltFailure.OUTRUN, problem.getMessage());
     }
     return BoltFailure.of(problem);
-  }
-
-  private boolean isWeak() {
-    return !begin.getStrong() && begin.getAt() == 0;
   }
 
   private Surroundings surroundings() {
@@ -272,25 +266,13 @@ final class BoltTransaction {
 
   /** A transaction ends when the node would no longer begin it on the same terms. */
   private void endIfCutOff() {
-    if (begin.getStrong()
-        && begin.getAt() == 0
-        && session.surroundings().cutOff()
-        && !isBranchConfirmed()) {
-      throw new BoltFailure(BoltFailure.UNAVAILABLE, "this node is cut off; use another");
+    if (begin.getStrong() && begin.getAt() == 0) {
+      routing.requireWorthWaiting(terms, surroundings());
     } else if (unawareOfCut) {
       Surroundings around = surroundings();
       if (!around.cut().beyond().isEmpty() && routing.hasUntriedNodes(terms, around)) {
         throw routing.sendOn(terms, around);
       }
-    }
-  }
-
-  private boolean isBranchConfirmed() {
-    var name = BranchName.newBuilder().setName(terms.branch().getName()).build();
-    try {
-      return !session.call(BranchesGrpc.getGetBranchMethod(), name).getUnconfirmed();
-    } catch (Failure failure) {
-      return false;
     }
   }
 

@@ -10,6 +10,7 @@ import org.branchgraph.api.Query;
 import org.branchgraph.core.node.Frontend;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.transaction.session.Surroundings;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's requests, as Bolt's state machine prescribes. */
@@ -183,8 +184,12 @@ final class Dialogue implements AutoCloseable {
   private Map<String, ?> routes(Map<?, ?> extra) {
     Terms terms = Terms.of(extra, session());
     List<String> answering = session().answering();
+    Surroundings around = session().surroundings(terms.branch().getId());
     return Map.of(
-        "rt", routing.table(terms, session().surroundings(terms.branch().getId()), answering));
+        "rt",
+        Terms.database(extra).isPresent()
+            ? routing.table(terms, around, answering)
+            : routing.tableOfDefault(terms, around, answering));
   }
 
   private Map<String, ?> begin(Map<?, ?> extra) {
@@ -199,8 +204,9 @@ final class Dialogue implements AutoCloseable {
     }
     routing.requireMayBegin(session().surroundings());
     Terms terms = Terms.of(extra, session());
+    routing.noteBegin(terms);
     if (terms.branch().getUnconfirmed() && terms.begin().getStrong()) {
-      throw Routing.refuseUnconfirmed(session().surroundings(terms.branch().getId()));
+      throw routing.refuseUnconfirmed(terms, session().surroundings(terms.branch().getId()));
     }
     transaction = new BoltTransaction(terms, session(), routing, setting.heap());
     if (resets.get() > 0) {
@@ -224,7 +230,7 @@ final class Dialogue implements AutoCloseable {
     } else if (!explicit) {
       open(request.map(2));
     }
-    Query.Builder query = Query.newBuilder().setText(request.text(0));
+    Query.Builder query = Query.newBuilder().setText(request.text(0)).setOverBolt(true);
     BoltValues.addParameters(request.map(1), query);
     // The transaction pays for them from here on, and would count the message as a rival.
     request.map(1).clear();

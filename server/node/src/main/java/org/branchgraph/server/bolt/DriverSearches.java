@@ -1,9 +1,12 @@
 package org.branchgraph.server.bolt;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** How far each machine's drivers have come in looking for a fresh snapshot. Thread-safe. */
 final class DriverSearches {
-  private static final Duration STRANDED_MIN = Duration.ofMinutes(1);
+  private static final Duration LOST_MIN = Duration.ofMinutes(1);
+  private static final Duration LOST_MAX_PER_NODE = Duration.ofMinutes(5);
 
   /** A driver spends at most one part in so many of its time on trying the others. */
-  private static final int STRANDED_PER_SEARCH = 10;
+  private static final int LOST_PER_SEARCH = 10;
 
   /** Longer than a driver pauses between two tries. */
   private static final Duration REFUSAL_KEPT = Duration.ofMinutes(1);
@@ -26,16 +30,14 @@ final class DriverSearches {
    */
   record Seeker(InetAddress machine, int branch) {}
 
-  /** That stale snapshots were refused, to transactions that were routed as reads or as writes. */
-  record Refusals(long firstNanos, boolean ofReads, boolean ofWrites) {
-    Duration age() {
-      return Duration.ofNanos(System.nanoTime() - firstNanos);
-    }
-
+  /** That transactions were refused, and whether any of them was routed as a write. */
+  record Refusals(Stopwatch age, boolean ofWrites) {
     private Refusals and(Refusals later) {
-      return new Refusals(firstNanos, ofReads || later.ofReads, ofWrites || later.ofWrites);
+      return new Refusals(age, ofWrites || later.ofWrites);
     }
   }
+
+  private record Loss(Seeker seeker, String node) {}
 
   /** Tells the repetition of a transaction from a driver's other work. */
   record Work(InetAddress machine, int branch, int firstQueryHash) {}
@@ -51,25 +53,41 @@ final class DriverSearches {
 
   private final Map<Seeker, Refusals> refusals =
       CacheBuilder.newBuilder().expireAfterWrite(REFUSAL_KEPT).<Seeker, Refusals>build().asMap();
-  private final Map<Seeker, Long> strandedUntilNanos = new ConcurrentHashMap<>();
+  private final Map<Loss, Long> lostUntilNanos = new ConcurrentHashMap<>();
 
-  Refusals noteRefusal(Seeker seeker, boolean ofRead) {
-    return refusals.merge(seeker, new Refusals(System.nanoTime(), ofRead, !ofRead), Refusals::and);
+  final Ticker ticker;
+
+  DriverSearches(Ticker ticker) {
+    this.ticker = ticker;
+  }
+
+  /** Returns for how long the refusals have gone on. */
+  Duration noteRefusal(Seeker seeker, boolean ofWrite) {
+    var refusal = new Refusals(Stopwatch.createStarted(ticker), ofWrite);
+    return refusals.merge(seeker, refusal, Refusals::and).age().elapsed();
   }
 
   @Nullable Refusals refusalsOf(Seeker seeker) {
     return refusals.get(seeker);
   }
 
-  void strand(Seeker seeker, Duration searched) {
-    long now = System.nanoTime();
-    strandedUntilNanos.values().removeIf(until -> until - now < 0);
-    strandedUntilNanos.put(
-        seeker, now + Math.max(STRANDED_MIN.toNanos(), STRANDED_PER_SEARCH * searched.toNanos()));
+  void noteLost(Seeker seeker, List<String> nodes, Duration searched) {
+    long now = ticker.read();
+    long nanos =
+        Math.clamp(
+            LOST_PER_SEARCH * searched.toNanos(),
+            LOST_MIN.toNanos(),
+            LOST_MAX_PER_NODE.toNanos() * nodes.size());
+    lostUntilNanos.values().removeIf(until -> until - now < 0);
+    nodes.forEach(node -> lostUntilNanos.put(new Loss(seeker, node), now + nanos));
     refusals.remove(seeker);
   }
 
-  boolean isStranded(Seeker seeker) {
-    return strandedUntilNanos.get(seeker) instanceof Long until && until - System.nanoTime() > 0;
+  /** Those of the nodes that it has not lately lost. */
+  List<String> untried(Seeker seeker, List<String> nodes) {
+    long now = ticker.read();
+    return nodes.stream()
+        .filter(node -> lostUntilNanos.getOrDefault(new Loss(seeker, node), now) - now <= 0)
+        .toList();
   }
 }

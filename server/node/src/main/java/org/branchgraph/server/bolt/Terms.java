@@ -24,17 +24,20 @@ record Terms(
     boolean readOnly,
     Optional<Long> timeoutMillis) {
 
-  static String database(Map<?, ?> extra) {
-    return BoltRequest.option(extra, "db", String.class)
-        .filter(name -> !name.isEmpty())
-        .orElse("main");
+  /** Absent if the client wants the default. */
+  static Optional<String> database(Map<?, ?> extra) {
+    return BoltRequest.option(extra, "db", String.class).filter(name -> !name.isEmpty());
+  }
+
+  boolean isWeak() {
+    return !begin.getStrong() && begin.getAt() == 0;
   }
 
   static Terms of(Map<?, ?> extra, LaneSession session) {
     if (BoltRequest.option(extra, "imp_user", String.class).isPresent()) {
       throw BoltFailure.malformed("impersonation is not supported; sign in with that user's token");
     }
-    String database = database(extra);
+    String database = database(extra).orElse("main");
     List<String> parts = Splitter.on('@').limit(2).splitToList(database);
     try {
       BranchInfo branch =

@@ -1,5 +1,6 @@
 package org.branchgraph.server.bolt;
 
+import com.google.common.base.Ticker;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** A node that refuses the requests for which a script has a problem, and serves the others. */
 final class ScriptedFrontend implements Frontend, Frontend.Stream {
   private final Lanes lanes = new Lanes(1, 1);
-  private final DriverSearches searches = new DriverSearches();
+  private final DriverSearches searches = new DriverSearches(Ticker.systemTicker());
   private final Function<Request, @Nullable Problem> script;
   private Consumer<ReplyBatch> replies = _ -> {};
 

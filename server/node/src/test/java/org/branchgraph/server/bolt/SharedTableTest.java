@@ -2,6 +2,7 @@ package org.branchgraph.server.bolt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -12,17 +13,13 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.core.transaction.session.Surroundings;
 import org.branchgraph.core.transaction.snapshot.Fallbacks;
 import org.branchgraph.server.Address;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The drivers of one machine get the same routing table. */
 class SharedTableTest {
-  private final DriverSearches searches = new DriverSearches();
+  private final DriverSearches searches = new DriverSearches(Ticker.systemTicker());
 
   @Test
-  @KnownIssue(
-      cause = "one refusal in write mode sends all the machine's writers beyond the cut",
-      failsWith = "the other driver's table")
   void aRefusedWeakReadLeavesAnotherDriversWritesOnThisSide() {
     var cut = new Fallbacks.Cut(List.of("127.0.0.1:7410"), true);
     var around = new Surroundings(false, false, List.of(), cut.beyond(), cut, 0);

@@ -5,16 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.branchgraph.api.Begin;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Problem;
 import org.branchgraph.api.Query;
 import org.branchgraph.api.Request;
-import org.branchgraph.core.transaction.session.Surroundings;
-import org.branchgraph.core.transaction.snapshot.Fallbacks;
-import org.branchgraph.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,33 +59,6 @@ class SplitBranchTest {
 
     weak().run(query("near")).close();
     assertThat(afterCut).containsExactly(false, false, true, false);
-  }
-
-  @Test
-  @KnownIssue(
-      cause =
-          "a driver drops a node that refuses strong work, and that counts as tried for weak work",
-      failsWith = "an old snapshot is still refused")
-  void aRefusalOfStrongWorkDoesNotEndTheSearchForAFreshSnapshot() {
-    Surroundings near = side(false, "127.0.0.1:7410");
-    Surroundings far = side(true, "127.0.0.1:7400");
-    Terms weak = ScriptedFrontend.terms(Begin.newBuilder());
-    Routing router = ScriptedFrontend.routing(new DriverSearches());
-    router.noteHello(Map.of("routing", Map.of()));
-    assertThrows(BoltFailure.class, () -> router.requireMayReadStale(weak, near));
-    assertThat(router.table(weak, near, List.of()).toString()).contains("127.0.0.1:7413");
-
-    // This error empties the driver's table, so it asks for another.
-    if (Routing.refuseUnconfirmed(far).code.equals(BoltFailure.UNAVAILABLE)) {
-      router.table(weak, near, List.of());
-    }
-
-    assertThat(router.hasUntriedNodes(weak, near)).as("an old snapshot is still refused").isTrue();
-  }
-
-  private static Surroundings side(boolean lacksCatalog, String other) {
-    var cut = new Fallbacks.Cut(List.of(other), true);
-    return new Surroundings(false, lacksCatalog, List.of(), List.of(other), cut, 0);
   }
 
   private @Nullable Problem refuseBeyondTheCut(Request request) {

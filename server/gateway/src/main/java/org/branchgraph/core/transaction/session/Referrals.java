@@ -32,7 +32,7 @@ import org.branchgraph.core.transaction.snapshot.Fallbacks;
 /** What a lane tells its clients of other nodes: where a branch is best served, and where else. */
 public final class Referrals {
   static final long PERIOD_NANOS = 5_000_000_000L;
-  private static final int NODES_NAMED = 8;
+  public static final int NODES_NAMED = 8;
   private static final long PING_MILLIS = 250;
 
   private final Rpc rpc;
