@@ -25,11 +25,13 @@
 | [gap-in-a-csv-list](gap-in-a-csv-list.md) | A gap in a list of numbers shifted the series |
 | [gzip-rest-dropped](gzip-rest-dropped.md) | Rows after a gzip member were dropped |
 | [hand-made-link-with-key-0](hand-made-link-with-key-0.md) | `--replace` removes a user's link whose key is `0` |
+| [ignored-field-is-removed](ignored-field-is-removed.md) | `--replace` removes the prop of an ignored field that lies in an object |
 | [import-needs-its-note](import-needs-its-note.md) | An interrupted import that adds links was refused on another machine |
 | [import-removes-before-it-replaces](import-removes-before-it-replaces.md) | An import removed old links, and was then refused or interrupted |
 | [interrupted-keyed-junctions](interrupted-keyed-junctions.md) | An interrupted correction of keyed reaches between junctions was refused when it was run again |
 | [joined-csv](joined-csv.md) | CSV files that were joined end to end gave ghost ids, or lost a table |
 | [json-integers-become-text](json-integers-become-text.md) | Integers in JSON and Parquet became text |
+| [json-parts-keep-a-removed-prop](json-parts-keep-a-removed-prop.md) | `--replace` keeps a removed prop if no row of the same JSON part has that field |
 | [json-prop-taken-for-target](json-prop-taken-for-target.md) | A JSON row without `target` took its prop `to` for it |
 | [junction-reach-takes-other-links](junction-reach-takes-other-links.md) | A reach between junctions took another's link, and later removed it |
 | [junction-reach-with-new-key](junction-reach-with-new-key.md) | A reach between junctions doubled its link when its key was corrected |
@@ -48,11 +50,13 @@
 | [na-as-type-and-end](na-as-type-and-end.md) | R's `NA` became a type and an entity |
 | [null-removes-dotted-props](null-removes-dotted-props.md) | A null made `--replace` remove props with dotted names |
 | [number-column-leaves-json-text](number-column-leaves-json-text.md) | `--number-column` left text in JSON as it was |
+| [number-means-another-field-in-each-row](number-means-another-field-in-each-row.md) | A column's number means another field in each row of JSON |
 | [old-imports-from-mirrors](old-imports-from-mirrors.md) | Imports of release 0.1.0 stayed unkept if they came through a mirror |
 | [old-imports-without-trace](old-imports-without-trace.md) | The upgrade left some imports of release 0.1.0 unkept |
 | [old-lists-and-tags](old-lists-and-tags.md) | Lists of branches and tags came from an old copy |
 | [old-tags-undo-other-commits](old-tags-undo-other-commits.md) | Reverting an import by tags beyond retention undid others' commits |
 | [one-line-json-merges-rows](one-line-json-merges-rows.md) | Two rows for one id were mixed if they stood on one line |
+| [one-quoted-cell-makes-gaps](one-quoted-cell-makes-gaps.md) | One quoted cell makes a correction drop the words `None` and `NA` |
 | [one-typed-row-hides-the-untyped](one-typed-row-hides-the-untyped.md) | One row of a typed entity made the codes of untyped ones numbers |
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
@@ -67,12 +71,14 @@
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
 | [rename-hits-renamed-column](rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
+| [repeated-import-retypes-a-list](repeated-import-retypes-a-list.md) | Repeating an import changes a list such as `[1.5, 2]` |
 | [replacements-leave-both-files](replacements-leave-both-files.md) | Two imports with `--replace-all` left the rows of both files |
 | [replacements-remove-each-others-rows](replacements-remove-each-others-rows.md) | Two imports with `--replace-all` removed each other's rows |
 | [resumed-import-changes-types](resumed-import-changes-types.md) | A resumed import stored doubles where one run stores integers |
 | [retyped-root](retyped-root.md) | An export with a retyped root was refused, while parts retyped it unasked |
 | [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
 | [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
+| [row-without-a-type-replaces-all-untyped](row-without-a-type-replaces-all-untyped.md) | `--replace-all` deletes every untyped entity for a row that names no type |
 | [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row |
 | [second-header-repeats-nothing](second-header-repeats-nothing.md) | A second header that repeats no title was loaded as a row (fixed as far as it can be) |
 | [second-header-with-other-ids](second-header-with-other-ids.md) | A second header with another title for its ids loaded as a row |
@@ -87,4 +93,5 @@
 | [undo-leaves-the-first-run](undo-leaves-the-first-run.md) | Undoing a resumed import left what its first run wrote |
 | [undo-takes-other-commits](undo-takes-other-commits.md) | Undoing an import undid other users' commits |
 | [unmatched-name-is-silent](unmatched-name-is-silent.md) | A line for `--remove-links` that matched no link was passed over in silence |
+| [whole-double-replaces-a-code](whole-double-replaces-a-code.md) | A column of codes with a gap turns the stored codes into doubles |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |

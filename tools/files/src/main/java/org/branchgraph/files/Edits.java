@@ -1,5 +1,7 @@
 package org.branchgraph.files;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -39,9 +41,15 @@ final class Edits {
     row.forEach(
         (name, value) -> {
           Held held = open.test(name) ? Held.of(stored.get(name)) : null;
-          props.put(name, held == null ? value : held.fit(value));
+          props.put(
+              name, held == null ? value : fit(value, held, requireNonNull(stored.get(name))));
         });
     return props;
+  }
+
+  /** A list may mix integers and doubles, and stays as it is if the row has the same numbers. */
+  private static Object fit(Object value, Held held, Object stored) {
+    return Held.INTEGERS.fit(value).equals(Held.INTEGERS.fit(stored)) ? stored : held.fit(value);
   }
 
   /** Sets the row's props as {@link #updated} has them, and removes those that this lacks. */

@@ -206,10 +206,7 @@ final class EntityPlanner {
     if (subject.id.equals(ROOT)) {
       return;
     }
-    boolean left =
-        old != null
-            && options.existing == Existing.REPLACE_ALL
-            && staging.entityTypes.contains(old.type());
+    boolean left = old != null && plan.replacedTypes.contains(old.type());
     Fact mention = subject.firstMention;
     if (old == null && mention != null && options.endSeparator == null) {
       plan.joinedEnds.addMissing(mention);

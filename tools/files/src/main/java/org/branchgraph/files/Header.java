@@ -42,6 +42,9 @@ final class Header {
   /** The indexes of the columns that an option leaves out. */
   private final Set<Integer> ignored = new HashSet<>();
 
+  /** By their numbers, the titles of the columns that options name in that way. */
+  final Map<String, String> numbered = new HashMap<>();
+
   private final List<String> notes = new ArrayList<>();
   private final boolean vendor;
 
@@ -352,13 +355,21 @@ final class Header {
 
   /** The column that an option means, by either of its names or by its number. */
   private Optional<Column> find(String name, Predicate<String> needsExactTitle) {
-    int index =
-        written.contains(name) ? written.indexOf(name) : numbers(written.size()).indexOf(name);
-    Optional<Column> found =
-        named(name, needsExactTitle)
-            .or(() -> index < 0 ? Optional.empty() : Optional.of(columns.get(index)));
+    Optional<Column> found = named(name, needsExactTitle).or(() -> asWritten(name));
     found.ifPresent(_ -> file.unseenColumns().remove(name));
     return found;
+  }
+
+  private Optional<Column> asWritten(String name) {
+    if (written.contains(name)) {
+      return Optional.of(columns.get(written.indexOf(name)));
+    }
+    int index = numbers(written.size()).indexOf(name);
+    if (index < 0 || isElsewhere.test(name)) {
+      return Optional.empty();
+    }
+    numbered.put(name, written.get(index));
+    return Optional.of(columns.get(index));
   }
 
   private Optional<Column> named(String name, Predicate<String> needsExactTitle) {

@@ -36,6 +36,7 @@ final class JsonLinesFile implements Table {
   /** Each row has its own keys, but most files have few sets of them. */
   private final Map<List<String>, Header> headers = new HashMap<>();
 
+  private final FieldNumbers numbers = new FieldNumbers();
   private final Set<String> allFields = new HashSet<>();
   private final Set<Set<String>> namesOfEnds = new HashSet<>();
 
@@ -57,7 +58,12 @@ final class JsonLinesFile implements Table {
     }
   }
 
-  /** It takes a reading of its own, and is asked only about a field that differs in its case. */
+  @Override
+  public Map<String, String> numberedFields() {
+    return numbers.titles;
+  }
+
+  /** It takes a reading of its own, so ask only about a number, or a field in another case. */
   private boolean hasField(String name) {
     if (allFields.isEmpty()) {
       try {
@@ -104,7 +110,9 @@ final class JsonLinesFile implements Table {
     if (headers.size() == HEADERS_MAX) {
       headers.clear();
     }
-    Row row = headers.computeIfAbsent(fields.names, this::header).row(line, fields.values);
+    Header header = headers.computeIfAbsent(fields.names, this::header);
+    numbers.add(header.numbered, file, line);
+    Row row = header.row(line, fields.values);
     row.objects.addAll(fields.objects);
     if (exportedLink) {
       row.origins =

@@ -63,6 +63,15 @@ final class LoneFile {
     if (check.hasLinks && !check.usesLinkType) {
       sheet.refuseOverruledLinkType();
     }
+    sheet
+        .table
+        .numberedFields()
+        .forEach(
+            (number, title) ->
+                check.assumptions.put(
+                    "field %s of the %s"
+                        .formatted(number, file.kind().hasEntities() ? "entities" : "links"),
+                    title));
     mayHaveUnkept = check.hasUnkept;
     return check.assumptions;
   }

@@ -266,7 +266,7 @@ public final class PartImporter {
     if (!first.equals(answer)) {
       throw mustStartAnew(
           ("%s: %s reads as %s here, and as %s in another file; give its type, as"
-                  + " in --rename flow=flow:double, or pass --text-column")
+                  + " in --rename flow=flow:double, or pass --text-column, or give a field by its name")
               .formatted(file.path(), question, quote(answer), quote(first)));
     }
   }

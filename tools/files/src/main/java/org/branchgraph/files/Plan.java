@@ -5,6 +5,7 @@ import static org.branchgraph.files.BadValue.quote;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Link;
@@ -24,6 +25,9 @@ final class Plan {
   final LinksInDoubt linksInDoubt;
   final JoinedEnds joinedEnds;
   final ListedRows listedRows;
+
+  /** An entity of these types goes unless it has a row. */
+  Set<String> replacedTypes = Set.of();
 
   /** Those to create, and those only to keep. */
   final Sorter newEntities;
@@ -100,6 +104,7 @@ final class Plan {
             staging.byId.add(Fact.about(entity.id(), Tag.ON_BRANCH, 0, 0, -1));
             return true;
           });
+      replacedTypes = ReplacedTypes.of(staging, graph);
     }
     progress.begin("entities compared with the branch", 0);
     staging.byId.forEachRange(facts -> new EntityPlanner(this, graph, progress).run(facts));

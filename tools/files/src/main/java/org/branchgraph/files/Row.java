@@ -35,6 +35,9 @@ final class Row {
   /** The names of the objects, whose fields are among the cells. */
   final List<String> objects = new ArrayList<>();
 
+  /** The titles of the columns that an option leaves out. */
+  final List<String> ignored = new ArrayList<>();
+
   ByteString content = ByteString.EMPTY;
   boolean kept;
 
@@ -103,6 +106,8 @@ final class Row {
     if (!column.isIgnored()) {
       cells.add(new Cell(column, value, form));
       bytes += size(value);
+    } else {
+      ignored.add(column.title);
     }
     if (column.isEnd() && value instanceof List<?> ends) {
       links *= Math.max(1, ends.size());

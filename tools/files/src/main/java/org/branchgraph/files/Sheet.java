@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
 import org.branchgraph.files.Row.Cell;
@@ -54,23 +57,35 @@ final class Sheet {
 
     private final Set<String> filled = new HashSet<>();
 
+    /** Those of columns, and of objects, that an option leaves out. */
+    private final Set<String> ignored = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+    /** The fields of all the table's parts, if each may show only some. */
+    private Side whole = this;
+
     /** Whether the table has a say on the prop, if only by leaving it empty. */
     boolean covers(String prop) {
+      return whole.columns.containsKey(prop) || whole.hasInObject(prop);
+    }
+
+    private boolean hasInObject(String prop) {
+      boolean inObject = objects.contains(prop);
       for (int dot = prop.indexOf('.'); dot >= 0; dot = prop.indexOf('.', dot + 1)) {
         String outer = prop.substring(0, dot);
-        if (objects.contains(outer) || nulls.contains(outer)) {
-          return true;
+        if (ignored.contains(outer)) {
+          return false;
         }
+        inObject |= objects.contains(outer) || nulls.contains(outer);
       }
-      return columns.containsKey(prop) || objects.contains(prop);
+      return inObject && !ignored.contains(prop);
     }
 
     /** A stored prop that goes only if a null is an object, though its name holds a value. */
     Optional<String> doubtfullyCovered(Set<String> stored) {
-      return nulls.stream()
-          .filter(name -> stored.contains(name) && !objects.contains(name))
+      return whole.nulls.stream()
+          .filter(name -> stored.contains(name) && !whole.objects.contains(name))
           .flatMap(name -> stored.stream().filter(prop -> prop.startsWith(name + ".")))
-          .filter(prop -> !columns.containsKey(prop))
+          .filter(prop -> !whole.columns.containsKey(prop) && covers(prop))
           .findFirst();
     }
 
@@ -78,6 +93,17 @@ final class Sheet {
       Set<String> filled = new HashSet<>();
       sides.forEach(side -> filled.addAll(side.filled));
       sides.forEach(side -> side.nulls.removeAll(filled));
+    }
+
+    private static void poolFields(List<Side> parts) {
+      var whole = new Side();
+      for (Side part : parts) {
+        whole.columns.putAll(part.columns);
+        whole.objects.addAll(part.objects);
+        whole.nulls.addAll(part.nulls);
+        whole.ignored.addAll(part.ignored);
+        part.whole = whole;
+      }
     }
 
     boolean isOpen(String prop) {
@@ -99,7 +125,8 @@ final class Sheet {
   /** Whether an entity may span several rows, as a vertex does in Neptune's format. */
   boolean spansRows;
 
-  boolean hasQuotes;
+  private boolean hasQuotes;
+  private boolean hasUnquotedWords;
   boolean hasKeys;
 
   /** Whether its rows are all as an export writes them. */
@@ -124,13 +151,16 @@ final class Sheet {
     this.file = file;
     this.table = file.open();
     this.folder = file.folder();
+    Side own = file.kind().hasEntities() ? entities : links;
+    own.ignored.addAll(file.options().ignoredColumns);
     progress.begin("rows surveyed in " + file.path(), 0);
     table.read(
         row -> {
           isExport = row.isExported && (isExport || firstLine == 0);
           firstLine = firstLine == 0 ? row.line : firstLine;
           row.cells.forEach(cell -> survey(cell, row.line));
-          (file.kind().hasEntities() ? entities : links).objects.addAll(row.objects);
+          own.objects.addAll(row.objects);
+          own.ignored.addAll(row.ignored);
           progress.add(1);
         },
         note -> progress.note(file.path() + ": " + note));
@@ -178,6 +208,22 @@ final class Sheet {
     for (Sheet sheet : sheets) {
       sheet.tableNumber = tables.computeIfAbsent(sheet.tableIdentity(), _ -> tables.size());
     }
+    sheets.stream()
+        .filter(Sheet::isSparsePart)
+        .collect(Collectors.groupingBy(sheet -> sheet.tableNumber))
+        .values()
+        .forEach(Sheet::poolFields);
+  }
+
+  private static void poolFields(List<Sheet> parts) {
+    Side.poolFields(Lists.transform(parts, part -> part.entities));
+    Side.poolFields(Lists.transform(parts, part -> part.links));
+    var numbers = new FieldNumbers();
+    parts.forEach(part -> numbers.add(part.table.numberedFields(), part.file, part.firstLine));
+  }
+
+  private boolean isSparsePart() {
+    return folder != null && table instanceof JsonLinesFile && Partition.isNamedAsPart(file.path());
   }
 
   /** Parts lie in one folder, and have the same columns, which JSON need not show. */
@@ -185,8 +231,7 @@ final class Sheet {
     if (folder == null) {
       return this;
     }
-    boolean sparse = table instanceof JsonLinesFile && Partition.isNamedAsPart(file.path());
-    return List.of(folder, file.kind(), sparse ? Set.of() : entities.columns.keySet());
+    return List.of(folder, file.kind(), isSparsePart() ? Set.of() : entities.columns.keySet());
   }
 
   Side sideOf(Column column) {
@@ -230,6 +275,11 @@ final class Sheet {
         : isOwnEnd(Role.TARGET) ? link.target() : link.key();
   }
 
+  /** As R does, unlike writers that quote only the cells that need it. R's dates are bare. */
+  boolean quotesAllWords() {
+    return hasQuotes && !hasUnquotedWords;
+  }
+
   /** R puts all text in quotes, and a missing value in none. */
   boolean isGapAmongNames(Cell cell) {
     return hasQuotedNames
@@ -258,6 +308,14 @@ final class Sheet {
     String text = cell.spelling();
     hasKeys |= column.link == Role.KEY && cell.value() != null;
     hasQuotes |= cell.form() == Form.QUOTED;
+    hasUnquotedWords =
+        hasUnquotedWords
+            || (cell.form() == Form.BARE
+                && !column.fromFolder
+                && text != null
+                && Character.isLetter(text.charAt(0))
+                && Numerals.shape(text.strip()) == Numerals.Shape.TEXT
+                && !file.nulls().isProp(text));
     if (column.isProp()) {
       surveyProp(cell, line);
     }

@@ -215,7 +215,7 @@ final class Survey {
    * What is known of a file beyond one column.
    *
    * @param chosen by an option
-   * @param quotes whether any cell is in quotes
+   * @param quotes whether some cell is in quotes, and no word is without
    * @param points whether any column has a clear decimal point
    * @param commas whether any has a clear decimal comma
    */

@@ -2,6 +2,7 @@ package org.branchgraph.files;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** An input file in one of the formats. It gives its cells as they are, as often as it is asked. */
@@ -12,6 +13,11 @@ interface Table {
   /** Those of its header, if it has one, once it has been read. */
   default List<Column> columns() {
     return List.of();
+  }
+
+  /** Where rows differ in their fields: the titles of those that options name by number. */
+  default Map<String, String> numberedFields() {
+    return Map.of();
   }
 
   /** Semicolons are a sign of decimal commas. */

@@ -75,7 +75,7 @@ final class Typing {
           new Survey.Clues(
               part.file.options().decimalMark,
               part.table.hasSemicolons(),
-              part.hasQuotes,
+              part.quotesAllWords(),
               numeric.stream().anyMatch(survey -> survey.saw(Shape.POINT)),
               numeric.stream().anyMatch(survey -> survey.saw(Shape.COMMA)));
       Sheet.Side own = side.apply(part);
