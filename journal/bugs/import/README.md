@@ -61,6 +61,7 @@
 | [parquet-empty-row-group](parquet-empty-row-group.md) | Parquet with a list column was refused if a row group was empty |
 | [partial-river-file-removes-channels](partial-river-file-removes-channels.md) | `--update` and `--add` removed the other channels of a reach |
 | [parts-assume-a-new-root](parts-assume-a-new-root.md) | An import in parts took `root` to be as in a new cluster |
+| [parts-have-rules-of-their-own](parts-have-rules-of-their-own.md) | An import in parts still had rules of its own |
 | [parts-mix-two-exports](parts-mix-two-exports.md) | The parts of an import loaded half each of two exports |
 | [parts-override-each-other](parts-override-each-other.md) | A partitioned table lost all but the last row of an id |
 | [parts-pass-an-unknown-outlet](parts-pass-an-unknown-outlet.md) | An import in parts passed over an outlet that is no entity |

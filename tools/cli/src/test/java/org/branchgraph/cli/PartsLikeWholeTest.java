@@ -10,6 +10,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Isolation;
@@ -36,6 +38,24 @@ class PartsLikeWholeTest extends Imports {
                 file("source,target\nr1,r2 r3\n"));
         assertThat(refused.err()).contains("--split-ends");
       }
+    }
+  }
+
+  @Test
+  void aLinkWithTooManyOriginsIsRefusedBeforeAnythingIsWritten() {
+    String origins =
+        IntStream.rangeClosed(0, 100)
+            .mapToObj("{'table':'t%s'}"::formatted)
+            .collect(Collectors.joining(","));
+    String link =
+        "{'source':'a','type':'t','target':'a','key':'0','props':{},'origins':[%s]}"
+            .formatted(origins);
+    for (String way : List.of(WHOLE, IN_PARTS)) {
+      takeEmptyBranch();
+      Cli refused =
+          run(way, "--entities", file("id\na\n"), "--links", file(link.replace('\'', '"')));
+      assertThat(refused.err()).contains("over 100 rows and tables");
+      assertThat(entity("a")).isEmpty();
     }
   }
 

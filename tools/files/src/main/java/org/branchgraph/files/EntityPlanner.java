@@ -158,47 +158,18 @@ final class EntityPlanner {
     batch.clear();
   }
 
-  /** An entity that is not kept is written in any case, which saves it from a sweep. */
   private void update(Subject subject, @Nullable Entity old, Entity row, Collection<Sheet> sheets) {
     plan.entities.increment();
     plan.listedRows.addEntity(row.id());
-    if (old == null) {
-      checkSize(subject, Map.of(), row.props());
-      write(subject, Edit.newBuilder().setCreate(Edits.encode(row)).build());
-      return;
-    }
-    boolean copiesRoot = subject.sheets.stream().anyMatch(sheet -> RowRules.copiesRoot(sheet, old));
-    if (!copiesRoot && !subject.rows.isEmpty()) {
-      RowRules.retyping(row, old.type(), "on the branch", options)
-          .ifPresent(cause -> plan.refusals.offer(subject.rows.getLast(), cause));
-    }
-    subject.rows.forEach(each -> plan.checkNulls(each, staging.sheet(each).entities, old.props()));
-    Map<String, Object> props =
-        Edits.updated(
-            old.props(),
-            row.props(),
-            name -> sheets.stream().anyMatch(sheet -> sheet.entities.isOpen(name)),
-            name -> sheets.stream().anyMatch(sheet -> clears(sheet, name)));
-    if (!props.equals(old.props())
-        || !old.kept()
-        || !row.content().isEmpty()
-        || ((copiesRoot || !row.type().isEmpty()) && !row.type().equals(old.type()))) {
-      checkSize(subject, old.props(), props);
-      write(subject, Edits.put(old, row, props, copiesRoot));
-    }
-  }
-
-  private void checkSize(Subject subject, Map<String, Object> before, Map<String, Object> after) {
+    var change = new EntityWrite(old, row, sheets, options);
     if (!subject.rows.isEmpty()) {
-      plan.checkSize(subject.rows.getFirst(), before, after);
+      change.refusal().ifPresent(cause -> plan.refusals.offer(subject.rows.getLast(), cause));
     }
-  }
-
-  /** Left alone, the prop of an end would go on naming a link that is gone. */
-  private boolean clears(Sheet sheet, String prop) {
-    return (options.existing.replaces() && sheet.entities.covers(prop))
-        || prop.equals(sheet.propNaming(Role.SOURCE))
-        || prop.equals(sheet.propNaming(Role.TARGET));
+    if (old != null) {
+      subject.rows.forEach(
+          each -> plan.checkNulls(each, staging.sheet(each).entities, old.props()));
+    }
+    change.edit().ifPresent(edit -> write(subject, edit));
   }
 
   /** One that has left a complete table counts as missing, as it would on an empty branch. */

@@ -110,6 +110,10 @@ record Fact(
         place, name, tag, file, line, premises.of(stored, edits().getFirst()), body, reach);
   }
 
+  Fact onLine(long rowsLine) {
+    return new Fact(place, name, tag, file, rowsLine, number, body, reach);
+  }
+
   Fact forReach(String id) {
     return new Fact(place, name, tag, file, line, number, body, id);
   }

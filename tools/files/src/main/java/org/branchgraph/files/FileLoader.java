@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static org.branchgraph.files.BadValue.quote;
 import static org.branchgraph.files.Graph.ROOT;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,15 +33,15 @@ final class FileLoader {
   private static final int HEAP_BYTES_PER_ROW = 200;
   private static final int COMMITS_AT_ONCE = 6;
 
-  /** The fact holds the edit in its encoded form, which takes a fraction of the heap. */
-  private record Pending(Fact fact, long line) {}
-
   private record Change(Edit edit, long line) {}
 
   private final Branch branch;
   private final Workspace workspace;
   private final InputFile file;
-  private final List<Pending> window = new ArrayList<>();
+
+  /** Facts hold the edits in their encoded form, which takes a fraction of the heap. */
+  private final List<Fact> window = new ArrayList<>();
+
   private final LongAdder skipped = new LongAdder();
   private final List<Fact> loneEnds = new ArrayList<>();
   private long added;
@@ -56,11 +57,13 @@ final class FileLoader {
   long createEntities(LoneFile rows) {
     rows.entities(
         (entity, line) -> {
+          Optional<Edit> edit = rows.writeOf(entity).edit();
           if (entity.id().equals(ROOT)) {
-            workspace.commit(List.of(rows.editOfRoot(entity)));
+            workspace.commit(edit.stream().toList());
           } else {
-            var encoded = Edits.encode(entity).toBuilder();
-            add(Fact.place(entity.id()), Edit.newBuilder().setCreate(encoded.setKept(true)), line);
+            Edit.Builder creation = edit.orElseThrow().toBuilder();
+            creation.getCreateBuilder().setKept(true);
+            add(Fact.place(entity.id()), creation, line);
           }
         });
     return flush();
@@ -88,8 +91,8 @@ final class FileLoader {
   }
 
   private void add(int place, Edit.Builder edit, long line) {
-    Fact fact = Fact.of(place, edit.build());
-    window.add(new Pending(fact, line));
+    Fact fact = Fact.of(place, edit.build()).onLine(line);
+    window.add(fact);
     added++;
     windowBytes += fact.body().byteSize() + HEAP_BYTES_PER_ROW;
     if (windowBytes >= WINDOW_BYTES) {
@@ -98,19 +101,10 @@ final class FileLoader {
   }
 
   private long flush() {
-    window.sort(Comparator.comparingInt(row -> row.fact().place()));
-    List<List<Pending>> batches = new ArrayList<>();
-    long bytes = 0;
-    for (Pending row : window) {
-      long size = row.fact().body().byteSize();
-      if (batches.isEmpty()
-          || batches.getLast().size() == PlanWriter.COMMIT_EDITS
-          || bytes + size > PlanWriter.COMMIT_BYTES) {
-        batches.add(new ArrayList<>());
-        bytes = 0;
-      }
-      batches.getLast().add(row);
-      bytes += size;
+    window.sort(Comparator.comparingInt(Fact::place));
+    List<Batch> batches = new ArrayList<>();
+    for (var edits = Iterators.peekingIterator(window.iterator()); edits.hasNext(); ) {
+      batches.add(Batch.next(edits));
     }
     Workers.threads(COMMITS_AT_ONCE).forEach(batches, this::commit);
     window.clear();
@@ -119,9 +113,9 @@ final class FileLoader {
   }
 
   /** It reads only after a refusal, so a first run of sound files reads nothing. */
-  private void commit(List<Pending> batch) {
+  private void commit(Batch batch) {
     List<Change> due =
-        batch.stream().map(row -> new Change(row.fact().edits().getFirst(), row.line())).toList();
+        batch.facts().stream().map(row -> new Change(row.edits().getFirst(), row.line())).toList();
     while (true) {
       try {
         workspace.commit(Lists.transform(due, Change::edit));
@@ -199,7 +193,7 @@ final class FileLoader {
 
   private void addLoneEnd(Fact end) {
     loneEnds.add(end);
-    if (loneEnds.size() == PlanWriter.COMMIT_EDITS) {
+    if (loneEnds.size() == Batch.USUAL_EDITS) {
       checkLoneEnds();
     }
   }

@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinkPlanner {
 
-  /** The store's limit. */
-  private static final int ORIGINS_MAX = 100;
-
   /** A row's link, with the origins of all the rows that are the same link. */
   private record Listed(Fact fact, Link link, Set<Origin> origins) {}
 
@@ -350,13 +347,9 @@ final class LinkPlanner {
   }
 
   private Edit write(Listed row, Link link, Set<Origin> origins) {
-    if (origins.size() > ORIGINS_MAX) {
-      plan.refusals.offer(
-          row.fact,
-          "over %s rows and tables share the link %s; give them keys of their own"
-              .formatted(ORIGINS_MAX, ends(link)));
-    }
-    return Edits.link(Edits.withOrigins(link, origins));
+    Link written = Edits.withOrigins(link, origins);
+    RowRules.tooManyOrigins(written).ifPresent(cause -> plan.refusals.offer(row.fact, cause));
+    return Edits.link(written);
   }
 
   private void planNew(Listed row) {

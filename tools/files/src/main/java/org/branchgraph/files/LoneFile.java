@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import org.branchgraph.api.Edit;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
@@ -60,9 +59,7 @@ final class LoneFile {
   Map<String, String> check() {
     var check = new Check();
     read(check::add);
-    if (check.hasLinks && !check.usesLinkType) {
-      sheet.refuseOverruledLinkType();
-    }
+    sheet.refuseOverruledLinkType(check.linkTypes);
     sheet
         .table
         .numberedFields()
@@ -104,10 +101,10 @@ final class LoneFile {
         });
   }
 
-  Edit editOfRoot(Entity row) {
-    Map<String, Object> props =
-        Edits.updated(root.props(), row.props(), sheet.entities::isOpen, _ -> false);
-    return Edits.put(root, row, props, RowRules.copiesRoot(sheet, root));
+  /** The branch has no entity but root. */
+  EntityWrite writeOf(Entity row) {
+    return new EntityWrite(
+        row.id().equals(Graph.ROOT) ? root : null, row, List.of(sheet), file.options());
   }
 
   /** No two rows have the same link, so each is the first between its ends. */
@@ -142,8 +139,7 @@ final class LoneFile {
   private final class Check {
     final Map<String, String> assumptions = new TreeMap<>();
     boolean hasUnkept;
-    boolean hasLinks;
-    boolean usesLinkType;
+    final Set<String> linkTypes = new HashSet<>();
 
     private final Set<String> typedColumns = new HashSet<>();
     private final Set<HashCode> names = new HashSet<>();
@@ -153,24 +149,21 @@ final class LoneFile {
       if (file.kind().hasEntities()) {
         Entity entity = parsed.entity();
         hasUnkept |= isUnkept(entity);
-        RowRules.tooLarge(Map.of(), entity.props()).ifPresent(BadValue::raise);
+        writeOf(entity).refusal().ifPresent(BadValue::raise);
         if (repeats("entity " + Fact.of(entity, 0, row.line).name())) {
           throw new BadValue(
               "the id %s has a second row, and parts cannot join rows; make them one, or import without --part",
               quote(entity.id()));
         } else if (entity.id().equals(Graph.ROOT)) {
-          if (!RowRules.copiesRoot(sheet, root)) {
-            RowRules.retyping(entity, root.type(), "on the branch", file.options())
-                .ifPresent(cause -> BadValue.raise(cause + ". Parts cannot retype"));
-          }
           assumptions.put("the hash of root's row", hash(Edits.encode(entity)).toString());
         }
       }
       for (Link link : linksOf(parsed)) {
         Fact fact = Fact.of(link, Fact.Tag.KEYED, 0, row.line, -1);
-        RowRules.tooLarge(Map.of(), link.props()).ifPresent(BadValue::raise);
-        hasLinks = true;
-        usesLinkType |= link.type().equals(file.options().linkType);
+        RowRules.tooLarge(Map.of(), link.props())
+            .or(() -> RowRules.tooManyOrigins(link))
+            .ifPresent(BadValue::raise);
+        linkTypes.add(link.type());
         if (repeats("link " + link.key().length() + " " + link.key() + fact.name())) {
           throw new BadValue(
               "the link from %s to %s has a second row; give parallel links keys of their own, or import without --part",

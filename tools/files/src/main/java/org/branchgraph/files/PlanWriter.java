@@ -14,16 +14,13 @@ import org.branchgraph.client.Transaction;
 
 /** Commits the edits of a plan whose {@link Premises} still hold. */
 final class PlanWriter {
-  static final int COMMIT_EDITS = 2_000;
-  static final int COMMIT_BYTES = 1 << 20;
-
-  /** How many commits of that size may be under way. An oversized one counts as several. */
-  private static final int WINDOW = 24;
-
   private final Plan plan;
   private final ImportCommits commits;
   private final Progress progress;
-  private final Semaphore window = new Semaphore(WINDOW, true);
+
+  /** Bounds the weight of the commits that are under way. */
+  private final Semaphore window = new Semaphore(Batch.WEIGHT_MAX, true);
+
   private volatile boolean isOutdated;
 
   PlanWriter(Plan plan, ImportCommits commits, Progress progress) {
@@ -49,33 +46,16 @@ final class PlanWriter {
 
   private void write(PeekingIterator<Fact> edits, Consumer<List<Fact>> commit) {
     while (edits.hasNext()) {
-      List<Fact> batch = new ArrayList<>();
-      long bytes = 0;
-      do {
-        bytes += edits.peek().body().byteSize();
-        batch.add(edits.next());
-      } while (edits.hasNext() && joins(edits.peek(), batch, bytes));
-      int weight =
-          Math.clamp(Math.max(bytes / COMMIT_BYTES, batch.size() / COMMIT_EDITS), 1, WINDOW);
+      Batch batch = Batch.next(edits);
+      int weight = batch.weight();
       window.acquireUninterruptibly(weight);
       try {
-        commit.accept(batch);
+        commit.accept(batch.facts());
       } finally {
         window.release(weight);
       }
-      progress.add(batch.size());
+      progress.add(batch.facts().size());
     }
-  }
-
-  /**
-   * A reach's edits stay together, unless they are very many. So do those of a hub, whose links a
-   * node of release 0.4.0 lists for each commit.
-   */
-  private static boolean joins(Fact next, List<Fact> batch, long bytes) {
-    boolean samePlace = next.place() == batch.getLast().place();
-    boolean sameReach = samePlace && !next.name().isEmpty();
-    return batch.size() < (samePlace ? WINDOW : 1) * COMMIT_EDITS
-        && bytes + next.body().byteSize() <= (sameReach ? WINDOW : 1L) * COMMIT_BYTES;
   }
 
   /** The nodes check by themselves that an entity is new. */

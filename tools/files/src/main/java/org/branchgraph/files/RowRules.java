@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.Optional;
 import org.branchgraph.api.Prop;
 import org.branchgraph.client.Entity;
+import org.branchgraph.client.Link;
 import org.branchgraph.client.Values;
 
 /** Why a row is refused, by a whole import and by one in parts alike. */
 final class RowRules {
   private static final int PROPS_MAX = 50_000;
   private static final int PROPS_BYTES_MAX = 16 << 20;
+  private static final int ORIGINS_MAX = 100;
 
   private RowRules() {}
 
@@ -35,11 +37,12 @@ final class RowRules {
                 .formatted(quote(row.id()), quote(before), where, quote(row.type())));
   }
 
-  /** Every branch has a root, so its first type is no sign that an export means something else. */
-  static boolean copiesRoot(Sheet sheet, Entity stored) {
-    return sheet.isExport
-        && stored.id().equals(Graph.ROOT)
-        && stored.type().equals(Graph.ROOT_TYPE);
+  static Optional<String> tooManyOrigins(Link link) {
+    return link.origins().size() > ORIGINS_MAX
+        ? Optional.of(
+            "over %s rows and tables share the link from %s to %s; give them keys of their own"
+                .formatted(ORIGINS_MAX, quote(link.source()), quote(link.target())))
+        : Optional.empty();
   }
 
   static String unseenColumn(String name) {

@@ -186,10 +186,12 @@ final class Sheet {
     }
   }
 
-  /** Call it if no link has got the type that the options give. */
-  void refuseOverruledLinkType() {
+  /** Refuses the file if the links have got types, but none has the one that the options give. */
+  void refuseOverruledLinkType(Set<String> types) {
     ImportOptions options = file.options();
     if (options.linkType != null
+        && !types.isEmpty()
+        && !types.contains(options.linkType)
         && options.linkTypeColumn == null
         && linkColumns.containsKey(Role.TYPE)) {
       throw file.error(

@@ -282,8 +282,6 @@ final class Staging {
       progress.note(
           "every row has a type of its own, so none gets --type; --rename type=NAME makes that column a prop");
     }
-    if (!linkTypes.isEmpty() && !linkTypes.contains(options.defaultLinkType())) {
-      sheets.forEach(Sheet::refuseOverruledLinkType);
-    }
+    sheets.forEach(sheet -> sheet.refuseOverruledLinkType(linkTypes));
   }
 }

@@ -30,9 +30,10 @@
  * <p>A plan needs one process, and scratch space for the whole graph. A {@link
  * org.branchgraph.files.PartImporter} makes none: it reads each file alone ({@code LoneFile}),
  * commits it as it goes ({@code FileLoader}), and meets the other parts in a {@code Ledger}. It
- * shares {@code ParsedRow}, {@code RowRules} and {@code JoinedEnds} with the whole import, and
- * refuses what only a plan could decide. {@link org.branchgraph.files.PartExporter} likewise writes
- * one share of what an {@link org.branchgraph.files.Exporter} would.
+ * shares the rules for a row ({@code ParsedRow}, {@code EntityWrite}, {@code RowRules}, {@code
+ * JoinedEnds}) and the size of a commit ({@code Batch}) with the whole import, and refuses what
+ * only a plan could decide. {@link org.branchgraph.files.PartExporter} likewise writes one share of
+ * what an {@link org.branchgraph.files.Exporter} would.
  */
 @NullMarked
 package org.branchgraph.files;
