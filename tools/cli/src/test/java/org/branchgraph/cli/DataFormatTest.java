@@ -1,18 +1,14 @@
 package org.branchgraph.cli;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.client.Isolation.STRONG;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.branchgraph.client.Branch;
 import org.branchgraph.client.Database;
 import org.branchgraph.client.Entity;
@@ -67,17 +63,7 @@ class DataFormatTest {
   }
 
   private void unpack(String format) throws IOException {
-    try (var zip =
-        new ZipInputStream(
-            requireNonNull(getClass().getResourceAsStream("/data-format-" + format + ".zip")))) {
-      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
-        if (entry.isDirectory()) {
-          Files.createDirectories(dir.resolve(entry.getName()));
-        } else {
-          Files.copy(zip, dir.resolve(entry.getName()));
-        }
-      }
-    }
+    Fixtures.unpack("data-format-" + format, dir);
     Cli.json("certs", "--dir", dir.resolve("credentials"), "127.0.0.1");
     cluster = LocalCluster.open(dir);
   }
