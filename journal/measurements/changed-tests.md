@@ -535,3 +535,5 @@ That easing has since been taken back, and `RebaseTwinsTest` and `SyncThroughCra
 | `SyncThroughCrashesTest` | The crashed sync no longer goes through the command |
 | `MissedUpgradeTest` | It no longer restarts its survivor |
 | `ArchiveIT` | It repeats a command that timed out, after one such failure on a saturated machine that was not traced |
+
+Three of these have been answered. The drill compares the restored data again, before and after the take-over. The crashed sync goes through the command, so the nodes carry its chunks. `ArchiveIT` repeats nothing, and gives its calls a minute, since [its failure](../bugs/commands/start-up-counts-against-the-first-call.md) came of a starved client.

@@ -12,7 +12,6 @@ In each of these the system was right, and the test had not staged what it assum
 
 The first guess for `LostChangeTest` had been the time for loading classes. Connecting beforehand did not help, since the race is at the end of the timeout.
 
-## One whose cause is not known
+## One that was traced later
 
-The first `put` of `ArchiveIT` once ran into its timeout of 10 s on a saturated machine, just after the cluster had become healthy. The nodes' logs were not kept. In six tries with all processes on one shared core it took 3.4 to 4.4 s.
-Starved cold processes are the likely cause. Commands have no setting for that timeout, so the test now repeats a command after this one message, up to ten times. That is weaker: a stall of the first commit would pass.
+The first `put` of `ArchiveIT` once ran into its timeout of 10 s on a saturated machine. For a while the test repeated such a command, up to ten times. [The client's own start-up](../bugs/commands/start-up-counts-against-the-first-call.md) counted against that timeout.

@@ -24,6 +24,7 @@
 | [put-of-empty-content](put-of-empty-content.md) | A put of empty content kept the old |
 | [rebase-glob-leaves-a-fork-behind](rebase-glob-leaves-a-fork-behind.md) | `rebase GLOB` left a fork's fork on its parent's old state |
 | [stamps-rounded-in-json](stamps-rounded-in-json.md) | Readers of JSON rounded stamps, and then missed the write |
+| [start-up-counts-against-the-first-call](start-up-counts-against-the-first-call.md) | A command's own start-up uses up its first call's timeout |
 | [tag-taken-for-the-id](tag-taken-for-the-id.md) | A field such as `gnis:id` replaced the id |
 | [time-of-a-revision](time-of-a-revision.md) | A read at the time of a revision missed it |
 | [torture-disk-faults-alone](torture-disk-faults-alone.md) | `torture` met disk faults one at a time |

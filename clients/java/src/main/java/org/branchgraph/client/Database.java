@@ -133,7 +133,9 @@ public final class Database implements AutoCloseable {
   }
 
   public static Database connect(Config config) {
-    return new Database(config);
+    var database = new Database(config);
+    database.pools.get(0).prepare();
+    return database;
   }
 
   public Config config() {

@@ -358,6 +358,10 @@ final class Node {
     }
   }
 
+  void prepare() {
+    var unused = channel();
+  }
+
   private synchronized ManagedChannel channel() {
     if (channel == null) {
       channel = newChannel();

@@ -66,6 +66,19 @@ final class Nodes {
     home = all.get(first);
   }
 
+  /**
+   * Sets up TLS and gRPC without dialling. In a new process that takes a second of processor time,
+   * which would otherwise count against the first call's timeout, and be blamed on its node.
+   */
+  void prepare() {
+    try {
+      var unused = tls();
+      home.prepare();
+    } catch (IllegalArgumentException | InvalidArgumentException e) {
+      // The first call reports a bad address or certificate, or finds a better node.
+    }
+  }
+
   /** For sessions, or null if the cluster has no TLS. */
   @Nullable SslContext tls() {
     return tls.get().orElse(null);

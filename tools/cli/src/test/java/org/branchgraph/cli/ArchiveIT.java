@@ -23,8 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
  * but are not spelled that way, so everything runs over TLS.
  */
 class ArchiveIT {
-  private static final int TRIES_MAX = 10;
   private static final String BRANCHGRAPH = "opt/bin/branchgraph ";
+
+  /** So that the machine's speed decides nothing. */
+  private static final String PATIENTLY = " --timeout 1m";
 
   private final int port = Ports.freeFor(3);
   private final List<Process> nodes = new ArrayList<>();
@@ -49,10 +51,14 @@ class ArchiveIT {
       nodes.add(shell("exec " + BRANCHGRAPH + node + joining + " >log" + i + " 2>&1").start());
     }
     assertThat(Poll.until(Duration.ofMinutes(3), this::isHealthy)).isTrue();
-    succeed("LC_ALL= LANG=xx_XX.UTF-8 " + BRANCHGRAPH + "put réach/1 --type Reach flow=3.5");
+    succeed(
+        "LC_ALL= LANG=xx_XX.UTF-8 "
+            + BRANCHGRAPH
+            + "put réach/1 --type Reach flow=3.5"
+            + PATIENTLY);
 
     assertThat(run(BRANCHGRAPH + "put $(printf 'M\\374hle')").exitCode()).isEqualTo(2);
-    succeed(BRANCHGRAPH + "put M\uFFFDhle");
+    succeed(BRANCHGRAPH + "put M\uFFFDhle" + PATIENTLY);
     assertThat(run(BRANCHGRAPH + "get root >/dev/full").exitCode()).isOne();
 
     String token = Config.load(dir.resolve("secrets/client.json")).token();
@@ -73,7 +79,7 @@ class ArchiveIT {
     nodes.getFirst().destroy();
     assertThat(nodes.getFirst().waitFor(2, MINUTES)).isTrue();
     assertThat(nodes.getFirst().exitValue()).isZero();
-    assertThat(succeed(BRANCHGRAPH + "get réach/1")).contains("réach/1", "3.5");
+    assertThat(succeed(BRANCHGRAPH + "get réach/1" + PATIENTLY)).contains("réach/1", "3.5");
   }
 
   private String address(int node) {
@@ -95,12 +101,6 @@ class ArchiveIT {
 
   private String succeed(String script) {
     Cli run = run(script);
-    // Commands have a fixed timeout, and cold processes on a crowded machine may need longer.
-    for (int tries = 1;
-        tries < TRIES_MAX && run.err().contains("is up, but is overloaded");
-        tries++) {
-      run = run(script);
-    }
     assertThat(run.exitCode()).as(run.err()).isZero();
     return run.out();
   }
