@@ -231,6 +231,9 @@ public final class MergeApi {
     if (replay == null && !request.getDryRun() && !from.pin(deadline)) {
       return Optional.empty();
     }
+    if (request.hasPick() && !request.getDryRun()) {
+      from.notePick(deadline);
+    }
     // A reset depends on all of its target, which only a large merge can hold still.
     Optional<SmallMerge> small =
         request.hasResetTo()

@@ -3,6 +3,7 @@ package org.branchgraph.core.merge;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -11,7 +12,9 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.BasePin;
 import org.branchgraph.core.compare.Retained;
@@ -58,6 +61,7 @@ final class SourcePin {
   private final Set<String> oppositeEndedBefore;
   private final long revivals;
   private boolean pinned;
+  private boolean picks;
 
   /** With every commit acknowledged so far, unless it is a replay's, which needs no pin. */
   SourcePin(
@@ -175,7 +179,7 @@ final class SourcePin {
             .setTarget(target)
             .setStamp(stamp)
             .setBeganAt(clock.now())
-            .setUntil(clock.now() + deadline.millisLeft() * Stamps.MILLISECOND + TRIAL_SLACK)
+            .setUntil(decidedBy(deadline))
             .build();
     pinned = catalog.update(deadline, update -> pin(update, trial));
     if (!pinned) {
@@ -185,6 +189,24 @@ final class SourcePin {
           .forEach((other, its) -> revokeIfSilent(other, its, deadline));
     }
     return pinned;
+  }
+
+  private long decidedBy(Deadline deadline) {
+    return clock.now() + deadline.millisLeft() * Stamps.MILLISECOND + TRIAL_SLACK;
+  }
+
+  /** Before a pick commits, since its node may die right after. See {@link Picked}. */
+  void notePick(Deadline deadline) {
+    picks = ClusterVersion.isInForce(ClusterVersion.SINCE_0_4_1, catalog.view());
+    if (picks) {
+      notePick(decidedBy(deadline), deadline);
+    }
+  }
+
+  private void notePick(long until, Deadline deadline) {
+    catalog.change(
+        deadline,
+        update -> List.of(source.getId(), target).forEach(end -> Picked.note(update, end, until)));
   }
 
   /** Ends the wait for a merge whose node may have died. */
@@ -260,6 +282,9 @@ final class SourcePin {
    * does not fail, since the merge stands either way.
    */
   void release(long mergedAt, Deadline deadline) {
+    if (picks && mergedAt > Picked.until(catalog.view(), target)) {
+      router.lane().start(() -> notePick(mergedAt, deadline)).settle();
+    }
     // A mirror's stamp may be an earlier merge's base too, which only the target can tell.
     if (!pinned || (mergedAt == 0 && source.getMirror())) {
       return;

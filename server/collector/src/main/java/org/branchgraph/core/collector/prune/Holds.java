@@ -17,6 +17,7 @@ import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Figure;
+import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
@@ -69,6 +70,10 @@ final class Holds {
 
         } else {
           trunks.add(branch);
+        }
+        long picked = Picked.until(catalog, branch.getId());
+        if (picked != 0) {
+          merging.add(relative(branch.getId(), picked));
         }
         branch.getPublishedList().forEach(published -> add(branch.getId(), published.getStamp()));
       }
