@@ -1,13 +1,16 @@
-# Three histories merged otherwise after a restore (open)
+# A restored cluster merged reused ids otherwise
 
 **Found by** a model, testing independently.
 
-**How it showed.** Random histories that used collected ids again, and undid commits, ran on a cluster and on its restored copy. Three gave different merges.
+**How it showed.** Random histories that used collected ids again, and undid commits, ran on a cluster and on its restored copy. Three gave different merges. In the simulation two of them still did, and so did 3 of 300 new ones.
 
-**Cause.** Not traced. One such case, a creation that was undone twice, was traced and has a fix. The three were not run again after it.
+**Cause.** A revert, reset or rebase writes remains again, with a new stamp. A backup leaves out a version that repeats the one before it, so the copy has the old stamp. Four rules dated a sweep by that stamp.
+In the two cases that I traced it was the original that went wrong: it took an old sweep for one after the sides had parted. In one, a new entity got the content of its collected namesake.
 
-**Fix.** None was tried yet.
+**Fix.** Those rules use what the remains themselves say, which is the same in every copy: the name of the sweep, or when the value was written.
+
+**Another way.** Copies could carry every stamp. They would then agree with the original, and both be wrong.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `StoriesTest.restoredClusterMergesAsItsOriginal`, which has all three histories.

@@ -11,8 +11,8 @@ In the other two, garbage was pruned before any other branch saw it, while the t
 
 **Seeds that vanished.** Histories were drawn from the simulation's one random source, so one more message anywhere gave each seed another history. Several failures came and went that way without a trace. They now have a source of their own, `Choices`, and a seed keeps its history.
 
-**What still differs.** About one history with resets in 400. In seeds 2201 and 2399 a pick brought an entity, which its target then collected and pruned. A pick makes no base, so nothing kept those remains, and later merges find the entity absent.
-In seed 2227 a rebase said [`deleted or collected`](deleted-or-collected.md). In seed 9154 the twin has a conflict between two bases after a rebase and two restores, which was not traced. No fix was built for these four, and each has a test that is marked as expected to fail.
+**What still differed.** About one history with resets in 400. Two showed that [a pick kept no remains](pick-keeps-no-remains.md), and one that [a copy took a reset for a sweep](copy-takes-a-reset-for-a-sweep.md).
+In seed 2227 a rebase said [`deleted or collected`](deleted-or-collected.md).
 
 **Cost.** None.
 

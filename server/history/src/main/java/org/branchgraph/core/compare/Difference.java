@@ -60,6 +60,7 @@ public final class Difference {
 
   private final @Nullable Uncollected uncollected;
   private Consumer<Version> formerLinks = link -> {};
+  private boolean metDeletionMark;
 
   public Difference(Router router, ViewReader reader, View from, View to) {
     this(router, reader, from, to, null);
@@ -80,6 +81,11 @@ public final class Difference {
   public Difference onFormerLinks(Consumer<Version> consumer) {
     formerLinks = consumer;
     return this;
+  }
+
+  /** Whether the views may differ in any {@link Rebirth#deletion} among the pages so far. */
+  public boolean metDeletionMark() {
+    return metDeletionMark;
   }
 
   public Slice page(Span span, int limit, Deadline deadline) {
@@ -121,6 +127,7 @@ public final class Difference {
     List<RecordChange> links = links(changes, deadline);
     for (RecordChange change : changes.list()) {
       if (change.part().isBody()) {
+        metDeletionMark |= change.hasRemains() && Rebirth.isDeletion(change.key());
         bodies.computeIfAbsent(Keys.entity(change.key()), id -> new ArrayList<>()).add(change);
       }
     }
@@ -129,6 +136,7 @@ public final class Difference {
       // This page takes the whole entity, and the next starts after it.
       String id = Keys.entity(resume);
       bodies.put(id, List.of());
+      metDeletionMark = true;
       resume = Entities.body(id).getTo();
     }
     return slice(bodies, links, resume, deadline);

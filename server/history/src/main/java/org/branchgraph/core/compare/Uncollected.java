@@ -2,20 +2,21 @@ package org.branchgraph.core.compare;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Functions;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.api.Link;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -36,9 +37,8 @@ import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.ViewReader;
 
 /**
- * Reads views as they would be had the collector never run: {@link Remains} count as live. Those of
- * a link count only if it went with its source as that is now. Under an id that was used again they
- * are a <em>former link</em>, which the new entity neither has nor has removed.
+ * Reads views as they would be had the collector never run: {@link Remains} count as live. Whether
+ * those of a link do depends on its {@link LinkFate}.
  */
 public final class Uncollected {
   /**
@@ -89,14 +89,13 @@ public final class Uncollected {
             .filter(Remains::areIn)
             .toList();
     List<Version> bodies = remains.stream().filter(Uncollected::isOfBody).toList();
-    List<ByteString> links =
-        remains.stream().filter(each -> !isOfBody(each)).map(Version::getKey).toList();
+    List<Version> links = remains.stream().filter(each -> !isOfBody(each)).toList();
     Origins origins =
         new Origins(
             origins(view, bodies, stored, deadline),
             ignored.apply(
                 bodies.stream().filter(each -> !Rebirth.isDeletion(each.getKey())).toList()),
-            sourceHeaders(view, links, deadline));
+            fates(view, links, deadline));
     List<Page> pages = new ArrayList<>(stored.size());
     for (Page page : stored) {
       pages.add(
@@ -108,23 +107,11 @@ public final class Uncollected {
   }
 
   Links uncollect(View from, View to, List<RecordChange> links, Deadline deadline) {
-    Set<ByteString> before =
-        present(from, keys(links, each -> !each.remainsBefore().isEmpty()), deadline);
-    List<ByteString> collected = keys(links, each -> !each.remainsAfter().isEmpty());
-    Set<ByteString> after = present(to, collected, deadline);
-    Set<ByteString> sources =
-        present(
-            to,
-            collected.stream()
-                .filter(key -> !after.contains(key))
-                .map(key -> Keys.header(Keys.entity(key)))
-                .toList(),
-            deadline);
-    Predicate<RecordChange> isFormer =
-        link ->
-            !link.remainsAfter().isEmpty()
-                && !after.contains(link.key())
-                && sources.contains(Keys.header(Keys.entity(link.key())));
+    Map<ByteString, LinkFate> before =
+        fatesAt(from, keys(links, each -> !each.remainsBefore().isEmpty()), deadline);
+    Map<ByteString, LinkFate> after =
+        fatesAt(to, keys(links, each -> !each.remainsAfter().isEmpty()), deadline);
+    Predicate<RecordChange> isFormer = link -> after.get(link.key()) == LinkFate.FORMER;
     Set<ByteString> removed =
         removedLinks.apply(keys(links, isFormer.and(link -> link.before() != null)));
     Links result = new Links(new ArrayList<>(links.size()), new ArrayList<>(0));
@@ -136,8 +123,12 @@ public final class Uncollected {
         result.changes.add(
             new RecordChange(
                 key,
-                before.contains(key) ? Remains.value(link.remainsBefore()) : link.before(),
-                after.contains(key) ? Remains.value(link.remainsAfter()) : link.after()));
+                before.get(key) == LinkFate.COLLECTED
+                    ? Remains.value(link.remainsBefore())
+                    : link.before(),
+                after.get(key) == LinkFate.COLLECTED
+                    ? Remains.value(link.remainsAfter())
+                    : link.after()));
       } else if (link.before() == null && link.remainsBefore().isEmpty()) {
         result.former.add(Records.of(key, Remains.value(link.remainsAfter())));
       }
@@ -145,15 +136,9 @@ public final class Uncollected {
     return result;
   }
 
-  private Set<ByteString> present(View view, List<ByteString> keys, Deadline deadline) {
-    if (keys.isEmpty()) {
-      return Set.of();
-    }
-    List<Span> spans = keys.stream().distinct().map(Spans::of).toList();
-    return Lookups.toEnds(spans, some -> read(view, some, 0, false, deadline)).stream()
-        .flatMap(List::stream)
-        .map(Version::getKey)
-        .collect(Collectors.toSet());
+  private Map<ByteString, LinkFate> fatesAt(View view, List<ByteString> links, Deadline deadline) {
+    Iterator<Version> stored = new Lookups(reader).newest(view, links, deadline);
+    return fates(view, ImmutableList.copyOf(Iterators.filter(stored, Remains::areIn)), deadline);
   }
 
   /** The content that the remains name, from the nearest layer that has it; else nothing. */
@@ -174,10 +159,37 @@ public final class Uncollected {
     return links.stream().filter(which).map(RecordChange::key).toList();
   }
 
-  private Map<String, Version> sourceHeaders(View view, List<ByteString> links, Deadline deadline) {
-    List<String> ids = links.stream().map(key -> Keys.link(key).getSource()).distinct().toList();
-    Iterator<Version> found = newest(view, Lists.transform(ids, Keys::header), deadline);
-    return Maps.toMap(ids, id -> found.next());
+  /** Takes remains of links that the view has. */
+  public Map<ByteString, LinkFate> fates(View view, List<Version> links, Deadline deadline) {
+    List<ByteString> sources = ends(links, Link.Builder::getSource).map(Keys::header).toList();
+    List<ByteString> targets =
+        ends(links, Link.Builder::getTarget)
+            .flatMap(id -> Stream.of(Keys.header(id), Rebirth.deletion(id)))
+            .toList();
+    Function<ByteString, Version> near = byKey(sources, newest(view, sources, deadline));
+    Function<ByteString, Version> far =
+        byKey(targets, new Lookups(reader).newest(view, targets, deadline));
+    Map<ByteString, LinkFate> fates = new LinkedHashMap<>();
+    for (Version remains : links) {
+      Link.Builder link = Keys.link(remains.getKey());
+      fates.put(
+          remains.getKey(),
+          LinkFate.of(
+              remains,
+              near.apply(Keys.header(link.getSource())),
+              far.apply(Keys.header(link.getTarget())),
+              far.apply(Rebirth.deletion(link.getTarget()))));
+    }
+    return fates;
+  }
+
+  private static Stream<String> ends(List<Version> links, Function<Link.Builder, String> end) {
+    return links.stream().map(link -> end.apply(Keys.link(link.getKey()))).distinct();
+  }
+
+  private static Function<ByteString, Version> byKey(
+      List<ByteString> keys, Iterator<Version> found) {
+    return Functions.forMap(Maps.toMap(keys, _ -> found.next()));
   }
 
   /** The versions of the {@link Rebirth#keys} of each entity that may have remains of its body. */
@@ -212,14 +224,11 @@ public final class Uncollected {
 
   /** How the entities of some remains came to be, which decides whether those count. */
   private record Origins(
-      Map<String, List<Version>> bodies,
-      Set<ByteString> ignored,
-      Map<String, Version> sourceHeaders) {
+      Map<String, List<Version>> bodies, Set<ByteString> ignored, Map<ByteString, LinkFate> links) {
     boolean counts(Version remains) {
       ByteString key = remains.getKey();
       if (!isOfBody(remains)) {
-        Version source = requireNonNull(sourceHeaders.get(Keys.link(key).getSource()));
-        return Remains.areIn(source) && Remains.writtenAt(source) < Remains.sweptAt(remains);
+        return links.get(key) == LinkFate.COLLECTED;
       }
       return !ignored.contains(key)
           && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))

@@ -23,10 +23,10 @@ import org.branchgraph.core.graph.PageWriter;
 import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Slice;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.UsersCommits;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Promise;
@@ -251,6 +251,7 @@ public final class ViewDiff {
     List<RecordChange> changes = new ArrayList<>(keys.size());
     long bytes = 0;
     long lastCommit = 0;
+    UsersCommits commits = new UsersCommits();
     int i = 0;
     for (; i < keys.size() && bytes < PAGE_BYTES; i++) {
       Version before = Objects.requireNonNullElseGet(from.get(i), inherited::next);
@@ -258,7 +259,7 @@ public final class ViewDiff {
       RecordChange change = RecordChange.between(keys.get(i), before, after);
       bytes += change.bytes();
       if (change.part().isMerged()) {
-        lastCommit = Math.max(lastCommit, Remains.writtenAt(after));
+        lastCommit = Math.max(lastCommit, commits.of(after));
       }
       if (withRemains ? change.differs() : !Objects.equals(change.before(), change.after())) {
         changes.add(change);

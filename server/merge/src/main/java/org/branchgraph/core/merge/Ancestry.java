@@ -22,10 +22,9 @@ import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
-import org.branchgraph.core.graph.Part;
-import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.UsersCommits;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.shard.ScanSpec;
@@ -280,15 +279,12 @@ record Ancestry(
 
   /** Sweeps do not count. Remains name the commit before theirs, so newest versions will do. */
   boolean hasCommit(Stretch stretch) {
-    Version header = Version.getDefaultInstance();
+    UsersCommits commits = new UsersCommits();
     for (Span span = Spans.all(); span != null; ) {
       ScanSpec.Builder spec = stretch.layer().spec(0, false).setSince(stretch.since());
       Page page = ViewDiff.read(router, reader, spec.build(), span, deadline.get());
       for (Version each : Pages.versions(page)) {
-        header = Keys.part(each.getKey()) == Part.HEADER ? each : header;
-        if (Keys.part(each.getKey()).isMerged()
-            && Remains.writtenAt(each) > stretch.since()
-            && !Remains.isClearedWith(each, header)) {
+        if (Keys.part(each.getKey()).isMerged() && commits.of(each) > stretch.since()) {
           return true;
         }
       }

@@ -28,7 +28,7 @@ record Arrivals(MergeKind kind, StoredSides stored) {
     return switch (kind) {
       case REBASE, PICK -> true;
       // Garbage that a fork has inherited would come back with every merge.
-      case MERGE -> headers.bases().stream().allMatch(base -> base.getStamp() < madeAt);
+      case MERGE -> headers.bases().stream().allMatch(base -> Remains.sweptAt(base) < madeAt);
       // A sweep is not undone. Its remains are of this very header, unlike those of a revert.
       case REVERT -> Remains.writtenAt(headers.bases().getFirst()) != madeAt;
     };

@@ -99,7 +99,10 @@ record BranchReset(
                     .toList()));
     return changes.stream()
         .filter(
-            each -> !Rebirth.isDeletion(each.key()) || !absent.contains(Keys.entity(each.key())))
+            each ->
+                !Rebirth.isDeletion(each.key())
+                    || each.remainsBefore().isEmpty()
+                    || !absent.contains(Keys.entity(each.key())))
         .toList();
   }
 

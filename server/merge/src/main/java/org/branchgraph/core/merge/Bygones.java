@@ -90,7 +90,7 @@ final class Bygones {
   Set<ByteString> among(List<Version> remains) {
     List<Version> old =
         remains.stream()
-            .filter(each -> each.getStamp() <= partedAt || Rebirth.isFormerHeader(each.getKey()))
+            .filter(each -> wasWrittenBeforeParting(each) || Rebirth.isFormerHeader(each.getKey()))
             .toList();
     Set<String> remade = madeAgainOnBothSides(ids(old));
     Set<ByteString> bygone =
@@ -107,6 +107,12 @@ final class Bygones {
     bygone.addAll(
         lackedByOneSide(others.stream().filter(each -> !bygone.contains(each.getKey())).toList()));
     return bygone;
+  }
+
+  /** An undoing or a rebase gives remains a new stamp, which a copy may lack. */
+  private boolean wasWrittenBeforeParting(Version remains) {
+    long writtenAt = Remains.writtenAt(remains);
+    return (writtenAt == 0 ? Remains.sweptAt(remains) : writtenAt) <= partedAt;
   }
 
   /** Otherwise the snapshots that still have them would seem to differ from the others. */
@@ -225,7 +231,7 @@ final class Bygones {
     for (Party base : bases) {
       Function<String, Version> header = stored(base, sweeps.keySet(), Keys::header);
       sweeps.keySet().removeIf(id -> !Remains.areIn(header.apply(id)));
-      sweeps.replaceAll((id, stamp) -> Math.max(stamp, header.apply(id).getStamp()));
+      sweeps.replaceAll((id, stamp) -> Math.max(stamp, Remains.sweptAt(header.apply(id))));
       sweeps.keySet().stream()
           .filter(id -> Remains.sweep(header.apply(id)) == null)
           .forEach(unnamed::add);

@@ -367,6 +367,7 @@ final class Merge {
               memory,
               reroutes(source, views, sides, picks, edits, memory),
               incarnations(source, edits),
+              severances(source, sides, stored, edits),
               bringsOldImports(source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
@@ -468,10 +469,17 @@ final class Merge {
     return new Severances(
         sides,
         stored,
-        id -> reads.lastDeletion(source, id),
-        id -> reads.lastDeletion(targetRead.get(), id),
+        severing(stored.source(), () -> source),
+        severing(stored.target(), targetRead),
         conflicts,
         edits);
+  }
+
+  private Severances.Side severing(MergeSide stored, Supplier<View> view) {
+    return new Severances.Side(
+        stored,
+        links -> uncollected.fates(view.get(), links, deadline.get()),
+        id -> reads.lastDeletion(view.get(), id));
   }
 
   private MergeKind kind() {
@@ -518,16 +526,23 @@ final class Merge {
       BiConsumer<Difference.Slice, Deadline> slices) {
     for (int i = 0; i < views.size(); i++) {
       int base = i;
-      pager.pageAll(
-          router.lane(),
+      Difference difference =
           new Difference(router, reader, views.get(base), source, uncollected)
-              .onFormerLinks(formerLinks),
-          fibers,
+              .onFormerLinks(formerLinks);
+      BiConsumer<Difference.Slice, Deadline> byUsers =
           (changes, paid) -> {
             sourceHasCommits |= !changes.entities().isEmpty() || !changes.links().isEmpty();
             slices.accept(
                 sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)), paid);
-          });
+          };
+      pager.pageAll(router.lane(), difference, fibers, byUsers);
+      if (difference.metDeletionMark()) {
+        new SeveredChanges(reads, views.get(base), source)
+            .forEach(
+                sides.base().all().get(base),
+                sides.source(),
+                changes -> byUsers.accept(changes, deadline.get()));
+      }
     }
   }
 

@@ -126,7 +126,7 @@ record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
                 && switch (kind) {
                   case PICK -> true;
                   case REVERT -> isMadeAfter(source.getStamp(), base);
-                  case MERGE, REBASE -> base.getStamp() <= bygones.partedAt();
+                  case MERGE, REBASE -> Remains.sweptAt(base) <= bygones.partedAt();
                 };
     return source.hasValue() && !revived && headers.bases().stream().allMatch(isEarlierSweep);
   }

@@ -78,7 +78,7 @@ final class Resurrection {
 
   void settle(Outcome outcome, Severances severances) {
     MergeSide decided = outcome.written();
-    decided.forEach(List.of(Spans.all()), false, records -> sort(decided, records));
+    decided.forEach(List.of(Spans.all()), false, records -> sort(decided, records, severances));
     MergeSide merged = sides.target().under(outcome.written());
     while (!open.isEmpty()) {
       List<String> ids = new ArrayList<>();
@@ -87,10 +87,11 @@ final class Resurrection {
       }
       edits.copyEntities(merged, ids);
       ids.forEach(id -> edits.write(Records.of(Rebirth.revival(id), ByteString.EMPTY)));
+      severances.inTarget(ids, decided);
       merged.forEach(
           Lists.transform(ids, id -> Spans.links(id, false, null)),
           false,
-          links -> relink(merged, withoutFormer(links), severances));
+          links -> relink(merged, withoutFormer(links)));
     }
   }
 
@@ -127,7 +128,7 @@ final class Resurrection {
   }
 
   /** A link is dealt with at its source. */
-  private void sort(MergeSide decided, List<Version> page) {
+  private void sort(MergeSide decided, List<Version> page, Severances severances) {
     MergeSide merged = sides.target().under(decided);
     List<Version> records =
         page.stream().filter(each -> Keys.part(each.getKey()).isOwned()).toList();
@@ -161,6 +162,7 @@ final class Resurrection {
       }
     }
     merged.forEach(hidden, true, this::hide);
+    severances.clearInTarget(deleted, decided);
     // A user can delete an entity that remains link to, and leave those links as they are.
     merged.forEach(
         Sides.links(deleted),
@@ -185,14 +187,13 @@ final class Resurrection {
     naming.apply(remains).forEach(edits::writeAtBothEnds);
   }
 
-  private void relink(MergeSide merged, List<Version> links, Severances severances) {
-    Set<ByteString> severed = severances.inTarget(Lists.transform(links, Version::getKey));
+  private void relink(MergeSide merged, List<Version> links) {
     List<String> targets = links.stream().map(link -> ends(link).getLast()).distinct().toList();
     Map<String, Standing> standings = standings(targets);
     Set<String> gone = new HashSet<>(merged.missing(targets));
     for (Version link : links) {
       String target = ends(link).getLast();
-      if (gone.contains(target) || severed.contains(link.getKey())) {
+      if (gone.contains(target)) {
         edits.writeAtBothEnds(Records.tombstone(link.getKey()));
         continue;
       }

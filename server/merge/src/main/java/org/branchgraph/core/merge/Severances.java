@@ -1,57 +1,110 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.LinkFate;
 import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settles the links that one side still has, and the other has collected and then {@linkplain
- * SeveredLinks severed}. Each is a conflict.
- *
- * @param deletedInSource gives the stamp of an entity's last deletion, or 0
+ * Reports a conflict for each link that one side still has, while the other has collected it and
+ * then made its far end anew. Whoever did that never saw the link.
  */
 record Severances(
-    Sides sides,
-    StoredSides stored,
-    ToLongFunction<String> deletedInSource,
-    ToLongFunction<String> deletedInTarget,
-    Conflicts conflicts,
-    Edits edits) {
-  /** Takes the links of entities that come back, and returns those that are to stay away. */
-  Set<ByteString> inTarget(List<ByteString> links) {
+    Sides sides, StoredSides stored, Side source, Side target, Conflicts conflicts, Edits edits) {
+  /**
+   * The source or the target.
+   *
+   * @param lastDeletion gives the stamp of an entity's last deletion, or 0
+   */
+  record Side(
+      MergeSide stored,
+      Function<List<Version>, Map<ByteString, LinkFate>> fates,
+      ToLongFunction<String> lastDeletion) {
+    private List<ByteString> withFate(List<ByteString> links, LinkFate... wanted) {
+      List<Version> remains =
+          stored.newest(links).values().stream().filter(Remains::areIn).toList();
+      return List.copyOf(
+          Maps.filterValues(fates.apply(remains), Set.of(wanted)::contains).keySet());
+    }
+  }
+
+  /** Takes entities that come back or go. Under those, such remains would pass for former links. */
+  void clearInTarget(List<String> ids, MergeSide written) {
+    forEachLink(
+        ids,
+        written,
+        links ->
+            target
+                .withFate(links, LinkFate.SEVERED)
+                .forEach(link -> edits.writeAtBothEnds(Records.tombstone(link))));
+  }
+
+  /** Takes entities that come back. */
+  void inTarget(List<String> ids, MergeSide written) {
+    forEachLink(ids, written, this::inTarget);
+    clearInTarget(ids, written);
+  }
+
+  private void inTarget(List<ByteString> links) {
     Map<ByteString, Version> severed =
-        severed(stored.target(), stored.source(), links, deletedInTarget);
+        severed(target, source, target.withFate(links, LinkFate.SEVERED, LinkFate.COLLECTED));
     // One whose props the source has changed has had its conflict.
     Iterator<@Nullable ByteString> inBase =
         sides.base().links(List.copyOf(severed.keySet())).iterator();
     severed.values().removeIf(link -> !Objects.equals(inBase.next(), MergeSide.value(link)));
     severed.forEach(
-        (key, link) ->
-            conflicts.link(new RecordChange(key, link.getValue(), link.getValue()), null));
-    return sides.sourceWins() ? Set.of() : severed.keySet();
+        (key, link) -> {
+          conflicts.link(new RecordChange(key, link.getValue(), link.getValue()), null);
+          if (sides.sourceWins()) {
+            edits.writeAtBothEnds(Records.of(key, link.getValue()));
+          } else {
+            edits.writeAtBothEnds(Records.tombstone(key));
+          }
+        });
   }
 
-  /** Takes a page of the source's changes. */
+  /** The target's collected links from these entities, unless they have been decided. */
+  private void forEachLink(
+      List<String> ids, MergeSide written, Consumer<List<ByteString>> visitor) {
+    stored
+        .target()
+        .forEach(
+            Lists.transform(ids, id -> Spans.links(id, false, null)),
+            false,
+            records -> {
+              List<ByteString> links =
+                  records.stream().filter(Remains::areIn).map(Version::getKey).toList();
+              Set<ByteString> decided = written.newest(links).keySet();
+              visitor.accept(links.stream().filter(link -> !decided.contains(link)).toList());
+            });
+  }
+
+  /** Of the links that the source has removed, those that are in conflict for it. */
+  Set<ByteString> amongRemoved(List<ByteString> links) {
+    return severed(source, target, source.withFate(links, LinkFate.SEVERED)).keySet();
+  }
+
+  /** Takes a page of the source's changes, for the deletions that have left no mark. */
   void inSource(ChangePage changes, MergeSide written) {
-    handOn(changes, written);
     List<ByteString> collected =
         changes.list().stream()
             .filter(
@@ -62,8 +115,7 @@ record Severances(
             .map(RecordChange::key)
             .toList();
     Map<ByteString, Version> severed =
-        severed(stored.source(), stored.target(), collected, deletedInSource);
-    severed.keySet().retainAll(sides.source().newest(List.copyOf(severed.keySet())).keySet());
+        severed(source, target, source.withFate(collected, LinkFate.COLLECTED));
     severed.keySet().removeAll(written.newest(List.copyOf(severed.keySet())).keySet());
     severed.forEach(
         (key, link) -> {
@@ -74,35 +126,6 @@ record Severances(
         });
   }
 
-  /** An undone deletion gives back the collected links, which never changed in the source. */
-  void giveBack(ChangePage changes, MergeSide written) {
-    MergeSide merged = sides.target().under(written);
-    // Without a tombstone, the mark may only have been pruned.
-    Set<ByteString> marks =
-        stored.source().newest(Lists.transform(undeleted(changes), Rebirth::deletion)).keySet();
-    sides
-        .source()
-        .forEach(
-            marks.stream().map(mark -> Spans.links(Keys.entity(mark), true, null)).toList(),
-            false,
-            incoming -> {
-              List<ByteString> links =
-                  Lists.transform(incoming, each -> Keys.mirrorOf(each.getKey()));
-              Map<ByteString, Version> lost = stored.source().newest(links);
-              lost.values().removeIf(link -> !Remains.areIn(link));
-              lost.keySet().removeAll(merged.newest(links).keySet());
-              lost.keySet().removeAll(written.newest(links).keySet());
-              Set<String> gone =
-                  Set.copyOf(
-                      merged.missing(
-                          lost.keySet().stream()
-                              .flatMap(link -> Keys.ends(link).stream())
-                              .toList()));
-              lost.keySet().removeIf(link -> !Collections.disjoint(Keys.ends(link), gone));
-              lost.forEach((key, link) -> edits.link(key, Remains.value(link.getRemains())));
-            });
-  }
-
   /** The entities whose mark of a deletion the source lacks. */
   static List<String> undeleted(ChangePage changes) {
     return changes.list().stream()
@@ -111,59 +134,20 @@ record Severances(
         .toList();
   }
 
-  /** Where the target has only remains of such a link too, nobody objects, and they go. */
-  private void handOn(ChangePage changes, MergeSide written) {
-    Map<String, Long> deletedAt = new LinkedHashMap<>();
-    changes.list().stream()
-        .filter(each -> Rebirth.isDeletion(each.key()) && !each.remainsAfter().isEmpty())
-        .forEach(each -> deletedAt.put(Keys.entity(each.key()), each.stamp()));
-    stored.source().shown().missing(deletedAt.keySet()).forEach(deletedAt::remove);
-    stored
-        .source()
-        .forEach(
-            deletedAt.keySet().stream().map(id -> Spans.links(id, true, null)).toList(),
-            false,
-            links ->
-                removeRemains(
-                    links.stream()
-                        .filter(
-                            link ->
-                                Remains.areIn(link)
-                                    && link.getStamp()
-                                        < deletedAt.getOrDefault(Keys.entity(link.getKey()), 0L))
-                        .map(link -> Keys.mirrorOf(link.getKey()))
-                        .toList(),
-                    written));
-  }
-
-  private void removeRemains(List<ByteString> links, MergeSide written) {
-    Function<ByteString, Version> inTarget = StoredSides.lookUp(stored.target(), links);
-    Set<ByteString> decided = written.newest(links).keySet();
-    Iterator<@Nullable ByteString> inBase = sides.base().links(links).iterator();
-    for (ByteString link : links) {
-      if (inBase.next() != null && Remains.areIn(inTarget.apply(link)) && !decided.contains(link)) {
-        edits.link(link, null);
-      }
-    }
-  }
-
   /** With the other side's records. One that a base lacks was added there, to whatever is now. */
-  private Map<ByteString, Version> severed(
-      MergeSide side,
-      MergeSide other,
-      List<ByteString> links,
-      ToLongFunction<String> lastDeletion) {
-    Map<ByteString, Version> severed =
-        other.shown().newest(List.copyOf(new SeveredLinks(side).among(new LinkedHashSet<>(links))));
+  private Map<ByteString, Version> severed(Side side, Side other, List<ByteString> links) {
+    Set<ByteString> suspects = new SeveredLinks(side.stored()).among(new LinkedHashSet<>(links));
+    Map<ByteString, Version> severed = other.stored().shown().newest(List.copyOf(suspects));
     for (MergeSide base : stored.bases()) {
       severed.keySet().retainAll(base.shown().newest(List.copyOf(severed.keySet())).keySet());
     }
-    Function<ByteString, Version> remains = StoredSides.lookUp(side, List.copyOf(severed.keySet()));
+    Function<ByteString, Version> remains =
+        StoredSides.lookUp(side.stored(), List.copyOf(severed.keySet()));
     severed
         .keySet()
         .removeIf(
             link ->
-                lastDeletion.applyAsLong(Keys.link(link).getTarget())
+                side.lastDeletion().applyAsLong(Keys.link(link).getTarget())
                     <= remains.apply(link).getStamp());
     return severed;
   }

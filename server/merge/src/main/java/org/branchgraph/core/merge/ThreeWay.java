@@ -55,6 +55,7 @@ final class ThreeWay {
   private final DeletedEntities fates;
   private final Reroutes reroutes;
   private final Incarnations incarnations;
+  private final Severances severances;
   private final WalkMemory memory;
 
   /** Revived entities of which the target cannot say who removed them. */
@@ -72,7 +73,9 @@ final class ThreeWay {
       WalkMemory memory,
       Reroutes reroutes,
       Incarnations incarnations,
+      Severances severances,
       boolean keepsAll) {
+    this.severances = severances;
     this.incarnations = incarnations;
     this.memory = memory;
     this.keepsAll = keepsAll;
@@ -216,14 +219,11 @@ final class ThreeWay {
   private void mergeLinks(List<RecordChange> changes) {
     List<@Nullable ByteString> inTarget = linksInTarget(changes);
     reroutes.examine(changes, inTarget);
+    List<ByteString> removed =
+        changes.stream().filter(link -> link.after() == null).map(RecordChange::key).toList();
     Set<ByteString> unexplained =
-        sides
-            .sourceAbsences()
-            .unexplainedLinks(
-                changes.stream()
-                    .filter(link -> link.after() == null)
-                    .map(RecordChange::key)
-                    .toList());
+        Sets.union(
+            sides.sourceAbsences().unexplainedLinks(removed), severances.amongRemoved(removed));
     Map<String, Verdict> verdicts = fates.of(doubtfulEnds(changes, inTarget));
     List<String> revived = new ArrayList<>();
     for (int i = 0; i < changes.size(); i++) {

@@ -33,14 +33,8 @@ record Visibility(
   }
 
   void revive(Severances severances, boolean isLimited) {
-    if (!isLimited && kind != MergeKind.REVERT) {
-      MergeSide written = outcome.written();
-      for (ChangePage page : changes) {
-        severances.giveBack(page, written);
-        if (kind != MergeKind.PICK) {
-          severances.inSource(page, written);
-        }
-      }
+    if (!isLimited && (kind == MergeKind.MERGE || kind == MergeKind.REBASE)) {
+      changes.forEach(page -> severances.inSource(page, outcome.written()));
     }
     revival.settle(outcome, severances);
   }

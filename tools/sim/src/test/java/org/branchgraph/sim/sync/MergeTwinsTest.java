@@ -57,13 +57,11 @@ class MergeTwinsTest {
   }
 
   @Test
-  @KnownIssue(cause = "a pick keeps no remains", failsWith = "e30")
   void pickOfAnEditFindsWhatAnEarlierPickBroughtThoughItWasCollected() {
     historiesThatOnceDiffered(2201, true);
   }
 
   @Test
-  @KnownIssue(cause = "a pick keeps no remains", failsWith = "e12-to:k->e16")
   void linkThatAPickBroughtIsMergedOnThoughItWasCollected() {
     historiesThatOnceDiffered(2399, true);
   }
@@ -75,7 +73,6 @@ class MergeTwinsTest {
   }
 
   @Test
-  @KnownIssue(cause = "not traced", failsWith = "bases differ")
   void rebaseAfterTwoRestoresFindsBothBases() {
     historiesThatOnceDiffered(9154, true);
   }

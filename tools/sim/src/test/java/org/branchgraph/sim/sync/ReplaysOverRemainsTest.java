@@ -282,7 +282,6 @@ class ReplaysOverRemainsTest {
   }
 
   @Test
-  @KnownIssue(cause = "not traced", failsWith = "the keeper's graph")
   void soItDoesWhereTheUndoComesByAnotherRoute() {
     play(
         site -> {

@@ -30,6 +30,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.UsersCommits;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.runtime.Deadline;
@@ -117,7 +118,7 @@ public final class Cutter {
     addContent(records, found.list(), deadline);
     records.replaceAll(this::withGlobalName);
     records.stream()
-        .mapToLong(Remains::writtenAt)
+        .mapToLong(new UsersCommits()::of)
         .forEach(stamp -> committed.remove(Runs.stopOf(stops, stamp), stamp));
     Cargo.Builder cargo =
         Cargo.newBuilder().addAllRecords(records).addAllUnchangedStops(committed.values());
@@ -211,7 +212,7 @@ public final class Cutter {
     LongTrail later = longTrail(key, reached, stops.subList(passed, stops.size()), deadline);
     while (later.hasNext()) {
       VersionTrail more = new VersionTrail(key, null, later.next());
-      noteCommits(more, committed);
+      noteCommits(more, new UsersCommits(), committed);
       trail = atStops(trail, was, more);
       if (LongTrail.isCutShort(trail.versions())) {
         return new Trails(List.of(trail), ChunkBounds.of(trail.versions().getLast()));
@@ -272,6 +273,7 @@ public final class Cutter {
         later.stream().map(VersionTrail::key).filter(key -> !trails.containsKey(key)).toList();
     Iterator<Version> before = lookups.newest(base, fresh, deadline);
     long bytes = 0;
+    UsersCommits commits = new UsersCommits();
     for (VersionTrail read : later) {
       boolean isLong = LongTrail.isCutShort(read.versions());
       if (bytes >= CHUNK_BYTES || (isLong && ChunkBounds.mayGoInPieces(read.key()))) {
@@ -279,7 +281,7 @@ public final class Cutter {
             List.copyOf(trails.headMap(read.key()).values()), read.key(), bytes < CHUNK_BYTES);
       }
       VersionTrail more = isLong ? inFull(read.key(), deadline) : read;
-      noteCommits(more, committed);
+      noteCommits(more, commits, committed);
       VersionTrail start = trails.get(more.key());
       Version was = start == null ? before.next() : start.versions().getLast();
       VersionTrail whole =
@@ -305,9 +307,10 @@ public final class Cutter {
     return new VersionTrail(key, null, versions);
   }
 
-  private void noteCommits(VersionTrail trail, SortedMap<Long, Long> committed) {
+  private void noteCommits(
+      VersionTrail trail, UsersCommits commits, SortedMap<Long, Long> committed) {
     trail.versions().stream()
-        .mapToLong(Remains::writtenAt)
+        .mapToLong(commits::of)
         .filter(stamp -> stamp > since)
         .forEach(stamp -> committed.merge(Runs.stopOf(stops, stamp), stamp, Math::max));
   }

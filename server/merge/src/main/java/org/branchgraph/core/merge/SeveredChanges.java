@@ -1,0 +1,63 @@
+package org.branchgraph.core.merge;
+
+import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.Difference;
+import org.branchgraph.core.compare.LinkFate;
+import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Part;
+import org.branchgraph.core.graph.Rebirth;
+import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Spans;
+import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the changes that a comparison of records misses: a collected link has the same remains in a
+ * base and in the source, but only one of them has {@linkplain LinkFate#SEVERED severed} it.
+ */
+record SeveredChanges(StoredReader reads, View base, View source) {
+  /** Takes the two views as if nothing had been collected. */
+  void forEach(MergeSide before, MergeSide after, Consumer<Difference.Slice> visitor) {
+    for (ChangePage page : reads.changes(List.of(base), () -> source, Part.PROP::equals)) {
+      reads
+          .side(() -> source)
+          .forEach(
+              page.list().stream()
+                  .filter(each -> Rebirth.isDeletion(each.key()))
+                  .map(mark -> Spans.links(Keys.entity(mark.key()), true, null))
+                  .toList(),
+              false,
+              incoming -> visitor.accept(changes(withSameRemains(incoming), before, after)));
+    }
+  }
+
+  private List<ByteString> withSameRemains(List<Version> incoming) {
+    List<ByteString> links = incoming.stream().map(each -> Keys.mirrorOf(each.getKey())).toList();
+    Function<ByteString, Version> inBase = StoredSides.lookUp(reads.side(() -> base), links);
+    return reads.side(() -> source).newest(links).values().stream()
+        .filter(Remains::areIn)
+        .filter(link -> link.getRemains().equals(inBase.apply(link.getKey()).getRemains()))
+        .map(Version::getKey)
+        .toList();
+  }
+
+  private static Difference.Slice changes(
+      List<ByteString> links, MergeSide before, MergeSide after) {
+    Iterator<@Nullable ByteString> was = before.values(links).iterator();
+    Iterator<@Nullable ByteString> is = after.values(links).iterator();
+    return new Difference.Slice(
+        List.of(),
+        links.stream()
+            .map(link -> new RecordChange(link, was.next(), is.next()))
+            .filter(RecordChange::differs)
+            .toList(),
+        ByteString.EMPTY);
+  }
+}
