@@ -119,9 +119,22 @@ final class Bygones {
   private Set<ByteString> prunedAnywhere(List<ByteString> keys) {
     Set<ByteString> pruned = new HashSet<>();
     for (Party party : parties()) {
-      pruned.addAll(Sets.difference(Set.copyOf(keys), party.records(keys).keySet()));
+      Set<ByteString> lacking = Sets.difference(Set.copyOf(keys), party.records(keys).keySet());
+      Set<String> ids = lacking.stream().map(Keys::entity).collect(Collectors.toSet());
+      Function<String, Version> headers = stored(party, ids, Keys::header);
+      Function<String, Version> puts = stored(party, ids, Rebirth::mark);
+      for (ByteString key : lacking) {
+        if (!hasReplacedBody(headers.apply(Keys.entity(key)), puts.apply(Keys.entity(key)))) {
+          pruned.add(key);
+        }
+      }
     }
     return pruned;
+  }
+
+  /** Such a snapshot shows nothing of the old remains, whether or not it has pruned them. */
+  private boolean hasReplacedBody(Version header, Version put) {
+    return Remains.sweptAt(header) > partedAt && !isPartOf(put, header);
   }
 
   /** The same, of those that a merge has carried, and so may have any stamp. */
