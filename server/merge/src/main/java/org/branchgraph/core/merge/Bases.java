@@ -17,10 +17,12 @@ import org.branchgraph.api.EntityChange;
 import org.branchgraph.api.EntityState;
 import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
+import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Records;
+import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,16 @@ record Bases(List<MergeSide> all, boolean lackMarks) {
 
   /** A flag has no third value, so this stands for it, under the name that no prop can have. */
   static final Prop UNCLEAR_KEPT = Prop.newBuilder().setValue(UNCLEAR_VALUE).build();
+
+  /** Whether the source brings imports of release 0.1.0 that are not marked as kept. */
+  static boolean lackOldImports(CatalogView catalog, View source, List<View> bases) {
+    return source.withUnkeptImports(catalog).stream()
+        .anyMatch(
+            old ->
+                bases.stream()
+                    .flatMap(base -> base.layers().stream())
+                    .noneMatch(held -> held.id() == old.id() && held.stamp() >= old.stamp()));
+  }
 
   /** Whether a side has changed an entity that is in the base. */
   boolean isChanged(@Nullable EntityState inBase, @Nullable EntityState now) {

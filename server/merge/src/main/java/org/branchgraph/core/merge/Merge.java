@@ -331,15 +331,6 @@ final class Merge {
                 && (state.getSummarized() || !Limits.fit(PropsSize.of(state.getPropsList()))));
   }
 
-  private boolean bringsOldImports(View source, List<View> bases) {
-    return source.withUnkeptImports(catalog.view()).stream()
-        .anyMatch(
-            old ->
-                bases.stream()
-                    .flatMap(base -> base.layers().stream())
-                    .noneMatch(held -> held.id() == old.id() && held.stamp() >= old.stamp()));
-  }
-
   /** The sides may have exchanged changes that the bases lack until that stamp. */
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
@@ -368,7 +359,7 @@ final class Merge {
               reroutes(source, views, sides, picks, edits, memory),
               incarnations(source, edits),
               severances(source, sides, stored, edits),
-              bringsOldImports(source, views));
+              Bases.lackOldImports(catalog.view(), source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
       forEachChange(
@@ -469,17 +460,10 @@ final class Merge {
     return new Severances(
         sides,
         stored,
-        severing(stored.source(), () -> source),
-        severing(stored.target(), targetRead),
+        new Severances.Side(reads, uncollected, stored.source(), () -> source),
+        new Severances.Side(reads, uncollected, stored.target(), targetRead),
         conflicts,
         edits);
-  }
-
-  private Severances.Side severing(MergeSide stored, Supplier<View> view) {
-    return new Severances.Side(
-        stored,
-        links -> uncollected.fates(view.get(), links, deadline.get()),
-        id -> reads.lastDeletion(view.get(), id));
   }
 
   private MergeKind kind() {

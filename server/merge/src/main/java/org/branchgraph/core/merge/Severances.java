@@ -11,10 +11,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
 import org.branchgraph.core.compare.ChangePage;
 import org.branchgraph.core.compare.LinkFate;
 import org.branchgraph.core.compare.RecordChange;
+import org.branchgraph.core.compare.Uncollected;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
@@ -22,6 +23,7 @@ import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Spans;
 import org.branchgraph.core.graph.Version;
+import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,20 +32,14 @@ import org.jspecify.annotations.Nullable;
  */
 record Severances(
     Sides sides, StoredSides stored, Side source, Side target, Conflicts conflicts, Edits edits) {
-  /**
-   * The source or the target.
-   *
-   * @param lastDeletion gives the stamp of an entity's last deletion, or 0
-   */
-  record Side(
-      MergeSide stored,
-      Function<List<Version>, Map<ByteString, LinkFate>> fates,
-      ToLongFunction<String> lastDeletion) {
+  /** The source or the target. */
+  record Side(StoredReader reads, Uncollected uncollected, MergeSide stored, Supplier<View> view) {
     private List<ByteString> withFate(List<ByteString> links, LinkFate... wanted) {
       List<Version> remains =
           stored.newest(links).values().stream().filter(Remains::areIn).toList();
-      return List.copyOf(
-          Maps.filterValues(fates.apply(remains), Set.of(wanted)::contains).keySet());
+      Map<ByteString, LinkFate> fates =
+          uncollected.fates(view.get(), remains, reads.deadline().get());
+      return List.copyOf(Maps.filterValues(fates, Set.of(wanted)::contains).keySet());
     }
   }
 
@@ -147,7 +143,7 @@ record Severances(
         .keySet()
         .removeIf(
             link ->
-                side.lastDeletion().applyAsLong(Keys.link(link).getTarget())
+                side.reads().lastDeletion(side.view().get(), Keys.link(link).getTarget())
                     <= remains.apply(link).getStamp());
     return severed;
   }
