@@ -218,7 +218,7 @@ public final class Nemesis {
       if ((node.host().disksLost() > disksLostBefore || (stopped && restored == node))
           && cluster.waitsFor(node)
           && unrepaired == node
-          && hasAnyBooted()) {
+          && anotherHasBooted(node)) {
         ClientError.codeOf(() -> cluster.declareLost(node));
         // The loss was still in force, also if its own episode was closed when the faults ended.
         episodes.add(new Episode(Fault.WIPE, asked - OPERATOR_MILLIS, world.millis()));
@@ -228,8 +228,9 @@ public final class Nemesis {
   }
 
   /** Nothing else excuses a wait, so any other is left to fail the run. */
-  private boolean hasAnyBooted() {
-    return cluster.nodes().stream().anyMatch(node -> node.host().folder().isBroken());
+  private boolean anotherHasBooted(SimNode node) {
+    return cluster.nodes().stream()
+        .anyMatch(other -> !other.equals(node) && other.host().folder().isBroken());
   }
 
   private void rot(SimNode node) {

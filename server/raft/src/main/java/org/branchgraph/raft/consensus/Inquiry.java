@@ -44,10 +44,13 @@ public final class Inquiry {
 
   /**
    * Any one of them may hold the only other copy of a commit. Even of five voters, it may be
-   * standing on a vote that this member has forgotten.
+   * standing on a vote that this member has forgotten. Not so another incarnation on its own node:
+   * the two never run at once, so what they share came from a leader, who is asked.
    */
   public List<Member> silentVoters() {
-    return voters().stream().filter(voter -> !hasHeard(voter)).toList();
+    return voters().stream()
+        .filter(voter -> !hasHeard(voter) && !voter.getNode().equals(self.getNode()))
+        .toList();
   }
 
   /**
