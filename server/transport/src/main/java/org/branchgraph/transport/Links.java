@@ -56,8 +56,10 @@ final class Links {
       connections.put(node, connection);
       transport.dial(this, connection, failed.remove(node) ? REDIAL_PAUSE_MILLIS : 0);
     }
-    if (isOutdated(connection) || !maySendOn(connection)) {
+    if (isOutdated(connection)) {
       loop.execute(connection::close);
+      return;
+    } else if (closeIfShutOut(connection)) {
       return;
     }
     if (!connection.hasBytes()) {
@@ -106,9 +108,16 @@ final class Links {
         && network.deliver(connection.node(), frame);
   }
 
-  /** A peer that is shut out is still told so. */
-  boolean maySendOn(PeerConnection connection) {
-    return network.isForRejoining() || !transport.shutsOut(connection.certificate());
+  /**
+   * A peer that is shut out is still told so. Any other connection to it ends, since nothing would
+   * send the frames that it has held back if the key became good again.
+   */
+  boolean closeIfShutOut(PeerConnection connection) {
+    boolean shutOut = !network.isForRejoining() && transport.shutsOut(connection.certificate());
+    if (shutOut) {
+      loop.execute(connection::close);
+    }
+    return shutOut;
   }
 
   private boolean isOutdated(PeerConnection connection) {

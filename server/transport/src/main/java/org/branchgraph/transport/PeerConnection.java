@@ -79,7 +79,7 @@ final class PeerConnection implements TlsSocket.User {
 
   @Override
   public boolean hasBytes() {
-    return !outbox.isEmpty() && links.maySendOn(this);
+    return !outbox.isEmpty() && !links.closeIfShutOut(this);
   }
 
   @Override

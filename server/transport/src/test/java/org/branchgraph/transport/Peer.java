@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.branchgraph.core.net.Identity;
@@ -32,6 +33,7 @@ final class Peer implements Identity, Network.Listener {
   volatile long cluster;
   volatile long revival;
   volatile long retiredKey = -1;
+  final CountDownLatch metRetiredKey = new CountDownLatch(1);
 
   Peer(String address, Path certificates, int lanes, int handshakesMax) throws IOException {
     this(address, certificates, lanes, handshakesMax, Sockets.SILENCE_MILLIS_MAX);
@@ -72,7 +74,11 @@ final class Peer implements Identity, Network.Listener {
 
   @Override
   public boolean shutsOut(long certificate) {
-    return certificate == retiredKey;
+    boolean retired = certificate == retiredKey;
+    if (retired) {
+      metRetiredKey.countDown();
+    }
+    return retired;
   }
 
   void close() {

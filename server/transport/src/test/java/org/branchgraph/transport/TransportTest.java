@@ -412,6 +412,26 @@ class TransportTest {
   }
 
   @Test
+  void aKeyThatIsTakenBackGetsFramesThoughItWasDialledMeanwhile() throws Exception {
+    Path key = issue("one");
+    Peer returning = start(key, freeAddress("127.0.0.1"));
+    Peer member = start("one", freeAddress("127.0.0.1"));
+    member.retiredKey = Certificates.numberOf(Certificates.certificate(key));
+    member.send(returning.address(), (byte) 1);
+    member.metRetiredKey.await();
+    member.loops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+
+    member.retiredKey = -1;
+
+    byte[] heard = null;
+    for (int tries = 0; heard == null && tries < 200; tries++) {
+      member.send(returning.address(), (byte) 2);
+      heard = returning.frames.poll(100, MILLISECONDS);
+    }
+    assertThat(heard).containsExactly(2);
+  }
+
+  @Test
   void aNodeThatTrustsUsButHasAForeignCertificateIsRefused() throws Exception {
     Peer a = start("one", freeAddress("127.0.0.1"));
     Path foreign = issue("two");

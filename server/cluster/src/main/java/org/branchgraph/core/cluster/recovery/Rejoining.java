@@ -3,6 +3,7 @@ package org.branchgraph.core.cluster.recovery;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -110,12 +111,11 @@ public final class Rejoining implements Identity {
     retiredKeys = RetiredKeys.in(catalog.view());
   }
 
-  /** A node that has just signed off is still to get its answer. */
+  /** A key that was taken back is good at once. One that has just signed off gets its answer. */
   private void followRetiredKeys() {
     Set<Long> next = RetiredKeys.in(catalog.view());
-    if (retiredKeys.containsAll(next)) {
-      retiredKeys = next;
-    } else {
+    retiredKeys = Set.copyOf(Sets.intersection(retiredKeys, next));
+    if (!retiredKeys.equals(next)) {
       lane.schedule(SIGN_OFF_MILLIS, this::readRetiredKeys);
     }
   }

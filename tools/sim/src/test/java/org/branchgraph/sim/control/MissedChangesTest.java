@@ -1,0 +1,83 @@
+package org.branchgraph.sim.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.NodeStatus;
+import org.branchgraph.api.RetireRequest;
+import org.branchgraph.sim.Seeds;
+import org.branchgraph.sim.SimCluster;
+import org.branchgraph.sim.SimNode;
+import org.branchgraph.sim.SimSpec;
+import org.junit.jupiter.api.Test;
+
+/** Stalls after a change of members that a node has missed, or that a fault has interrupted. */
+class MissedChangesTest {
+  @Test
+  void aNodeThatBootsWhileItRefillsDoesNotWaitForItsFormerDisk() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = Outages.filled(world, 3);
+          SimNode node = cluster.bystander();
+          node.wipe();
+          node.start();
+          while (!cluster.replication().hasLearnerOn(node.address())) {
+            world.sleep(1);
+          }
+          node.cutPower();
+          node.start();
+          cluster.awaitHealthy();
+          assertThat(Checks.entities(cluster.client(node).branch("main"))).isEqualTo(31);
+        });
+  }
+
+  @Test
+  void aNodeThatLearnsOfAReturnAndARetirementAtOnceShutsOutOnlyTheRetired() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = SimCluster.empty(world, SimSpec.of(4));
+          cluster.issueCertificates();
+          for (int i = 0; i < 4; i++) {
+            cluster.addNode();
+          }
+          cluster.awaitHealthy();
+          retire(cluster, 3);
+          cluster.node(3).stop();
+          world.sleep(2000);
+          cluster.node(1).host().store().flush();
+          cluster.node(1).stop();
+          cluster
+              .client()
+              .call(
+                  ClusterGrpc.getRetireNodeMethod(),
+                  RetireRequest.newBuilder().setNode("n3").setCancel(true).build());
+
+          cluster.node(3).start();
+
+          retire(cluster, 0);
+          cluster.node(0).stop();
+          world.sleep(1000);
+          cluster.node(2).crash();
+
+          cluster.node(1).start();
+          world.sleep(5000);
+          assertThat(codeOf(() -> cluster.client(cluster.node(3)).branch("main").fork("study")))
+              .as("the fork's error")
+              .isNull();
+        });
+  }
+
+  private static void retire(SimCluster cluster, int index) {
+    cluster.retire(cluster.node(index));
+    cluster
+        .world()
+        .await(
+            "the retirement",
+            120_000,
+            () -> cluster.status().getNodes(index).getState() == NodeStatus.State.RETIRED);
+    cluster.world().sleep(1000);
+  }
+}
