@@ -26,6 +26,9 @@ final class Stragglers {
   /** Where all machines are short of processors, some node is always that much behind. */
   private static final int TIMES_USUAL = 5;
 
+  /** The usual time varies from round to round, which must not end a suspicion. */
+  private static final int TIMES_USUAL_FOR_SUSPECT = 3;
+
   private static final long SLOW_AFTER_MILLIS = 2500;
 
   /** The next placement controller has yet to begin its own watch. */
@@ -56,8 +59,9 @@ final class Stragglers {
       boolean slow = seat.node.getSlow();
       NodeReport report = reportOf(census, seat);
       long usual = report.getTravelMillis() - report.getLateMillis();
+      int times = slow || changed.wasExtended(node) ? TIMES_USUAL_FOR_SUSPECT : TIMES_USUAL;
       boolean late =
-          report.getLateMillis() > Math.max(LATE_MILLIS, TIMES_USUAL * usual)
+          (report.getLateMillis() > LATE_MILLIS && report.getTravelMillis() > times * usual)
               || report.getResentShare() > resentMax
               || report.getStolenShare() > stolenMax;
       if (late != slow

@@ -27,6 +27,11 @@ final class Streaks<K> {
     return (lane.nanos() - since) / 1_000_000;
   }
 
+  /** By the round before this one. */
+  boolean wasExtended(K key) {
+    return before.containsKey(key);
+  }
+
   void end(K key) {
     sinceNanos.remove(key);
   }
