@@ -12,10 +12,12 @@ That missed snapshots with no sync or backup between them. So one participant of
 
 Comparing stamps alone would not do. A shard may rightly have had only the prepare when it stopped, and shards enter an era at different moments. So a stamp above the shard's former end only raises the question, and its prepares and its journal answer it. A revived shard is not asked, or its branches would be quarantined again just after an admin had accepted them.
 
-**Still open.** The shards serve before they are compared, so reads of the first seconds can show the part. To hold them back would make every shard wait for all others after a power cut. Merges that are written in pieces have no prepares, and are covered only by the marks.
+At first the shards served before they were compared, so reads of the first seconds could show the part. Each now holds back the reads of a branch on several shards until the catalog has the verdict (`EraCheck`). I had planned that wait in the gateways, but a gateway cannot tell when a late shard came up, and a shard knows it of itself. For that time a shard also refuses what was just quarantined, since the reader's node may not have heard. After every full stop, strong reads of such a branch so begin a second or two later, as weak ones already did.
+
+**Still open.** The wait ends after 3 s unless every shard has resumed. Otherwise one lost shard, or a lost catalog, would stop all the others after a plain power cut. Merges that are written in pieces have no prepares, and are covered only by the marks.
 
 **What did not work.** The first plan was to call the revival's code as it is. Reading it showed a loss: it takes back every rebase above the kept stamp. A survivor ends at that stamp, but a mark can be a day older than its shard, so whole rebases and all commits after them would have been hidden.
 
 **Cost.** A shard that was only idle between the snapshots is quarantined too. Syncs, backups and the rescue of lost commits then wait for `revive --accept-branch`. A commit on several shards writes one more small row on each, from version 2 on. That was not timed.
 
-**Test.** `OlderShardsTest`. Also `UnseenRollbacksTest.snapshotsOfDifferentMomentsShowNoPartOfACommit`. What is open is in `norDoTheyInTheirFirstSeconds`, marked as expected to fail. Three tests of `RunningCopiesTest` and one of `MirrorChecksTest` used such branches at once; they now meet the quarantine, accept, and make their former checks.
+**Test.** `OlderShardsTest`. Also `UnseenRollbacksTest.snapshotsOfDifferentMomentsShowNoPartOfACommit`. `norDoTheyInTheirFirstSeconds` reads at once. What is open is in `norWhileAnotherShardIsStillDown`, marked as expected to fail. Three tests of `RunningCopiesTest` and one of `MirrorChecksTest` used such branches at once; they now meet the quarantine, accept, and make their former checks.

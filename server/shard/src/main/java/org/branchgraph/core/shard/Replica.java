@@ -37,6 +37,7 @@ import org.branchgraph.core.shard.cache.ReplicaRows;
 import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.Proposer;
 import org.branchgraph.core.shard.leader.ShardLeader;
+import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.ReplicaReads;
 import org.branchgraph.core.shard.read.ReplicaRecords;
 import org.branchgraph.core.shard.read.TypeIndex;
@@ -109,6 +110,7 @@ public final class Replica implements StateMachine {
       TypeLists typeLists,
       Headroom headroom,
       ClusterVersion spoken,
+      EraCheck eraCheck,
       LongConsumer tokenCheck) {
     this.id = id;
     this.lane = lane;
@@ -132,7 +134,7 @@ public final class Replica implements StateMachine {
     records = new ReplicaRecords(store, rows, state);
     types = new TypeIndex(this, lane, records, typeLists);
     watches = new Watches(this, lane, records, types);
-    reads = new ReplicaReads(this, lane, records, locks, types, watches);
+    reads = new ReplicaReads(this, lane, records, locks, types, watches, eraCheck);
     state.load();
   }
 

@@ -24,6 +24,7 @@ import org.branchgraph.core.shard.cache.RowCache;
 import org.branchgraph.core.shard.leader.IdChecks;
 import org.branchgraph.core.shard.leader.PrepareRecovery;
 import org.branchgraph.core.shard.leader.ShardLeader;
+import org.branchgraph.core.shard.read.EraCheck;
 import org.branchgraph.core.shard.read.PointReads;
 import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.route.Bundles;
@@ -105,6 +106,9 @@ public final class Replicas {
         ShardCalls.LEADER_STATUS,
         (shard, request) -> {
           long lag = request.getLag() ? rpc.lane().lagMillis() : 0;
+          if (request.getConfirm()) {
+            get(shard).log().confirmLead().await();
+          }
           get(shard).requireLeader();
           return status(shard, request.getLayer()).toBuilder().setLagMillis(lag).build();
         });
@@ -190,6 +194,7 @@ public final class Replicas {
             typeLists,
             headroom,
             spoken,
+            new EraCheck(router::map, clock),
             token -> tokenCheck.accept(token));
     replica.start(opener, () -> recovery.recoverOverdue(List.of(replica)));
     replicas.put(shard, replica);

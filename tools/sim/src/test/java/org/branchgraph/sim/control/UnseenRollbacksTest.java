@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
@@ -72,30 +74,51 @@ class UnseenRollbacksTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "the shards serve before they have been compared",
-      failsWith = "all of the commit or none")
   void norDoTheyInTheirFirstSeconds() {
     readAfterUnequalSnapshots(0);
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the comparison needs every shard, and reads wait only so long",
+      failsWith = "all of the commit or none")
+  void norWhileAnotherShardIsStillDown() {
+    Seeds.run(
+        1,
+        world -> {
+          SimCluster cluster = putBackUnequally(world, 1);
+          cluster.nodes().subList(0, 3).forEach(SimNode::start);
+          world.sleep(10_000);
+
+          SimBranch main = cluster.client().withTimeout(1000).branch("main");
+          Set<Boolean> found = new HashSet<>();
+          for (int i = 0; i < 40; i++) {
+            String id = "e" + i;
+            codeOf(() -> found.add(main.strong().get(id) != null));
+          }
+          assertThat(found).as("all of the commit or none").hasSizeLessThan(2);
+        });
+  }
+
+  private static SimCluster putBackUnequally(World world, int older) {
+    SimSpec spec =
+        SimSpec.of(4).withShards(4, 1).withRules(rules -> rules.setReplicas(1).setBalance(false));
+    SimCluster cluster = SimCluster.start(world, spec);
+    world.sleep(5000);
+    Runnable earlier = cluster.node(older).host().backUp();
+    Checks.create(cluster.client().branch("main"), "e", 40);
+    world.sleep(5000);
+    cluster.nodes().forEach(node -> node.host().backUp().run());
+    earlier.run();
+    cluster.replication().forgetHistory();
+    return cluster;
   }
 
   private static void readAfterUnequalSnapshots(long millisAfterStart) {
     Seeds.run(
         4,
         world -> {
-          SimSpec spec =
-              SimSpec.of(4)
-                  .withShards(4, 1)
-                  .withRules(rules -> rules.setReplicas(1).setBalance(false));
-          SimCluster cluster = SimCluster.start(world, spec);
-          world.sleep(5000);
-          int older = (int) (world.seed() % 4);
-          Runnable earlier = cluster.node(older).host().backUp();
-          Checks.create(cluster.client().branch("main"), "e", 40);
-          world.sleep(5000);
-          cluster.nodes().forEach(node -> node.host().backUp().run());
-          earlier.run();
-          cluster.replication().forgetHistory();
+          SimCluster cluster = putBackUnequally(world, (int) (world.seed() % 4));
           cluster.nodes().forEach(SimNode::start);
           world.sleep(millisAfterStart);
           codeOf(

@@ -54,6 +54,7 @@ public final class ReplicaReads {
   private final Locks locks;
   private final TypeIndex types;
   private final Watches watches;
+  private final EraCheck eraCheck;
 
   public ReplicaReads(
       Replica replica,
@@ -61,13 +62,15 @@ public final class ReplicaReads {
       ReplicaRecords records,
       Locks locks,
       TypeIndex types,
-      Watches watches) {
+      Watches watches,
+      EraCheck eraCheck) {
     this.replica = replica;
     this.lane = lane;
     this.records = records;
     this.locks = locks;
     this.types = types;
     this.watches = watches;
+    this.eraCheck = eraCheck;
     state = records.state();
   }
 
@@ -362,6 +365,7 @@ public final class ReplicaReads {
     if (state.layer(layer).getLife() == LayerState.Life.DROPPED) {
       throw EXPIRED.because("the branch was deleted, and its records are gone");
     }
+    eraCheck.requirePassed(state, layer, stamp);
     if (!pinned) {
       replica.requireRetained(stamp);
     }
