@@ -1,6 +1,6 @@
 # A strong snapshot's stamp lay below an acknowledged commit
 
-**Partly fixed. Found by** the campaign (seed 7102727 on 2c0f12d4, with a gap of 53 ms), and on real processes by a model, testing independently.
+**Fixed, except beside a silent shard. Found by** the campaign (seed 7102727 on 2c0f12d4, with a gap of 53 ms), and on real processes by a model, testing independently.
 
 **How it showed.** After one node's clocks jumped ahead by 0.5 s, `tx.snapshot` inside `run` lay up to 498 ms below a commit that had been acknowledged before. All reads were right, but a fork at that stamp lacked the commit.
 
@@ -14,10 +14,10 @@ On real processes, under the same jumps, none of 4,558 snapshots then lay below 
 
 **A regression on the way.** At first Python's `Result.stamp` asked too, so looking at it could raise `Conflict` and end the transaction. A model found that, testing the fix. It sends nothing again, as in Java.
 
-**Still open.** A stamp that is learned without such a request can trail as before: a reader's commit stamp, the stamp of a query's result, and `snapshot` after the end or in a Java callback, which cannot wait. The campaign reads the stamp from ordinary replies, and its allowance of 50 ms is unchanged, so a rare seed can still fail.
+**What that left.** A stamp that was learned without such a request could trail as before: a reader's commit stamp, the stamp of a query's result, and `snapshot` after the end or in a Java callback, which cannot wait.
 
 **Tried for the rest.** I had every strong transaction pass the barrier at its first read. The marked test then passed, and so did those of contention. But three cases of `StuckShardTest` failed: with one shard lost, no strong transaction could read any other shard of the branch.
-That turns one ordinary fault into a stop of the whole branch, to mend a stamp that is a millisecond low, so I took it back. A barrier that is skipped when it fails would leave the bug in place. Refusing to tell such a stamp would break programs that record it.
+That turns one ordinary fault into a stop of the whole branch, to mend a stamp that is a millisecond low, so I took it back.  Refusing to tell such a stamp would break programs that record it.
 
 | Considered for the rest | Why |
 | --- | --- |
@@ -25,4 +25,10 @@ That turns one ordinary fault into a stop of the whole branch, to mend a stamp t
 | Delay each acknowledgement by the clocks' error | The trigger is a jump, which no bound covers |
 | A barrier after the end, when the stamp is first looked at | The read set is gone by then, so nothing shows that the reads hold at the new stamp |
 
-**Tests.** `StrongStampTest`, whose second test is marked as expected to fail, the Java client's `TrailingSnapshotTest`, and `test_a_snapshot_that_may_trail_is_asked_for_once`.
+**The second fix.** A stamp only has to lie above the earlier commits; nothing has to be closed. So before its first read a client's strong transaction asks all the branch's leaders for their clocks (`LeaderClocks`), and starts above the highest. Each proves first that it still leads, since a deposed one does not know its successor's clock. That logs nothing, and the transactions of one lane share a round. The reads then need no proof of their own. Keeping those proofs as well made eight reads in `BusyGaugesTest` take 675 ms, where 500 are allowed.
+
+**Its cost.** One more round trip for each such transaction, as slow as the branch's slowest leader, and a call and a heartbeat on every shard. A branch on one shard, as forks are, pays nothing. A shard that is silent delays one round by a second every 10 s. A leader of release 0.4.0 gives no proof.
+
+**Still open, with no fix.** The round goes on without a silent shard. That shard may be committing behind a cut, on a clock that has jumped, and the reader sees the same as if it were dead. So the reader must either refuse in both cases, which stops the branch for one lost shard, or risk a low stamp. Asking for `snapshot` chooses the refusal.
+
+**Tests.** `StrongStampTest`, whose last test is marked as expected to fail, the Java client's `TrailingSnapshotTest`, and `test_a_snapshot_that_may_trail_is_asked_for_once`.

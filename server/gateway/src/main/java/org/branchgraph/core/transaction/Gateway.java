@@ -22,6 +22,7 @@ import org.branchgraph.core.transaction.session.Sessions;
 import org.branchgraph.core.transaction.session.TimeChecks;
 import org.branchgraph.core.transaction.snapshot.Fallbacks;
 import org.branchgraph.core.transaction.snapshot.Habits;
+import org.branchgraph.core.transaction.snapshot.LeaderClocks;
 import org.branchgraph.core.transaction.snapshot.RollCall;
 import org.branchgraph.core.transaction.snapshot.SnapshotFactory;
 import org.branchgraph.core.transaction.snapshot.SnapshotFloor;
@@ -78,6 +79,7 @@ public final class Gateway {
                 router,
                 fallbacks,
                 new RollCall(fallbacks, clock),
+                new LeaderClocks(router),
                 new Habits()),
             new Committer.Factory(
                 router,

@@ -116,9 +116,12 @@ public final class Transaction extends Bag.Member {
     if (SnapshotFactory.isFixed(branch, begin)) {
       return snapshots.fixed(layers, begin, deadline());
     }
-    return begin.getStrong()
-        ? snapshots.strong(layers, claim(), after(), kind == Kind.SYSTEM).steady(begin.getSteady())
-        : snapshots.weak(layers, begin);
+    if (!begin.getStrong()) {
+      return snapshots.weak(layers, begin);
+    }
+    StrongSnapshot strong =
+        snapshots.strong(layers, claim(), after(), kind == Kind.SYSTEM).steady(begin.getSteady());
+    return kind == Kind.SYSTEM ? strong : strong.startingAbove(snapshots.leaderClocks());
   }
 
   public BranchReader layers() {

@@ -10,9 +10,14 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Entity;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -135,7 +140,7 @@ class WritesTest {
 
   @Test
   void writesAgreeWithAModel() {
-    Seeds.run(6, world -> play(world, SimCluster.start(world, SimSpec.of(3))));
+    Seeds.run(6, world -> play(world, SimCluster.start(world, SimSpec.of(3)), Runnable::run));
   }
 
   @Test
@@ -144,15 +149,30 @@ class WritesTest {
         6,
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
-          Nemesis nemesis =
-              Nemesis.start(
-                  cluster, EnumSet.of(Nemesis.Fault.CRASH, Nemesis.Fault.PARTITION), 1500);
-          play(world, cluster);
-          nemesis.stop();
+          Supplier<Nemesis> faults =
+              () ->
+                  Nemesis.start(
+                      cluster, EnumSet.of(Nemesis.Fault.CRASH, Nemesis.Fault.PARTITION), 1500);
+          AtomicReference<Nemesis> nemesis = new AtomicReference<>(faults.get());
+          play(
+              world,
+              cluster,
+              step -> {
+                Promise<Done> running = world.start(step);
+                // Boots and cuts can overlap so that there is no majority for as long as a client
+                // tries.
+                if (!running.endsBy(world.lane().deadline(45_000))) {
+                  nemesis.get().stop();
+                  running.await();
+                  nemesis.set(faults.get());
+                }
+                running.await();
+              });
+          nemesis.get().stop();
         });
   }
 
-  private static void play(World world, SimCluster cluster) {
+  private static void play(World world, SimCluster cluster, Executor steps) {
     SimBranch main = cluster.client().branch("main");
     Model model = new Model();
     for (int i = 0; i < 100; i++) {
@@ -163,23 +183,30 @@ class WritesTest {
                   .mapToObj(_ -> "CALL () { " + after.change(world) + " }\n")
                   .collect(Collectors.joining())
               + FACTS;
-      main.write(
-          tx -> {
-            try {
-              assertThat(new ArrayList<Object>((List<?>) tx.query(query).getFirst().getFirst()))
-                  .as("%s on %s", query, before.facts())
-                  .containsExactlyInAnyOrderElementsOf(after.facts());
-              assertThat(after.refused).as(query).isFalse();
-            } catch (ClientError error) {
-              if (!after.refused || error.code() != INVALID_ARGUMENT) {
-                throw error;
-              }
-            }
-          });
+      steps.execute(
+          () ->
+              main.write(
+                  tx -> {
+                    try {
+                      assertThat(
+                              new ArrayList<Object>(
+                                  (List<?>) tx.query(query).getFirst().getFirst()))
+                          .as("%s on %s", query, before.facts())
+                          .containsExactlyInAnyOrderElementsOf(after.facts());
+                      assertThat(after.refused).as(query).isFalse();
+                    } catch (ClientError error) {
+                      if (!after.refused || error.code() != INVALID_ARGUMENT) {
+                        throw error;
+                      }
+                    }
+                  }));
       model = after.refused ? before : after;
-      assertThat(main.read(Model::read).facts())
-          .as("after %s on %s", query, before.facts())
-          .isEqualTo(model.facts());
+      List<Object> expected = model.facts();
+      steps.execute(
+          () ->
+              assertThat(main.read(Model::read).facts())
+                  .as("after %s on %s", query, before.facts())
+                  .isEqualTo(expected));
       world.sleep(200);
     }
   }

@@ -20,6 +20,7 @@ public record SnapshotFactory(
     Router router,
     Fallbacks fallbacks,
     RollCall rollCall,
+    LeaderClocks leaderClocks,
     Habits habits) {
 
   /** For the past, or a mirror. */

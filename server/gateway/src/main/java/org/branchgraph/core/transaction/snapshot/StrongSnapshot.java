@@ -64,6 +64,8 @@ public final class StrongSnapshot implements Snapshot {
   private final boolean collector;
   private final ReadSet read = new ReadSet();
   private @Nullable Searches searches;
+  private @Nullable LeaderClocks leaderClocks;
+  private LeaderClocks.Reading start = LeaderClocks.Reading.NONE;
   private int rechecks;
   private long stamp;
   private long oldest = Long.MAX_VALUE;
@@ -102,6 +104,12 @@ public final class StrongSnapshot implements Snapshot {
     return this;
   }
 
+  /** For a stamp that a client sees, which must also hold the commits of shards that go unread. */
+  public StrongSnapshot startingAbove(LeaderClocks clocks) {
+    leaderClocks = clocks;
+    return this;
+  }
+
   /** If not, a read that finds an entity leased goes ahead without a lease. */
   public StrongSnapshot queuing(boolean wanted) {
     queues = wanted;
@@ -119,6 +127,9 @@ public final class StrongSnapshot implements Snapshot {
     if (!fresh && layers.isWide() && (steady || isBarrierWorthIt(spans.size(), many))) {
       moveTo(Math.max(lowest, views.latest(layers.branch(), deadline).stamp()), deadline);
       fresh = true;
+    } else if (first && leaderClocks != null && layers.isWide()) {
+      start = leaderClocks.read(layers.id(), deadline);
+      lowest = Math.max(lowest, start.stamp());
     }
     frozen |= fresh && (many || (steady && !first));
     GetRequest.Builder request = layers.own(stamp, limit, content);
@@ -145,7 +156,11 @@ public final class StrongSnapshot implements Snapshot {
 
   /** Whether a shard that it has not read may have acknowledged a commit above the stamp. */
   public boolean mayTrail() {
-    return stamp != 0 && !fresh;
+    return stamp != 0 && !holdsForAllShards();
+  }
+
+  private boolean holdsForAllShards() {
+    return fresh || start.complete();
   }
 
   /** Moves the stamp past what any shard had acknowledged when the transaction began. */
@@ -200,7 +215,7 @@ public final class StrongSnapshot implements Snapshot {
 
   private LayerPages readLeased(
       GetRequest.Builder request, List<Span> spans, long lowest, Deadline deadline) {
-    StrongRead.Builder strong = StrongRead.newBuilder().setConfirm(!fresh);
+    StrongRead.Builder strong = StrongRead.newBuilder().setConfirm(!holdsForAllShards());
     request.setFreshness(Freshness.LATEST);
     long least = lowest;
     for (int queueings = 0; ; queueings++) {

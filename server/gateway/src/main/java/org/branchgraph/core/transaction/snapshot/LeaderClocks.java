@@ -1,0 +1,86 @@
+package org.branchgraph.core.transaction.snapshot;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.runtime.Batcher;
+import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ReplicaStatus;
+import org.branchgraph.core.shard.ShardCalls;
+import org.branchgraph.core.shard.StatusRequest;
+import org.branchgraph.core.shard.route.Bundles;
+import org.branchgraph.core.shard.route.Router;
+
+/**
+ * Finds a stamp at or above every acknowledged commit of a branch, by asking the leaders of all its
+ * shards. Unlike a barrier it logs nothing, and does without a shard that is silent, so that one
+ * lost shard does not stop the others.
+ */
+public final class LeaderClocks {
+  /** Enough for a second try, if the first went to a deposed leader. */
+  private static final long ROUND_MILLIS = 1000;
+
+  /** While a question to it is open, a shard holds up no further round. */
+  private static final long QUESTION_MILLIS = 10_000;
+
+  private static final StatusRequest QUESTION = StatusRequest.newBuilder().setConfirm(true).build();
+
+  /** The highest clock, and whether all shards have told theirs. */
+  record Reading(long stamp, boolean complete) {
+    static final Reading NONE = new Reading(0, false);
+  }
+
+  private final Router router;
+  private final Bundles bundles;
+  private final Map<Integer, Batcher<Done, Reading>> rounds = new HashMap<>();
+  private final Set<Integer> overdue = new HashSet<>();
+
+  public LeaderClocks(Router router) {
+    this.router = router;
+    bundles = new Bundles(router);
+  }
+
+  Reading read(int layer, Deadline deadline) {
+    rounds.keySet().removeIf(each -> router.map().branch(each) == null);
+    Deadline patience = deadline.halfWithin(2 * ROUND_MILLIS);
+    Promise<Reading> round =
+        rounds
+            .computeIfAbsent(layer, unused -> new Batcher<>(router.lane(), all -> ask(layer)))
+            .submit(Done.DONE);
+    return round.endsBy(patience) && round.failure() == null ? round.await() : Reading.NONE;
+  }
+
+  private Reading ask(int layer) {
+    Deadline patience = router.lane().deadline(ROUND_MILLIS);
+    return router.routed(patience, map -> ask(layer, map.shardsOf(layer), patience));
+  }
+
+  private Reading ask(int layer, List<Shard> shards, Deadline patience) {
+    List<Shard> asked = shards.stream().filter(shard -> !overdue.contains(shard.getId())).toList();
+    List<Promise<ReplicaStatus>> answers =
+        bundles.callLeaders(
+            asked.stream().map(Shard::getId).toList(),
+            ShardCalls.LEADER_STATUS,
+            QUESTION,
+            router.lane().deadline(QUESTION_MILLIS));
+    long stamp = 0;
+    int told = 0;
+    for (int i = 0; i < asked.size(); i++) {
+      Shard shard = asked.get(i);
+      Promise<ReplicaStatus> answer = answers.get(i);
+      if (!answer.endsBy(patience)) {
+        overdue.add(shard.getId());
+        answer.onDone(unused -> overdue.remove(shard.getId()));
+      } else if (answer.failure() == null) {
+        stamp = Math.max(stamp, Router.requireUnsplit(layer, shard, answer.await()).getClock());
+        told++;
+      }
+    }
+    return new Reading(stamp, told == shards.size());
+  }
+}
