@@ -12,7 +12,7 @@ So the revival either exists on a node that stays up, or nowhere. A node that is
 
 **Considered.** Refusing a late revival on the nodes that have gone on. The lost nodes cannot make that check, since their catalogs are rightly newer, and would still set their data aside. Durable claims would close the case wholly, but one dead node would then stop the catalog until a further command.
 
-**What is left.** If the commanding node stops in the middle of its proposals, and every node that got one stops too before it reaches another, those nodes could still bring the revival late. [The others now call it off](revival-on-stopped-nodes.md).
+**What is left.** If the commanding node stops in the middle of its proposals, and every node that got one stops too before it reaches another, those nodes could still bring the revival late. [The others now turn clients away until they know](revival-on-stopped-nodes.md).
 
 **Cost.** One more exchange in each revival of the catalog.
 

@@ -1,6 +1,6 @@
 # A revival that only stopped nodes know of takes effect late
 
-**Still open: its fix was taken back. Found by** a model, reading the code.
+**Found by** a model, reading the code.
 
 **How it shows.** The commanding node's proposal reaches one other node, and both die. The operator starts the lost nodes, and the cluster goes on. When the two return, all follow their revival, and a branch that was forked meanwhile is gone. [The earlier entry](late-revival.md) had only reasoned this; it is now staged.
 
@@ -16,4 +16,10 @@
 
 **Why it was taken back.** A record that lost nodes can add makes their history part from the live one, and only a history that is merely behind gives way by itself. Each repair left another such case, and each was as bad as the bug.
 
-**Test.** `LimitsOfRevivalTest.aRevivalThatOnlyStoppedNodesKnowOfDoesNotComeLate`, marked as expected to fail.
+**The fix.** Nobody can tell whether a silent node has the revival, so the cluster now refuses to build on the answer. A node stores its consent, with the nodes that were to get the proposal and those named as lost (`InterruptedRevivals`). Its doubt ends once each of the former has answered without a claim, or was declared lost, or when any revival reaches it. Until then it calls the lost nodes four times a second. If one answers, both turn clients away for 3 s. No catalog changes, and the rules of who gives way are those of 0.4.0, so the worst that a mistake here can do is refuse.
+
+I first meant to record the doubt in the former catalog. But one lost node can give a shard its majority back while the catalog has none.
+
+**Cost.** One flush for each consent. After a failed `revive`, the lost nodes cannot serve until every node that was to get it is back or declared lost, even if none did get it. It needs version 2. A lost node that no consenting node has reached yet serves as [any lost majority does](lost-nodes-run-on.md). A node that was declared lost must not be started on its folder again.
+
+**Test.** `InterruptedRevivalTest`. It replaces a marked test, which demanded that a fork made in that state survive. The fork is now refused.

@@ -18,6 +18,7 @@ import org.branchgraph.core.catalog.KeptStamps;
 import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Shard;
+import org.branchgraph.core.cluster.recovery.InterruptedRevivals;
 import org.branchgraph.core.cluster.recovery.Inventories;
 import org.branchgraph.core.cluster.status.NodeSurvey;
 import org.branchgraph.core.log.Member;
@@ -52,7 +53,8 @@ final class LostNodes {
       CatalogService catalog,
       NodeSurvey survey,
       Inventories inventories,
-      Replication replication) {
+      Replication replication,
+      InterruptedRevivals revivals) {
     this.inventories = inventories;
     this.rpc = rpc;
     this.catalog = catalog;
@@ -61,6 +63,7 @@ final class LostNodes {
         DECLARE,
         (slot, lost) -> {
           replication.declareLost(lost.getNode(), group -> true);
+          revivals.stopWaitingFor(lost.getNode());
           return Empty.getDefaultInstance();
         });
     rpc.serve(

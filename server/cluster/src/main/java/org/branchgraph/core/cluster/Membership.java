@@ -118,9 +118,17 @@ public final class Membership {
     survey = new NodeSurvey(rpc, parts.catalog());
     vitals = new Vitals(parts.clock());
     Inventories inventories = new Inventories(parts, survey, hosting, this::siteOf);
-    lostNodes = new LostNodes(rpc, parts.catalog(), survey, inventories, parts.replication());
+
     standing = new Standing(parts, admission::isRetired);
     rejoining = new Rejoining(parts, self.getDisk(), standing);
+    lostNodes =
+        new LostNodes(
+            rpc,
+            parts.catalog(),
+            survey,
+            inventories,
+            parts.replication(),
+            rejoining.interrupted());
     reviver = new UnsafeRecovery(parts, inventories, rejoining, lostNodes::tellAll);
     waits = new Waits(lane, parts.catalog());
     duties = new Duties(lane, parts.catalog());

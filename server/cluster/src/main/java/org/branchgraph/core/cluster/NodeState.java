@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.branchgraph.core.catalog.Delta;
+import org.branchgraph.core.cluster.recovery.RevivalDoubt;
 import org.branchgraph.core.net.Protos;
 import org.branchgraph.core.store.Batch;
 import org.branchgraph.core.store.Column;
@@ -20,6 +21,7 @@ public final class NodeState {
   private static final byte[] DISK = key('D');
   private static final byte[] CHARTER = key('C');
   private static final byte[] TIME = key('T');
+  private static final byte[] REVIVAL_DOUBT = key('Q');
   private static final char TENANCIES = 'R';
   private static final char VACANCIES = 'V';
 
@@ -59,6 +61,15 @@ public final class NodeState {
   public void setTimeDurably(long stamp) {
     setTime(stamp);
     store.flush();
+  }
+
+  public RevivalDoubt revivalDoubt() {
+    byte[] stored = store.get(Column.META, REVIVAL_DOUBT);
+    return Protos.parse(RevivalDoubt.parser(), stored == null ? new byte[0] : stored);
+  }
+
+  public void setRevivalDoubt(RevivalDoubt doubt) {
+    put(REVIVAL_DOUBT, doubt.toByteArray());
   }
 
   public List<Tenancy> tenancies() {

@@ -27,9 +27,6 @@ public final class Standing {
   private static final long LEASE_MILLIS = 3000;
   private static final long ROUND_MILLIS = 500;
 
-  /** Peers repeat their word with each connection that they turn away. */
-  private static final long EXCLUSION_MILLIS = 30_000;
-
   private record Exclusion(String reason, Deadline end) {}
 
   private final Lane lane;
@@ -70,12 +67,12 @@ public final class Standing {
     }
   }
 
-  /** A peer says that the cluster goes on without this node. */
-  public void exclude(String reason) {
+  /** The cluster goes on without this node, or may yet. */
+  public void exclude(String reason, long millis) {
     if (exclusion == null) {
       LOG.warn("Turning clients away: {}", reason);
     }
-    exclusion = new Exclusion(reason, lane.deadline(EXCLUSION_MILLIS));
+    exclusion = new Exclusion(reason, lane.deadline(millis));
     startRounds();
   }
 

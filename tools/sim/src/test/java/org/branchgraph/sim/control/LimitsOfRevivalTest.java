@@ -6,18 +6,12 @@ import static org.branchgraph.sim.client.ClientError.codeOf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.ErrorCode;
-import org.branchgraph.core.catalog.RevivalLog;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
-import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.client.SimTransaction;
-import org.branchgraph.sim.world.Frames;
-import org.branchgraph.sim.world.SimNetwork;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
@@ -43,46 +37,6 @@ class LimitsOfRevivalTest {
           assertThat(Checks.entities(cluster.client(survivor).branch("main")))
               .as("the acknowledged commit")
               .isEqualTo(refusal == null ? 32 : 31);
-        });
-  }
-
-  @Test
-  @KnownIssue(
-      cause = "the nodes' consent to a revival lapses, but a node that adopted it keeps it",
-      failsWith = "the branches after their return")
-  void aRevivalThatOnlyStoppedNodesKnowOfDoesNotComeLate() {
-    Seeds.run(
-        1,
-        world -> {
-          SimCluster cluster = Outages.filled(world, 6);
-          List<SimNode> members = Outages.onTheCatalog(cluster);
-          List<SimNode> others = Outages.offTheCatalog(cluster);
-          List<SimNode> lost = members.subList(0, 2);
-          List<SimNode> knowing = List.of(others.getFirst(), members.getLast());
-          lost.forEach(SimNode::crash);
-          world.sleep(10_000);
-          Runnable release = cutOffOnceAllAreClaimed(cluster, knowing, others.getLast());
-          world.start(() -> codeOf(() -> Admin.at(cluster, knowing.getFirst()).revive(lost)));
-          world.await(
-              "the proposal",
-              10_000,
-              () -> !RevivalLog.ids(knowing.getLast().gateway().catalog().view()).isEmpty());
-          knowing.getLast().host().store().flush();
-          knowing.forEach(SimNode::crash);
-          world.sleep(15_000);
-          release.run();
-          world.network().heal();
-          cluster.replication().forgetHistory();
-          lost.forEach(SimNode::start);
-          world.sleep(20_000);
-          SimClient client = cluster.client(others.getLast());
-          client.branch("main").fork("study");
-          knowing.forEach(SimNode::start);
-          world.sleep(30_000);
-          assertThat(client.branches())
-              .as("the branches after their return")
-              .extracting(BranchInfo::getName)
-              .contains("study");
         });
   }
 
@@ -126,23 +80,6 @@ class LimitsOfRevivalTest {
           lost.forEach(SimNode::crash);
           world.sleep(10_000);
           assertThat(Admin.at(cluster).revive(lost).getRevivals(0).getSurvivor()).isNotEmpty();
-        });
-  }
-
-  /** The answers to the claims still arrive, but the proposals stay among those nodes. */
-  private static Runnable cutOffOnceAllAreClaimed(
-      SimCluster cluster, List<SimNode> side, SimNode last) {
-    SimNetwork network = cluster.world().network();
-    AtomicBoolean claimed = new AtomicBoolean();
-    List<SimNode> rest = cluster.nodes().stream().filter(node -> !side.contains(node)).toList();
-    return network.tap(
-        (from, to, frame) -> {
-          if (to.equals(last.address()) && Frames.calls(frame, "cluster.claim-for-revival")) {
-            claimed.set(true);
-          } else if (claimed.get() && !Frames.isRequest(frame)) {
-            side.forEach(one -> rest.forEach(other -> network.cut(one.address(), other.address())));
-          }
-          return 0;
         });
   }
 }

@@ -59,6 +59,9 @@ public final class Rejoining implements Identity {
   /** An older copy may have missed a key's return, whose holder may be the only way to learn it. */
   private static final long SHUTTING_OUT_MILLIS = 30_000;
 
+  /** Peers repeat their word with each connection that they turn away. */
+  private static final long EXCLUSION_MILLIS = 30_000;
+
   private static final long SIGN_OFF_MILLIS = 500;
   private static final long WARNING_PAUSE_MILLIS = 60_000;
   private static final long RIVAL_MILLIS = 30_000;
@@ -71,6 +74,7 @@ public final class Rejoining implements Identity {
   private final CatalogService catalog;
   private final long disk;
   private final Standing standing;
+  private final InterruptedRevivals interrupted;
   private final LongSupplier ownCertificate;
 
   private final Map<String, Deadline> nextNotice = new HashMap<>();
@@ -93,6 +97,7 @@ public final class Rejoining implements Identity {
     this.standing = standing;
     claimEnd = lane.deadline(0);
     nextWarning = lane.deadline(0);
+    interrupted = new InterruptedRevivals(parts, standing, () -> !claimEnd.passed());
 
     readIdentity();
     catalog.watch(List.of(RevivalLog.TABLE), this::readIdentity);
@@ -120,7 +125,12 @@ public final class Rejoining implements Identity {
     }
   }
 
+  public InterruptedRevivals interrupted() {
+    return interrupted;
+  }
+
   public void start() {
+    interrupted.start();
 
     network.listen(
         new Network.Listener() {
@@ -231,6 +241,7 @@ public final class Rejoining implements Identity {
     }
     claim = request.getId();
     claimEnd = lane.deadline(CLAIM_MILLIS);
+    interrupted.noteConsent(request);
 
     return Empty.getDefaultInstance();
   }
@@ -262,7 +273,8 @@ public final class Rejoining implements Identity {
     } else if (notice.getCatalogVersion() >= catalog.view().version()) {
       standing.exclude(
           "all nodes of this host have retired, so its key is shut out; to take this node back, run"
-              + " `branchgraph retire NODE --cancel`");
+              + " `branchgraph retire NODE --cancel`",
+          EXCLUSION_MILLIS);
     }
   }
 

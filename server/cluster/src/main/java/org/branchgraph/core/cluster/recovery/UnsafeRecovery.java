@@ -286,7 +286,12 @@ public final class UnsafeRecovery {
       revived = Draft.after(revived, version, step);
     }
     RevivalClaim claim =
-        RevivalClaim.newBuilder().setId(record.getId()).setBase(newest.getVersion()).build();
+        RevivalClaim.newBuilder()
+            .setId(record.getId())
+            .setBase(newest.getVersion())
+            .addAllReceivers(nodes.stream().filter(node -> !node.equals(self)).toList())
+            .addAllLost(shards.casualties().lost())
+            .build();
     rejoining.begin(revived, claim, nodes, deadline);
     catalog.refresh(deadline);
   }
