@@ -332,12 +332,21 @@ public final class BranchLog {
     return branch.getMirror() ? requireNonNullElse(published().lower(stamp), stamp - 1) : stamp - 1;
   }
 
+  private boolean knowsAuthorsOf(List<IndexedCommit> commits) {
+    Map<Integer, String> users = Tokens.usersByAuthor(catalog.view());
+    return commits.stream()
+        .allMatch(each -> each.getAuthor() == 0 || users.containsKey(each.getAuthor()));
+  }
+
   private List<CommitInfo> describe(List<IndexedCommit> commits, LogRequest request) {
     if (commits.isEmpty()) {
       return List.of();
     }
     // A token may be newer than this node's copy of the catalog.
-    CatalogView catalogView = catalog.refresh(deadline);
+    CatalogView catalogView =
+        catalog.isInReach() || !knowsAuthorsOf(commits)
+            ? catalog.refresh(deadline)
+            : catalog.view();
     Map<Integer, String> users = Tokens.usersByAuthor(catalogView);
     LongUnaryOperator time =
         branch.getMirror()

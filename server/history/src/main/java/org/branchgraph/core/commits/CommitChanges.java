@@ -42,6 +42,7 @@ record CommitChanges(
     }
     Snapshot oldest = Snapshots.of(branch.getId(), commits.getFirst().getStampBefore());
     return new Snapshots(catalog, views)
+        .onlyToRead(router)
         .reading(List.of(oldest), deadline, catalog -> page(catalog, commits, indexed));
   }
 

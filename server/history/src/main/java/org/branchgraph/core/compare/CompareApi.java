@@ -73,7 +73,7 @@ public final class CompareApi {
     this.heap = heap;
     this.transactions = transactions;
     this.gate = gate;
-    snapshots = new Snapshots(catalog, views);
+    snapshots = new Snapshots(catalog, views).onlyToRead(router);
   }
 
   /** The gate bounds the lane's long jobs. */

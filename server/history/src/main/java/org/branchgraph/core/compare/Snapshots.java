@@ -3,9 +3,11 @@ package org.branchgraph.core.compare;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.branchgraph.api.NamedSnapshot;
@@ -18,6 +20,7 @@ import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.branchgraph.core.view.Views;
@@ -34,10 +37,23 @@ public final class Snapshots {
   private final Views views;
   private @Nullable Retained retained;
   private long retainedVersion;
+  private @Nullable ShardWitnesses witnesses;
 
   public Snapshots(Catalog catalog, Views views) {
     this.catalog = catalog;
     this.views = views;
+  }
+
+  /** For work that changes nothing, and so can do with the shards' word for the catalog's. */
+  public Snapshots onlyToRead(Router router) {
+    witnesses = new ShardWitnesses(catalog, router);
+    return this;
+  }
+
+  private CatalogView currentAbout(List<Integer> branches, Deadline deadline) {
+    return witnesses == null
+        ? catalog.refresh(deadline)
+        : witnesses.currentAbout(branches, deadline);
   }
 
   /** The branch with this id, even if deleted: its forks may need it. */
@@ -127,7 +143,16 @@ public final class Snapshots {
     if (patterns.isEmpty() || patterns.size() > PATTERNS_MAX) {
       throw INVALID_ARGUMENT.because("name from 1 to 100,000 branches, or use a glob such as '*'");
     }
-    return new NameSearch(catalog.refresh(deadline), deadline).match(patterns, mirrors);
+    List<Integer> named =
+        patterns.stream()
+            .map(catalog.view()::branchNamed)
+            .filter(Objects::nonNull)
+            .map(Branch::getId)
+            .toList();
+    // Only the catalog knows all that a glob matches.
+    CatalogView current =
+        currentAbout(named.size() == patterns.size() ? named : List.of(), deadline);
+    return new NameSearch(current, deadline).match(patterns, mirrors);
   }
 
   /** One stamp for all but mirrors, with every commit acknowledged before the call. */
@@ -137,7 +162,7 @@ public final class Snapshots {
     long stamp = writable.isEmpty() ? 0 : views.barrier(writable, deadline);
     if (stamp != 0) {
       // A rebase that this does not show will hand over above the stamp.
-      catalog.refresh(deadline);
+      currentAbout(Lists.transform(writable, Branch::getId), deadline);
     }
     List<NamedSnapshot> found = new ArrayList<>();
     List<Branch> heirs = new ArrayList<>();
@@ -215,7 +240,7 @@ public final class Snapshots {
   }
 
   private CatalogView requireRetained(List<Snapshot> read, Deadline deadline) {
-    CatalogView catalogView = catalog.refresh(deadline);
+    CatalogView catalogView = currentAbout(Lists.transform(read, Snapshot::getBranch), deadline);
     Snapshot lost = firstLost(catalogView, read);
     if (lost != null) {
       throw EXPIRED.because(

@@ -30,7 +30,9 @@ import org.branchgraph.core.shard.read.TypeLists;
 import org.branchgraph.core.shard.route.Bundles;
 import org.branchgraph.core.shard.route.Outcomes;
 import org.branchgraph.core.shard.route.Router;
+import org.branchgraph.core.shard.state.LayerHolds;
 import org.branchgraph.core.shard.state.ReadWriteSet;
+import org.branchgraph.core.shard.state.ShardState;
 import org.branchgraph.core.store.Store;
 
 /** The replicas on one lane, and the calls that they serve. */
@@ -102,16 +104,7 @@ public final class Replicas {
     rpc.serveSteps(ShardCalls.POINT_READS, (slot, call) -> points.serve(call));
     rpc.serve(ShardCalls.SCAN, (shard, request) -> get(shard).reads().scan(request));
     rpc.serve(ShardCalls.STATUS, (shard, request) -> status(shard, request.getLayer()));
-    rpc.serve(
-        ShardCalls.LEADER_STATUS,
-        (shard, request) -> {
-          long lag = request.getLag() ? rpc.lane().lagMillis() : 0;
-          if (request.getConfirm()) {
-            get(shard).log().confirmLead().await();
-          }
-          get(shard).requireLeader();
-          return status(shard, request.getLayer()).toBuilder().setLagMillis(lag).build();
-        });
+    rpc.serve(ShardCalls.LEADER_STATUS, this::leaderStatus);
     serveChange(ShardCalls.REFUSE, (shard, refusal) -> get(shard).requireLeader().refuse(refusal));
     rpc.serveSteps(
         ShardCalls.COMMIT,
@@ -163,6 +156,26 @@ public final class Replicas {
   private <Q extends MessageLite, R extends MessageLite> void serveChange(
       Method<Q, R> method, Rpc.Handler<Q, R> handler) {
     rpc.serve(method, (shard, request) -> Invariants.guard(() -> handler.handle(shard, request)));
+  }
+
+  private ReplicaStatus leaderStatus(int shard, StatusRequest request) {
+    long lag = request.getLag() ? rpc.lane().lagMillis() : 0;
+    ShardLeader leader = get(shard).requireLeader();
+    ShardState state = get(shard).state();
+    long acknowledged = state.progress().getClosed();
+    if (request.getConfirm()) {
+      get(shard).log().confirmLead().await();
+      leader.requireLeading();
+    }
+    ReplicaStatus.Builder status = status(shard, request.getLayer()).toBuilder().setLagMillis(lag);
+    if (request.getConfirm()) {
+      status.setAcknowledged(acknowledged);
+      LayerState layer = state.layer(request.getLayer());
+      long prunedIn = state.progress().getHorizon().getCatalogVersion();
+      status.setRemovedIn(Math.max(prunedIn, state.progress().getForgottenIn()));
+      status.setWritable(layer.getLife() == LayerState.Life.LIVE && !LayerHolds.isHeld(layer));
+    }
+    return status.build();
   }
 
   private ReplicaStatus status(int shard, int layer) {

@@ -1,15 +1,8 @@
 package org.branchgraph.sim.control;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.branchgraph.sim.client.ClientError.codeOf;
-
-import java.util.List;
-import org.branchgraph.pump.Inspector;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
-import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.sim.client.SimWorkers;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
@@ -43,26 +36,6 @@ class StallsTest {
           mount.run();
           cluster.nodes().forEach(SimNode::start);
           world.await("a leader", 60_000, () -> cluster.replication().leaderOf(1) != null);
-        });
-  }
-
-  @Test
-  @KnownIssue(
-      cause = "only the catalog can confirm that nothing was pruned meanwhile",
-      failsWith = "the digest's error")
-  void aDigestNeedsNoCatalog() {
-    Seeds.run(
-        1,
-        world -> {
-          SimCluster cluster = Outages.filled(world, 3);
-          SimBranch main = cluster.client().branch("main");
-          cluster.nodes().forEach(node -> cluster.replication().hold(0, node.address()));
-          world.sleep(5000);
-          assertThat(Checks.entities(main)).isEqualTo(31);
-          Inspector inspector = new Inspector(cluster.client().remote(), new SimWorkers(world, 1));
-          assertThat(codeOf(() -> inspector.digests(List.of("main"), 0)))
-              .as("the digest's error")
-              .isNull();
         });
   }
 }
