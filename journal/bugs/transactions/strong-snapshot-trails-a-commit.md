@@ -25,9 +25,9 @@ That turns one ordinary fault into a stop of the whole branch, to mend a stamp t
 | Delay each acknowledgement by the clocks' error | The trigger is a jump, which no bound covers |
 | A barrier after the end, when the stamp is first looked at | The read set is gone by then, so nothing shows that the reads hold at the new stamp |
 
-**The second fix.** A stamp only has to lie above the earlier commits; nothing has to be closed. So before its first read a client's strong transaction asks all the branch's leaders for their clocks (`LeaderClocks`), and starts above the highest. Each proves first that it still leads, since a deposed one does not know its successor's clock. That logs nothing, and the transactions of one lane share a round. The reads then need no proof of their own. Keeping those proofs as well made eight reads in `BusyGaugesTest` take 675 ms, where 500 are allowed.
+**The second fix.** A stamp only has to lie above the earlier commits; nothing has to be closed. So beside its first read a client's strong transaction asks all the branch's leaders for the last stamp that they have applied (`LeaderClocks`), and moves above the highest. It reads again if its answer does not hold there. Each proves first that it still leads, since a deposed one does not know its successor's clock. That logs nothing, and the transactions of one lane share a round. Later reads then need no proof of their own. My first version asked before it read. That added round trip took the p99 of the simulated night's strong transactions over its 50 ms. It also sent bundles, which look for each leader first, and so delayed a vote on a cold node by 50 ms.
 
-**Its cost.** One more round trip for each such transaction, as slow as the branch's slowest leader, and a call and a heartbeat on every shard. A branch on one shard, as forks are, pays nothing. A shard that is silent delays one round by a second every 10 s. A leader of release 0.4.0 gives no proof.
+**Its cost.** The first read is as slow as the branch's slowest leader, and takes a call and a heartbeat on every shard. A branch on one shard, as forks are, pays nothing. A shard that is silent delays one round by a second every 10 s. A leader of release 0.4.0 gives no proof.
 
 **Still open, with no fix.** The round goes on without a silent shard. That shard may be committing behind a cut, on a clock that has jumped, and the reader sees the same as if it were dead. So the reader must either refuse in both cases, which stops the branch for one lost shard, or risk a low stamp. Asking for `snapshot` chooses the refusal.
 

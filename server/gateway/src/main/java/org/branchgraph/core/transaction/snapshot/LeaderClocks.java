@@ -5,10 +5,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.runtime.Batcher;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Done;
+import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.ReplicaStatus;
 import org.branchgraph.core.shard.ShardCalls;
@@ -28,9 +30,10 @@ public final class LeaderClocks {
   /** While a question to it is open, a shard holds up no further round. */
   private static final long QUESTION_MILLIS = 10_000;
 
+  private static final int UNBUNDLED_MAX = 64;
   private static final StatusRequest QUESTION = StatusRequest.newBuilder().setConfirm(true).build();
 
-  /** The highest clock, and whether all shards have told theirs. */
+  /** The highest stamp, and whether all shards have told theirs. */
   record Reading(long stamp, boolean complete) {
     static final Reading NONE = new Reading(0, false);
   }
@@ -45,14 +48,15 @@ public final class LeaderClocks {
     bundles = new Bundles(router);
   }
 
-  Reading read(int layer, Deadline deadline) {
+  /** Asks at once. The result waits for the answers. */
+  Supplier<Reading> read(int layer, Deadline deadline) {
     rounds.keySet().removeIf(each -> router.map().branch(each) == null);
     Deadline patience = deadline.halfWithin(2 * ROUND_MILLIS);
     Promise<Reading> round =
         rounds
             .computeIfAbsent(layer, unused -> new Batcher<>(router.lane(), all -> ask(layer)))
             .submit(Done.DONE);
-    return round.endsBy(patience) && round.failure() == null ? round.await() : Reading.NONE;
+    return () -> round.endsBy(patience) && round.failure() == null ? round.await() : Reading.NONE;
   }
 
   private Reading ask(int layer) {
@@ -62,12 +66,7 @@ public final class LeaderClocks {
 
   private Reading ask(int layer, List<Shard> shards, Deadline patience) {
     List<Shard> asked = shards.stream().filter(shard -> !overdue.contains(shard.getId())).toList();
-    List<Promise<ReplicaStatus>> answers =
-        bundles.callLeaders(
-            asked.stream().map(Shard::getId).toList(),
-            ShardCalls.LEADER_STATUS,
-            QUESTION,
-            router.lane().deadline(QUESTION_MILLIS));
+    List<Promise<ReplicaStatus>> answers = send(asked.stream().map(Shard::getId).toList());
     long stamp = 0;
     int told = 0;
     for (int i = 0; i < asked.size(); i++) {
@@ -77,10 +76,28 @@ public final class LeaderClocks {
         overdue.add(shard.getId());
         answer.onDone(unused -> overdue.remove(shard.getId()));
       } else if (answer.failure() == null) {
-        stamp = Math.max(stamp, Router.requireUnsplit(layer, shard, answer.await()).getClock());
+        ReplicaStatus status = Router.requireUnsplit(layer, shard, answer.await());
+        stamp =
+            Math.max(
+                stamp, status.hasAcknowledged() ? status.getAcknowledged() : status.getClock());
         told++;
       }
     }
     return new Reading(stamp, told == shards.size());
+  }
+
+  /** A bundle first looks for its leaders, and is as late as the last of its shards. */
+  private List<Promise<ReplicaStatus>> send(List<Integer> shards) {
+    Lane lane = router.lane();
+    Deadline deadline = lane.deadline(QUESTION_MILLIS);
+    return shards.size() > UNBUNDLED_MAX
+        ? bundles.callLeaders(shards, ShardCalls.LEADER_STATUS, QUESTION, deadline)
+        : shards.stream()
+            .map(
+                shard ->
+                    lane.spawn(
+                        () ->
+                            router.leaderCall(shard, ShardCalls.LEADER_STATUS, QUESTION, deadline)))
+            .toList();
   }
 }

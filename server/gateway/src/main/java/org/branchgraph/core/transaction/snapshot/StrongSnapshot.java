@@ -124,17 +124,21 @@ public final class StrongSnapshot implements Snapshot {
     long lowest = Math.max(after, floor.stamp());
     oldest = first ? lowest : oldest;
     boolean many = read.reads() + spans.size() > FEW_SPANS;
+    Supplier<LeaderClocks.Reading> asked = null;
     if (!fresh && layers.isWide() && (steady || isBarrierWorthIt(spans.size(), many))) {
       moveTo(Math.max(lowest, views.latest(layers.branch(), deadline).stamp()), deadline);
       fresh = true;
     } else if (first && leaderClocks != null && layers.isWide()) {
-      start = leaderClocks.read(layers.id(), deadline);
-      lowest = Math.max(lowest, start.stamp());
+      asked = leaderClocks.read(layers.id(), deadline);
     }
     frozen |= fresh && (many || (steady && !first));
     GetRequest.Builder request = layers.own(stamp, limit, content);
     LayerPages reply =
         frozen ? null : readLatest(request.clone(), spans, first ? lowest : 0, deadline);
+    if (asked != null) {
+      start = asked.get();
+      moveTo(start.stamp(), deadline);
+    }
     if (reply == null || reply.validUntil() < stamp) {
       reply = get(request.setStamp(stamp), spans, deadline);
     }
