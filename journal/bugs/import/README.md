@@ -15,8 +15,11 @@
 | [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name kept the old link beside the new one |
 | [corrections-remove-each-others-link](corrections-remove-each-others-link.md) | Two corrections at once could each remove the link that the other listed |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
+| [declared-double-guesses-the-mark](declared-double-guesses-the-mark.md) | A declared double is read with a point in a file that has decimal commas |
+| [declared-type-ignored-in-typed-files](declared-type-ignored-in-typed-files.md) | A declared type is ignored in Parquet and JSON |
 | [deleted-hub-stalls-an-import](deleted-hub-stalls-an-import.md) | An import that deleted a hub did not end |
 | [edited-link-with-a-hashed-key](edited-link-with-a-hashed-key.md) | An old import's link outlived its row once a program had changed its props |
+| [empty-file-replaces-all-links](empty-file-replaces-all-links.md) | `--replace` with a file of links that has no bytes removes all links of the listed entities |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
 | [file-rewritten-with-its-time](file-rewritten-with-its-time.md) | A part missed a change that left the size and time of its file |
@@ -48,6 +51,7 @@
 | [missing-key-merges-links](missing-key-merges-links.md) | Parallel rows whose key was `NA` became one link |
 | [moved-key-among-many](moved-key-among-many.md) | A key with a new target passed among 10,000 links |
 | [na-as-type-and-end](na-as-type-and-end.md) | R's `NA` became a type and an entity |
+| [null-ignores-the-decimal-mark](null-ignores-the-decimal-mark.md) | `--null` ignores the decimal mark |
 | [null-removes-dotted-props](null-removes-dotted-props.md) | A null made `--replace` remove props with dotted names |
 | [number-column-leaves-json-text](number-column-leaves-json-text.md) | `--number-column` left text in JSON as it was |
 | [number-means-another-field-in-each-row](number-means-another-field-in-each-row.md) | A column's number means another field in each row of JSON |
@@ -79,13 +83,16 @@
 | [retyped-root](retyped-root.md) | An export with a retyped root was refused, while parts retyped it unasked |
 | [river-row-without-its-prop](river-row-without-its-prop.md) | A corrected river row left its old link if the prop that named it was gone |
 | [river-takes-other-links](river-takes-other-links.md) | A river table took other tables' links and users' props for its own |
+| [row-numbers-change-the-case](row-numbers-change-the-case.md) | The hidden index of a pandas frame changes the case of all props |
 | [row-without-a-type-replaces-all-untyped](row-without-a-type-replaces-all-untyped.md) | `--replace-all` deletes every untyped entity for a row that names no type |
 | [second-header-of-same-width](second-header-of-same-width.md) | A second header of the same width loaded as a row |
 | [second-header-repeats-nothing](second-header-repeats-nothing.md) | A second header that repeats no title was loaded as a row (fixed as far as it can be) |
 | [second-header-with-other-ids](second-header-with-other-ids.md) | A second header with another title for its ids loaded as a row |
 | [several-ends-in-one-cell](several-ends-in-one-cell.md) | A cell with several ends was one id, and the advice gave a wrong river |
 | [sparse-json-field-in-another-case](sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
+| [split-ends-keep-their-point](split-ends-keep-their-point.md) | `--split-ends` reads `[2.0, 3.0]` as the ids `2.0` and `3.0` |
 | [stale-files-in-a-folder](stale-files-in-a-folder.md) | A folder gave rows from backups and from files that Delta Lake had removed |
+| [thousands-point-in-an-id](thousands-point-in-an-id.md) | With `--decimal-comma`, the id `1.000` overwrites the entity `1` |
 | [two-ends-among-many-missing](two-ends-among-many-missing.md) | A cell with two ends passed after 100,000 missing ends |
 | [two-imports-share-a-mark](two-imports-share-a-mark.md) | Undoing an import undid another import of the same file |
 | [two-rivers-share-a-link](two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named |

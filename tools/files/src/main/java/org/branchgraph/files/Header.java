@@ -47,6 +47,7 @@ final class Header {
 
   private final List<String> notes = new ArrayList<>();
   private final boolean vendor;
+  private int rowNumbers = -1;
 
   /** Whether other rows of the file have a column with exactly this title. */
   private final Predicate<String> isElsewhere;
@@ -156,9 +157,14 @@ final class Header {
   /** A column in the object that holds an export's props. */
   static Column exported(String title, InputFile file) {
     ImportOptions options = file.options();
-    var column = new Column(options.renames.getOrDefault(title, title), file.kind());
+    String renamed = options.renames.getOrDefault(title, title);
+    Column column =
+        Optional.ofNullable(options.renames.get(title))
+            .map(given -> Column.parse(given, file.kind()))
+            .filter(Column::isProp)
+            .orElseGet(() -> new Column(renamed, file.kind()));
     List<String> names = List.of(title, column.name);
-    column.type = Collections.disjoint(options.textColumns, names) ? null : CellType.TEXT;
+    column.type = Collections.disjoint(options.textColumns, names) ? column.type : CellType.TEXT;
     column.numeric = !Collections.disjoint(options.numberColumns, names);
     column.exported = !column.numeric;
     if (file.kind() == Kind.BOTH && options.linkColumns.contains(title)) {
@@ -221,6 +227,7 @@ final class Header {
     Column column = columns.get(index);
     if (column.isOpen() && !column.isEnd() && column.title.equals(written.get(index))) {
       notes.add("column %s has no name, and is left out as row numbers".formatted(index + 1));
+      rowNumbers = index;
       column.ignore();
     }
   }
@@ -235,7 +242,7 @@ final class Header {
 
   /** Settles the case of the props' names, for a file that has one header. */
   Header withPropNames() {
-    boolean folds = HeaderCase.folds(titles(), file.kind(), options);
+    boolean folds = HeaderCase.folds(titlesForCase(), file.kind(), options);
     boolean folded = false;
     for (Column column : columns) {
       if (folds && options.propCase == ImportOptions.PropCase.AUTO && !column.space.isEmpty()) {
@@ -386,6 +393,22 @@ final class Header {
 
   private boolean has(Role role) {
     return columns.stream().anyMatch(column -> column.entity == role || column.link == role);
+  }
+
+  /** Neither row numbers nor a declared type may change the names of the other props. */
+  private List<String> titlesForCase() {
+    return IntStream.range(0, written.size())
+        .filter(i -> i != rowNumbers)
+        .mapToObj(
+            i ->
+                onlyDeclaresType(columns.get(i), written.get(i))
+                    ? written.get(i)
+                    : columns.get(i).title)
+        .toList();
+  }
+
+  private static boolean onlyDeclaresType(Column column, String written) {
+    return !column.title.equals(column.name) && column.name.equalsIgnoreCase(written);
   }
 
   private List<String> titles() {

@@ -27,7 +27,7 @@ final class IdSpelling {
   private static final int DIGITS_MAX = 19;
 
   private final Column column;
-  private final boolean semicolons;
+  private final boolean mayGroupByPoints;
 
   // What the column has.
   private boolean words;
@@ -39,9 +39,9 @@ final class IdSpelling {
   /** Whether some other column, which may name the same entities, has only integers. */
   private boolean besideIntegers;
 
-  IdSpelling(Column column, boolean semicolons) {
+  IdSpelling(Column column, boolean mayGroupByPoints) {
     this.column = column;
-    this.semicolons = semicolons;
+    this.mayGroupByPoints = mayGroupByPoints;
   }
 
   /** Whether the id is what the cell says, whatever else there is. 12'104 is not. */
@@ -88,8 +88,12 @@ final class IdSpelling {
 
   /** The ids that a cell may stand for. */
   static Stream<String> candidates(Cell cell) {
-    String text = String.valueOf(cell.value());
-    return Stream.of(text, canonical(text)).map(cell.column().space::concat).filter(Names::isValid);
+    List<String> texts =
+        cell.spellings().isEmpty() ? List.of(String.valueOf(cell.value())) : cell.spellings();
+    return texts.stream()
+        .flatMap(text -> Stream.of(text, canonical(text)))
+        .map(cell.column().space::concat)
+        .filter(Names::isValid);
   }
 
   /** Lets the columns that name entities know of each other, once all cells are added. */
@@ -147,7 +151,7 @@ final class IdSpelling {
   private boolean hasThousands(Shape shape) {
     return switch (shape) {
       case THOUSANDS_COMMAS, COMMA_OR_THOUSANDS -> true;
-      case THOUSANDS_POINTS, POINT_OR_THOUSANDS -> semicolons;
+      case THOUSANDS_POINTS, POINT_OR_THOUSANDS -> mayGroupByPoints;
       default -> false;
     };
   }

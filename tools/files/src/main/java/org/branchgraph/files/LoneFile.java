@@ -183,22 +183,24 @@ final class LoneFile {
       return !names.add(Hashing.murmur3_128().hashUnencodedChars(name));
     }
 
-    private void addCell(Cell cell) {
-      Column column = cell.column();
-      String text = cell.spelling();
-      if (text == null) {
-        return;
-      }
-      if ((column.holdsIds() || column.link == Role.KEY)
-          && column.type != CellType.TEXT
-          && !IdSpelling.isPlain(text)
-          && !(column.isEnd() && file.nulls().isEnd(text))) {
+    private void requirePlain(Column column, String id) {
+      if (column.type != CellType.TEXT
+          && !IdSpelling.isPlain(id)
+          && !(column.isEnd() && file.nulls().isEnd(id))) {
         throw new BadValue(
             "only the whole table can tell what %s in column %s names; pass --text-column to keep"
                 + " it as it is spelled, or --null if it means no link",
-            quote(text), quote(column.title));
+            quote(id), quote(column.title));
       }
-      if (column.isProp()
+    }
+
+    private void addCell(Cell cell) {
+      Column column = cell.column();
+      if (column.holdsIds() || column.link == Role.KEY) {
+        cell.spellings().forEach(id -> requirePlain(column, id));
+      }
+      String text = cell.spelling();
+      if (text != null
           && column.isOpen()
           && !typedColumns.contains(column.name)
           && !file.nulls().isProp(text)) {

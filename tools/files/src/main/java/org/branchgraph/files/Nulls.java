@@ -5,14 +5,18 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.branchgraph.files.ImportOptions.DecimalMark;
+import org.jspecify.annotations.Nullable;
 
 /** The values that mean "nothing". A number among them matches however it is spelled or typed. */
 final class Nulls {
   private final Set<String> texts;
   private final List<BigDecimal> numbers = new ArrayList<>();
   private final boolean anyButZero;
+  private final @Nullable DecimalMark chosenMark;
 
-  Nulls(List<String> markers) {
+  Nulls(List<String> markers, @Nullable DecimalMark chosenMark) {
+    this.chosenMark = chosenMark;
     texts = Set.copyOf(markers);
     for (String marker : markers) {
       BigDecimal number = Numerals.value(marker);
@@ -25,10 +29,15 @@ final class Nulls {
 
   /** Whether a link's end is none. */
   boolean isEnd(String cell) {
+    return matches(cell, chosenMark);
+  }
+
+  private boolean matches(String cell, @Nullable DecimalMark mark) {
     if (texts.contains(cell)) {
       return true;
     }
-    BigDecimal number = numbers.isEmpty() ? null : Numerals.value(cell);
+    BigDecimal number =
+        numbers.isEmpty() ? null : Numerals.value(mark == null ? cell : Numerals.plain(cell, mark));
     return number != null
         && numbers.stream()
             .anyMatch(
@@ -37,11 +46,18 @@ final class Nulls {
 
   /** River tables write 0 for "no reach", but in a prop it is a quantity like any other. */
   boolean isProp(Object value) {
+    return isProp(value, null);
+  }
+
+  /** The same, in a column whose other cells may show the decimal mark. */
+  boolean isProp(Object value, @Nullable DecimalMark evidentMark) {
     if (!anyButZero || value instanceof List || value instanceof ByteString) {
       return false;
     }
     String cell = value.toString();
-    return (isEnd(cell) && !isZero(cell)) || (value.equals(Double.NaN) && texts.contains("nan"));
+    DecimalMark mark = chosenMark == null ? evidentMark : chosenMark;
+    return (matches(cell, value instanceof String ? mark : null) && !isZero(cell))
+        || (value.equals(Double.NaN) && texts.contains("nan"));
   }
 
   /** GIS tools keep markers such as -9999.9 and -3.4028235e38 as floats, and then widen them. */

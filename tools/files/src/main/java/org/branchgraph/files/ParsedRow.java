@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.branchgraph.files.BadValue.quote;
 import static org.branchgraph.files.Graph.ROOT;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,9 +94,7 @@ final class ParsedRow {
     return row.cells.stream()
         .filter(
             cell ->
-                wanted.test(cell.column())
-                    && cell.spelling() instanceof String text
-                    && !IdSpelling.isPlain(text))
+                wanted.test(cell.column()) && !Iterables.all(cell.spellings(), IdSpelling::isPlain))
         .flatMap(IdSpelling::candidates);
   }
 
@@ -147,7 +146,7 @@ final class ParsedRow {
 
   private void read(Cell cell, Object value) {
     Column column = cell.column();
-    if (column.isProp() && !nulls.isProp(value)) {
+    if (column.isProp() && !nulls.isProp(value, sheet.sideOf(column).marks.get(column.name))) {
       setProp(column, prop(cell, value));
     }
     if ((value instanceof Double real && real.isNaN()) || sheet.isGapAmongNames(cell)) {
@@ -206,7 +205,7 @@ final class ParsedRow {
 
   private String identity(Cell cell, Object value, Predicate<String> isOnBranch) {
     Column column = cell.column();
-    String text = cell.spelling();
+    String text = cell.form() != Row.Form.TYPED && value instanceof String spelled ? spelled : null;
     return text == null || column.type == CellType.TEXT || IdSpelling.isPlain(text)
         ? name(value)
         : Names.checked(requireNonNull(sheet.spellings.get(column.title)).id(text, isOnBranch));
@@ -225,18 +224,42 @@ final class ParsedRow {
   private @Nullable Object prop(Cell cell, Object value) {
     Column column = cell.column();
 
-    String text = cell.spelling();
     try {
       if (column.isOpen()) {
         return requireNonNull(sheet.sideOf(column).readings.get(column.name)).read(cell);
-      } else if (text == null) {
-        return column.type == CellType.REAL ? Held.DOUBLES.fit(value) : value;
       }
-      CellType declared = requireNonNull(column.type);
-      return column.list ? list(declared, text) : declared.parse(text, options.decimalMark);
+      return column.type == null || (column.type == CellType.TEXT && cell.spelling() == null)
+          ? value
+          : declared(column.type, column.list, value);
     } catch (BadValue e) {
       throw new BadValue("in column %s, %s", quote(column.name), e.cause());
     }
+  }
+
+  private @Nullable Object declared(CellType declared, boolean isList, Object value) {
+    return switch (value) {
+      case List<?> items -> items.stream().map(item -> convert(declared, item)).toList();
+      case String text when isList -> list(declared, text);
+      case String text when text.isEmpty() -> null;
+      case Double gap when gap.isNaN() && declared != CellType.REAL -> null;
+      default -> convert(declared, value);
+    };
+  }
+
+  private Object convert(CellType declared, Object value) {
+    if (!(value instanceof String text)) {
+      return declared == CellType.REAL && value instanceof Number
+          ? Held.DOUBLES.fit(value)
+          : declared.parse(Held.INTEGERS.fit(value).toString(), null);
+    } else if (declared == CellType.REAL
+        && options.decimalMark == null
+        && sheet.hasDecimalCommas
+        && Numerals.shape(text.strip()) == Numerals.Shape.POINT_OR_THOUSANDS) {
+      throw new BadValue(
+          "%s can be read in more than one way; pass --decimal-comma or --decimal-point",
+          quote(text));
+    }
+    return declared.parse(value.toString(), options.decimalMark);
   }
 
   private List<Object> list(CellType declared, String cell) {
@@ -248,9 +271,7 @@ final class ParsedRow {
     if (!text && (cell.strip().endsWith(";;") || Arrays.stream(items).anyMatch(String::isBlank))) {
       throw new BadValue("the list %s has a gap; fill it, or pass --ignore-column", quote(cell));
     }
-    return Arrays.stream(items)
-        .map(item -> declared.parse(item.replace("\\;", ";"), options.decimalMark))
-        .toList();
+    return Arrays.stream(items).map(item -> convert(declared, item.replace("\\;", ";"))).toList();
   }
 
   private void setProp(Column column, @Nullable Object value) {

@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static org.branchgraph.files.BadValue.quote;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -24,6 +25,15 @@ final class Row {
     /** The text of a cell whose type is open, or else null. */
     @Nullable String spelling() {
       return form != Form.TYPED && value instanceof String text ? text : null;
+    }
+
+    /** That text, or those of the several ends in the cell. */
+    List<String> spellings() {
+      return switch (value) {
+        case String text when form != Form.TYPED -> List.of(text);
+        case List<?> ends when form != Form.TYPED -> Lists.transform(ends, Object::toString);
+        case null, default -> List.of();
+      };
     }
   }
 
@@ -99,7 +109,10 @@ final class Row {
                 .allMatch(
                     end ->
                         end.equals(String.valueOf(Longs.tryParse(end))) && Numerals.isNumeric(end));
-    addCell(column, numbers ? ends.stream().map(Long::valueOf).toList() : ends, Form.TYPED);
+    addCell(
+        column,
+        numbers ? ends.stream().map(Long::valueOf).toList() : ends,
+        numbers ? Form.TYPED : form);
   }
 
   private void addCell(Column column, @Nullable Object value, Form form) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Column.Role;
+import org.branchgraph.files.ImportOptions.DecimalMark;
 import org.branchgraph.files.Row.Cell;
 import org.branchgraph.files.Row.Form;
 import org.branchgraph.files.Survey.Reading;
@@ -39,6 +41,9 @@ final class Sheet {
 
     /** How to read those, once {@link Typing} has settled it. */
     final Map<String, Reading> readings = new HashMap<>();
+
+    /** Of those that have only numerals, where the cells leave no doubt of it. */
+    final Map<String, DecimalMark> marks = new HashMap<>();
 
     /** Those with a cell that the branch's type could change, unlike a JSON string. */
     final Set<String> adaptable = new HashSet<>();
@@ -89,6 +94,11 @@ final class Sheet {
           .findFirst();
     }
 
+    private void findMarks() {
+      Maps.filterValues(surveys, Survey::isAllNumerals)
+          .forEach((name, survey) -> survey.evidentMark().ifPresent(mark -> marks.put(name, mark)));
+    }
+
     private static void poolValues(List<Side> sides) {
       Set<String> filled = new HashSet<>();
       sides.forEach(side -> filled.addAll(side.filled));
@@ -128,6 +138,7 @@ final class Sheet {
   private boolean hasQuotes;
   private boolean hasUnquotedWords;
   boolean hasKeys;
+  final boolean hasDecimalCommas;
 
   /** Whether its rows are all as an export writes them. */
   boolean isExport;
@@ -164,6 +175,11 @@ final class Sheet {
           progress.add(1);
         },
         note -> progress.note(file.path() + ": " + note));
+    entities.findMarks();
+    links.findMarks();
+    hasDecimalCommas =
+        entities.marks.containsValue(DecimalMark.COMMA)
+            || links.marks.containsValue(DecimalMark.COMMA);
     if (firstLine == 0) {
       for (Column column : table.columns()) {
         hasKeys |= column.link == Role.KEY;
@@ -333,13 +349,21 @@ final class Sheet {
       spansRows |= column.entity == Role.ID && column.title.equalsIgnoreCase("~id");
       sample(entities, column.entity, cell);
     }
-    if ((column.holdsIds() || column.link == Role.KEY) && text != null) {
-      IdSpelling spelling =
-          spellings.computeIfAbsent(
-              column.title, _ -> new IdSpelling(column, table.hasSemicolons()));
-      if (!(column.isEnd() && file.nulls().isEnd(text))) {
-        spelling.add(text);
-      }
+    if (column.holdsIds() || column.link == Role.KEY) {
+      cell.spellings().forEach(id -> surveyId(column, id));
+    }
+  }
+
+  private void surveyId(Column column, String id) {
+    IdSpelling spelling =
+        spellings.computeIfAbsent(
+            column.title,
+            _ ->
+                new IdSpelling(
+                    column,
+                    table.hasSemicolons() || file.options().decimalMark == DecimalMark.COMMA));
+    if (!(column.isEnd() && file.nulls().isEnd(id))) {
+      spelling.add(id);
     }
   }
 

@@ -168,10 +168,10 @@ final class Staging {
     List<Sheet> headed = all.stream().filter(sheet -> !sheet.linkColumns.isEmpty()).toList();
     if (headed.isEmpty()
         && all.stream().anyMatch(sheet -> !(sheet.table instanceof JsonLinesFile))
-        && options.existing == Existing.REPLACE_ALL) {
+        && replacesUnnamedSources()) {
       throw new BadFileException(
           all.getFirst().file.path(),
-          "it is empty, so --replace-all would remove every link of its table; give it a header if that is meant");
+          "it is empty, so the import would remove the links of its table; give it a header if that is meant");
     }
     Map<Object, LinkTable> byIdentity = new LinkedHashMap<>();
     for (Sheet sheet : headed.isEmpty() ? all : headed) {
@@ -182,6 +182,13 @@ final class Staging {
       }
     }
     tables.addAll(byIdentity.values());
+  }
+
+  /** Whether links go from sources that no file of links names. */
+  private boolean replacesUnnamedSources() {
+    List<Kind> kinds = sheets.stream().map(sheet -> sheet.file.kind()).toList();
+    return options.existing == Existing.REPLACE_ALL
+        || (options.existing.replaces() && kinds.containsAll(List.of(Kind.ENTITIES, Kind.LINKS)));
   }
 
   private void noteLinkType(Sheet sheet, String type) {

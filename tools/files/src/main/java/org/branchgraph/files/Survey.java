@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -129,6 +130,13 @@ final class Survey {
 
   boolean saw(Shape... shapes) {
     return count(shapes) > 0;
+  }
+
+  /** The decimal mark, if some cell can be read with only one. */
+  Optional<DecimalMark> evidentMark() {
+    return saw(Shape.POINT, Shape.THOUSANDS_COMMAS)
+        ? Optional.of(DecimalMark.POINT)
+        : Optional.of(DecimalMark.COMMA).filter(_ -> saw(Shape.COMMA, Shape.THOUSANDS_POINTS));
   }
 
   boolean isAllNumerals() {

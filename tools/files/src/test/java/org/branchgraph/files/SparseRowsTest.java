@@ -4,21 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.files.ImportOptions.Existing;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What a row leaves out changes nothing that the files do not speak of. */
-class SparseRowsTest {
-  private final MemoryGraph graph = new MemoryGraph();
-  private final ImportOptions options = new ImportOptions();
-
-  @TempDir private Path dir;
-
+class SparseRowsTest extends MemoryImports {
   @Test
   void aRowThatLeavesItsTypeToAnotherFileOrTheBranchReplacesNoUntypedEntities() throws IOException {
     graph.put("gauge", "", Map.of());
@@ -103,12 +96,13 @@ class SparseRowsTest {
     assertThat(graph.props("1")).containsEntry("risk", "None");
   }
 
-  private void load(Path... entities) throws IOException {
-    options.entities = List.of(entities);
-    graph.load(options, Long.MAX_VALUE);
-  }
-
-  private Path file(String name, String text) throws IOException {
-    return Files.writeString(dir.resolve(name), text.replace('\'', '"'));
+  @Test
+  void aFileOfLinksWithoutAByteReplacesNothing() throws IOException {
+    options.links = List.of(file("links.csv", "source,target\na,b\n"));
+    Path entities = file("entities", "id\na\nb\n");
+    load(entities);
+    file("links.csv", "");
+    options.existing = Existing.REPLACE;
+    assertThatThrownBy(() -> load(entities)).hasMessageContaining("it is empty");
   }
 }
