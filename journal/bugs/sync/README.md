@@ -15,6 +15,7 @@
 | [deleted-fork-of-earlier-sync](deleted-fork-of-earlier-sync.md) | A deleted fork of an earlier sync came back unreadable |
 | [deleted-name-hides-a-glob](deleted-name-hides-a-glob.md) | A deleted branch that was named like a glob stops the sync of all that it matches |
 | [deleted-quarantine-stops-backups](deleted-quarantine-stops-backups.md) | A deleted branch in quarantine makes every backup fail |
+| [deleted-tag-of-a-mirror](deleted-tag-of-a-mirror.md) | A transaction at a mirror's deleted tag loses its snapshot with the next sync |
 | [digest-at-tag-before-rebase](digest-at-tag-before-rebase.md) | A digest at a tag from before a rebase expires |
 | [drill-backs-up-first](drill-backs-up-first.md) | A cluster that was restored for a drill takes the repository over if it backs up first |
 | [drill-buries-live-backups](drill-buries-live-backups.md) | A cluster that was restored for a drill buries the live one's backups |
@@ -60,9 +61,11 @@
 | [prune-forgets-old-and-relayed-syncs](prune-forgets-old-and-relayed-syncs.md) | `sync --prune` leaves mirrors that were relayed, or last synced over 128 plans ago |
 | [prune-ignores-protection](prune-ignores-protection.md) | `sync --prune` deletes a mirror that is protected for the user who syncs |
 | [prune-takes-lost-commits](prune-takes-lost-commits.md) | `sync --prune` deletes a mirror that has commits which a revival lost |
+| [purge-leaves-a-restores-copies](purge-leaves-a-restores-copies.md) | `branch purge` frees nothing of a branch that was restored alone |
 | [racing-backup-undoes-full](racing-backup-undoes-full.md) | A backup that races `--full` makes later ones go on from the old chain |
 | [rebase-loses-the-proof-of-a-deletion](rebase-loses-the-proof-of-a-deletion.md) | A rebased branch has false conflicts with its old backup |
 | [receipts-of-a-vast-run](receipts-of-a-vast-run.md) | A vast first mirror filled the catalog |
+| [refused-heir-disputes-nothing](refused-heir-disputes-nothing.md) | A drill's backup stays undisputed when the real recovery is refused |
 | [relay-overwrites-lost-commits](relay-overwrites-lost-commits.md) | A relay overwrites a mirror that is ahead, without `--take-over` |
 | [remembered-mark](remembered-mark.md) | A gateway trusted a mark that the shard had lost |
 | [replaced-mirror-loses-base](replaced-mirror-loses-base.md) | A mirror that a restored cluster replaced lost its merge bases |

@@ -27,7 +27,8 @@ record Succession(ObjectStore store, Audit audit, Chains chains) {
     } else if (own.getBranch().getCluster() == cluster || succeeds) {
       return;
     }
-    claim(own.getBranch().getCluster());
+    // A cluster that has no backup yet stands for those that it was restored from.
+    claim(lineOf(own).contains(cluster) ? List.of(own.getBranch().getCluster()) : lineOf(own));
     if (!takesOver) {
       throw new IllegalStateException(
           "%s holds another cluster's backups up to %s, and that relative of this one may be in use; use another path, or add --take-over"
@@ -50,13 +51,13 @@ record Succession(ObjectStore store, Audit audit, Chains chains) {
         .isPresent();
   }
 
-  /** Marks the cluster's last backup, unless an operator has chosen another cluster since. */
-  private void claim(long cluster) {
+  /** Marks the last backup of these clusters, unless an operator has chosen another since. */
+  private void claim(List<Long> clusters) {
     for (Backup backup : chains.restorable().reversed()) {
       if (chains.endsItsChain(backup)
           && audit
               .anyRun(List.of(backup))
-              .filter(run -> run.getBranch().getCluster() == cluster)
+              .filter(run -> clusters.contains(run.getBranch().getCluster()))
               .isPresent()) {
         ChainMarks.set(store, backup, Fact.CLAIMED);
         return;

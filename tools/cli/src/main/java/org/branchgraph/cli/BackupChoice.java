@@ -38,7 +38,7 @@ final class BackupChoice {
     Optional<Backup> rival = repository.rivalOf(chosen);
     if (rival.isPresent() && !isNamed(chosen)) {
       throw new Failure(
-          ("backup %s may be a drill's, since the cluster that made backup %s went on running beside its own;"
+          ("backup %s may be a drill's, since the cluster that made backup %s, or an heir of it, went on running beside its own;"
                   + " name one of these stamps with --at")
               .formatted(chosen.stamp(), rival.get().stamp()));
     }

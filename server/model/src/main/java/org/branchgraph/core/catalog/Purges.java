@@ -1,5 +1,6 @@
 package org.branchgraph.core.catalog;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 
 /** A purge is stored as a deletion that is older than any horizon. */
@@ -8,9 +9,10 @@ public final class Purges {
 
   private Purges() {}
 
-  /** Takes the branch's whole line. */
+  /** Takes the branch's whole line, and the copies that a restore made only for it. */
   public static void purge(Catalog.Update update, Branch branch) {
-    for (Branch each : Rebases.lines(update.unguarded(), List.of(branch))) {
+    List<Branch> line = List.copyOf(Rebases.lines(update.unguarded(), List.of(branch)));
+    for (Branch each : Iterables.concat(line, RestoredCopies.onlyUnder(update.unguarded(), line))) {
       update.put(each.toBuilder().setDeletedAt(DELETED_AT).clearTagHolders());
     }
     callForBurial(update);

@@ -284,6 +284,33 @@ class RepositoryFaultsTest {
   }
 
   @Test
+  void soIsOneThatComesBeforeTheRealRecovery() {
+    play(
+        (lost, store) -> {
+          Backup real = backUp(lost, store, true);
+          Site heir = restore(lost, store, real);
+          Backup trial = backUp(restore(lost, store, real), store, false);
+
+          assertThatThrownBy(() -> backUp(heir, store, false)).hasMessageContaining("--take-over");
+          assertThat(repository(heir, store).rivalOf(trial)).contains(real);
+          takeOver(heir, store);
+          assertThat(repository(heir, store).rivalOf(backUp(heir, store, false))).isEmpty();
+        });
+  }
+
+  @Test
+  void aRefusedDrillDisputesNothingOfItsOriginal() {
+    play(
+        (live, store) -> {
+          Site drill = restore(live, store, backUp(live, store, true));
+          backUp(live, store, true);
+
+          assertThatThrownBy(() -> backUp(drill, store, false)).hasMessageContaining("--take-over");
+          assertThat(repository(live, store).rivalOf(backUp(live, store, true))).isEmpty();
+        });
+  }
+
+  @Test
   void aTakeOverWithoutARefusalBeforeItDisputesTheDrillsBackupsToo() {
     play(
         (live, store) -> {

@@ -3,6 +3,10 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.branchgraph.api.BranchName;
+import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.Purges;
 import org.branchgraph.pump.Restore;
 import org.branchgraph.sim.SimSpec;
@@ -100,5 +104,41 @@ class RestoreIntoUsedClusterTest {
           pair.sync(0, "main");
           pair.assertMirrored("main");
         });
+  }
+
+  @Test
+  void purgingARestoredBranchTakesItsCopiesOnceNoForkNeedsThem() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          pair.source.populate("main", "r", 10);
+          pair.source.branch("main").fork("wet");
+          Site site = pair.target;
+          RestoredRelativesTest.finish(
+              site,
+              RestoredRelativesTest.backUp(pair.source)
+                  .asMirror("wet", "old", null, site.client.remote(), site.workers, moved -> {}),
+              "old");
+          site.branch("old").fork("study");
+
+          assertThat(mirrorsAfterPurging(site, "old")).hasSize(2).noneMatch(Purges::covers);
+          assertThat(site.digest("study")).isEqualTo(pair.source.digest("wet"));
+          assertThat(mirrorsAfterPurging(site, "study")).hasSize(2).allMatch(Purges::covers);
+        });
+  }
+
+  private static List<Branch> mirrorsAfterPurging(Site site, String name) {
+    site.client.deleteBranch(name);
+    site.client.call(
+        BranchesGrpc.getPurgeBranchMethod(), BranchName.newBuilder().setName(name).build());
+    return site.cluster
+        .node(0)
+        .gateway()
+        .catalog()
+        .view()
+        .branches()
+        .filter(Branch::getMirror)
+        .toList();
   }
 }

@@ -17,6 +17,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.OldImports;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Published;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
@@ -356,7 +357,8 @@ public final class Bookings {
             .findFirst()
             .orElse(now);
     return supersededAt >= update.unguarded().horizon()
-        || retained.isStored(branch, published.getStamp());
+        || retained.isStored(branch, published.getStamp())
+        || Pins.linger(update.unguarded(), branch.getId(), published.getStamp());
   }
 
   /** Gives the run up. A copy that it was extending stays marked, so the next run erases it. */
