@@ -8,4 +8,6 @@
 
 **Fix.** JSON parts pool their fields and objects after the first reading.
 
-**Test.** `SparseRowsTest.aFieldThatOnlyOtherPartsHaveIsRemoved`.
+**A regression on the way.** The first form pooled all parts under the folder that the command names. A tester put two data sets in subfolders of it, and the gauges lost a prop that only dams had a field for. Parts now pool only within their own data set.
+
+**Test.** `SparseRowsTest.aFieldThatOnlyOtherPartsHaveIsRemoved`, and the next.

@@ -60,15 +60,14 @@ final class LoneFile {
     var check = new Check();
     read(check::add);
     sheet.refuseOverruledLinkType(check.linkTypes);
-    sheet
-        .table
-        .numberedFields()
-        .forEach(
-            (number, title) ->
-                check.assumptions.put(
-                    "field %s of the %s"
-                        .formatted(number, file.kind().hasEntities() ? "entities" : "links"),
-                    title));
+    if (sheet.isSparsePart()) {
+      // Machines may have the folder in different places.
+      String table = " of the folder " + Partition.dataSet(file.path()).getFileName();
+      sheet
+          .table
+          .numberedFields()
+          .forEach((number, title) -> check.assumptions.put("field " + number + table, title));
+    }
     mayHaveUnkept = check.hasUnkept;
     return check.assumptions;
   }

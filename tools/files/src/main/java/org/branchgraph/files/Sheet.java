@@ -228,7 +228,9 @@ final class Sheet {
     }
     sheets.stream()
         .filter(Sheet::isSparsePart)
-        .collect(Collectors.groupingBy(sheet -> sheet.tableNumber))
+        .collect(
+            Collectors.groupingBy(
+                sheet -> List.of(sheet.tableNumber, Partition.dataSet(sheet.file.path()))))
         .values()
         .forEach(Sheet::poolFields);
   }
@@ -240,7 +242,7 @@ final class Sheet {
     parts.forEach(part -> numbers.add(part.table.numberedFields(), part.file, part.firstLine));
   }
 
-  private boolean isSparsePart() {
+  boolean isSparsePart() {
     return folder != null && table instanceof JsonLinesFile && Partition.isNamedAsPart(file.path());
   }
 

@@ -19,6 +19,7 @@ abstract class MemoryImports {
   }
 
   Path file(String name, String text) throws IOException {
+    Files.createDirectories(dir.resolve(name).resolveSibling(""));
     return Files.writeString(dir.resolve(name), text.replace('\'', '"'));
   }
 }

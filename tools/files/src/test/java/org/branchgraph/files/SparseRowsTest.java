@@ -45,6 +45,16 @@ class SparseRowsTest extends MemoryImports {
   }
 
   @Test
+  void butNotOneOfATableInAnotherSubfolder() throws IOException {
+    graph.put("gauge", "", Map.of("height", 3L));
+    options.existing = Existing.REPLACE;
+    file("dams/part-00000.json", "{'id':'dam','height':70}");
+    file("gauges/part-00000.json", "{'id':'gauge','level':2}");
+    load(dir);
+    assertThat(graph.props("gauge")).isEqualTo(Map.of("height", 3L, "level", 2L));
+  }
+
+  @Test
   void aNumberThatMeansSeveralFieldsIsRefused() throws IOException {
     options.sourceColumn = "1";
     options.targetColumn = "2";

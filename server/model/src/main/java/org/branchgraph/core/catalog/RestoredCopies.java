@@ -1,8 +1,8 @@
 package org.branchgraph.core.catalog;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,7 +49,12 @@ final class RestoredCopies {
   }
 
   private static Stream<Branch> ancestors(CatalogView catalog, Branch branch) {
-    return Stream.iterate(branch, Objects::nonNull, each -> catalog.branch(each.getParent()))
-        .skip(1);
+    List<Branch> line = new ArrayList<>();
+    for (Branch each = catalog.branch(branch.getParent());
+        each != null;
+        each = catalog.branch(each.getParent())) {
+      line.add(each);
+    }
+    return line.stream();
   }
 }
