@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,16 +16,23 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.branchgraph.api.AlterBranchRequest;
+import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
+import org.branchgraph.api.MergeRequest.Side;
+import org.branchgraph.api.MergeResult;
 import org.branchgraph.api.Revision;
 import org.branchgraph.api.SetQuotaRequest;
 import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.api.Tag;
+import org.branchgraph.api.TokenRole;
 import org.branchgraph.pump.Pump;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
+import org.branchgraph.sim.client.SimClient;
+import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.sim.control.Admin;
 import org.branchgraph.sim.model.Dice;
 import org.branchgraph.sim.model.Graph;
@@ -41,7 +49,7 @@ class RebaseTwinsTest {
 
   @Test
   void aRebaseOntoAnUnchangedParentAltersNoOtherResult() {
-    Pair.play(8, SimSpec.of(3).withRetention(120_000), pair -> new History(pair).play(40));
+    Pair.play(8, SimSpec.of(3).withRetention(120_000), pair -> new History(pair).play(50));
   }
 
   private static final class History {
@@ -51,6 +59,9 @@ class RebaseTwinsTest {
 
     /** Each has a stamp of both twins, by name, within retention. */
     private final List<Map<String, Long>> moments = new ArrayList<>();
+
+    /** Likewise, of the twins' own commits. */
+    private final List<Map<String, Long>> commits = new ArrayList<>();
 
     private Site site;
     private int serial;
@@ -72,8 +83,8 @@ class RebaseTwinsTest {
           List.of(
               this::edit,
               this::edit,
-              () -> names().rebase(REBASED),
-              () -> names().rebase(REBASED),
+              this::rebase,
+              this::rebase,
               this::tag,
               this::readThePast,
               this::follow,
@@ -81,8 +92,14 @@ class RebaseTwinsTest {
               this::fork,
               this::merge,
               this::undeleteAndPurge,
-              this::protect);
-      List<Runnable> rare = List.of(this::collect, this::sync, this::revive, this::restore);
+              this::protect,
+              this::untag,
+              this::revert,
+              this::pick,
+              this::mergeWithTheParent,
+              this::limitLife);
+      List<Runnable> rare =
+          List.of(this::collect, this::sync, this::revive, this::restore, this::exceedQuota);
       for (int step = 0; step < steps; step++) {
         world.pick(world.chance(0.12) ? rare : common).run();
         same("the graph", site::graph);
@@ -105,7 +122,84 @@ class RebaseTwinsTest {
               .filter(edit -> graph.apply(edit) == null)
               .limit(3)
               .toList();
-      both(name -> site.branch(name + suffix).write(tx -> edits.forEach(tx::edit)));
+      Map<String, Long> stamps =
+          ofBoth(name -> site.branch(name + suffix).write(tx -> edits.forEach(tx::edit)));
+      if (suffix.isEmpty()) {
+        commits.add(stamps);
+      }
+    }
+
+    private void revert() {
+      if (!commits.isEmpty()) {
+        Map<String, Long> commit = world.pick(commits);
+        sameResult(
+            "a revert", name -> new Commits(site).revert(name, commit.get(name), Side.SOURCE));
+      }
+    }
+
+    private void pick() {
+      if (!commits.isEmpty() && !forks.isEmpty()) {
+        Map<String, Long> commit = world.pick(commits);
+        String fork = world.pick(forks);
+        sameResult(
+            "a pick",
+            name -> new Commits(site).pick(name, commit.get(name), name + fork, Side.SOURCE));
+      }
+    }
+
+    private void mergeWithTheParent() {
+      Merges merges = new Merges(site);
+      sameResult(
+          "a merge into the parent",
+          name -> merges.run(merges.request(name, "main").setDryRun(true)));
+      sameResult("a merge of the parent", name -> merges.merge("main", name));
+    }
+
+    private void untag() {
+      List<String> tags = tagged(PLAIN).keySet().stream().sorted().toList();
+      if (!tags.isEmpty()) {
+        Tag.Builder tag = Tag.newBuilder().setName(world.pick(tags));
+        both(
+            name ->
+                site.client.call(BranchesGrpc.getDeleteTagMethod(), tag.setBranch(name).build()));
+      }
+    }
+
+    private void limitLife() {
+      var ttl = AlterBranchRequest.newBuilder().setTtlMillis(Duration.ofDays(30).toMillis());
+      both(
+          name -> site.client.call(BranchesGrpc.getAlterBranchMethod(), ttl.setName(name).build()));
+    }
+
+    private void rebase() {
+      BranchInfo before = site.branch(REBASED).info();
+      names().rebase(REBASED);
+      assertThat(site.branch(REBASED).info())
+          .returns(before.getOwner(), BranchInfo::getOwner)
+          .returns(before.getParentId(), BranchInfo::getParentId)
+          .returns(before.getWritersList(), BranchInfo::getWritersList)
+          .returns(before.getExpiresUnixMillis(), BranchInfo::getExpiresUnixMillis);
+    }
+
+    private void exceedQuota() {
+      limitBytes(1);
+      same(
+          "a refusal for the quota",
+          name -> ClientError.codeOf(() -> names().setFlow(name, "root", 1)));
+      limitBytes(-1);
+      forgetThePast();
+    }
+
+    private void limitBytes(long bytes) {
+      site.client.call(
+          SettingsGrpc.getSetQuotaMethod(),
+          SetQuotaRequest.newBuilder().setUser("admin").setBytes(bytes).build());
+      world.sleep(30_000);
+    }
+
+    private void forgetThePast() {
+      moments.clear();
+      commits.clear();
     }
 
     private void tag() {
@@ -186,6 +280,13 @@ class RebaseTwinsTest {
     private void protect() {
       same("the writers", name -> site.branch(name).info().getWritersList());
       String user = "user" + serial++;
+      SimClient stranger =
+          SimUser.create(site.client, user, TokenRole.WRITER).via(site.cluster.nodes());
+      same(
+          "a stranger's refusal",
+          name ->
+              ClientError.codeOf(
+                  () -> stranger.branch(name).write(tx -> tx.set("root", Map.of("by", user)))));
       both(name -> site.client.protect(name, "admin", user));
     }
 
@@ -205,7 +306,7 @@ class RebaseTwinsTest {
       String tag = "tag" + serial++;
       stamps.forEach((name, stamp) -> site.tag(name, tag, stamp));
       site.age();
-      moments.clear();
+      forgetThePast();
       before.forEach(
           (suffix, whole) -> {
             both(name -> assertLostOnlyGarbage(site.graph(name + suffix), whole));
@@ -245,7 +346,7 @@ class RebaseTwinsTest {
     }
 
     private void noteMoment() {
-      moments.add(Maps.toMap(List.of(PLAIN, REBASED), name -> site.branch(name).latestStamp()));
+      moments.add(ofBoth(name -> site.branch(name).latestStamp()));
     }
 
     private Names names() {
@@ -254,6 +355,21 @@ class RebaseTwinsTest {
 
     private static void both(Consumer<String> action) {
       List.of(PLAIN, REBASED).forEach(action);
+    }
+
+    private static Map<String, Long> ofBoth(Function<String, Long> stamp) {
+      return Maps.toMap(List.of(PLAIN, REBASED), stamp::apply);
+    }
+
+    private static void sameResult(String what, Function<String, MergeResult> merge) {
+      same(
+          what,
+          merge.andThen(
+              result ->
+                  List.of(
+                      result.getEntities(),
+                      result.getLinks(),
+                      Set.copyOf(result.getConflictsList()))));
     }
 
     private static <T> T same(String what, Function<String, T> call) {
