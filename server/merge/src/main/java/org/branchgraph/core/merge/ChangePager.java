@@ -85,15 +85,19 @@ final class ChangePager {
             paid);
   }
 
-  /** The states of all three sides are held, while props and contents are copied one by one. */
+  /**
+   * The states of all three sides are held, while props and contents are copied a page at a time.
+   */
   private static long weightOfDeciding(Difference.Slice changes) {
     long states = 0;
     long largest = 0;
+    long all = 0;
     for (EntityChange change : changes.entities()) {
       EntityState after = change.getAfter();
       states += 3 * Math.max(Entities.weight(change.getBefore()), Entities.weight(after));
       largest = Math.max(largest, Math.max(after.getSerializedSize(), after.getContentSize()));
+      all += after.getSerializedSize() + after.getContentSize();
     }
-    return states + COPIES * largest;
+    return states + COPIES * Math.max(largest, Math.min(all, PAGE_BYTES));
   }
 }

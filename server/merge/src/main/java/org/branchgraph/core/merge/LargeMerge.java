@@ -282,7 +282,9 @@ final class LargeMerge {
                 || merge.isStopped()
                 || overfills(page, later, merge, spool)
                 || merge.cutsOffWith(page, later, spool);
-    boolean holds = readingTarget(() -> StoredReader.pages(delta, driver::step).noneMatch(bears));
+    LaterSteps steps = merge.laterSteps();
+    boolean holds =
+        readingTarget(() -> steps.count(() -> StoredReader.pages(delta, steps).noneMatch(bears)));
     checked = stamp;
     return holds;
   }

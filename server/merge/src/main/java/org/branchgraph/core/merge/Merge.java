@@ -70,7 +70,7 @@ final class Merge {
   private final Snapshot from;
   private final @Nullable Replay replay;
   private final boolean intoDraft;
-  private final Supplier<Deadline> deadline;
+  private final LaterSteps deadline;
   private final ChangePager pager;
   private final MergeSide target;
   private final Supplier<View> targetRead;
@@ -124,8 +124,8 @@ final class Merge {
     this.checked = checked;
     uncollected = new Uncollected(reader);
     cutSearch = new CutSearch(heap);
-    reads = new StoredReader(router, reader, deadline);
-    this.deadline = deadline;
+    this.deadline = new LaterSteps(heap, deadline);
+    reads = new StoredReader(router, reader, this.deadline);
     pager = new ChangePager(heap, request, deadline);
   }
 
@@ -294,6 +294,10 @@ final class Merge {
             cutting.withTarget(side(() -> later)), outcome, cuts -> cuts.mayLoseBy(changes));
   }
 
+  LaterSteps laterSteps() {
+    return deadline;
+  }
+
   /** Null for a reset. */
   LateTargetProps.@Nullable Step propsBetween(View earlier, View later, Outcome outcome) {
     return lateProps == null
@@ -346,7 +350,8 @@ final class Merge {
     lateProps = new LateTargetProps(sides, conflicts, edits);
     Picks picks = Picks.of(request.getOnly(), sides);
     listDoubts(source, views.getFirst(), exchangedUntil, picks);
-    try (WalkMemory memory = new WalkMemory(heap)) {
+    try (WalkMemory memory = new WalkMemory(heap);
+        deadline) {
       FormerLinks undone = new FormerLinks(kind(), stored, bygones, memory);
       uncollected.removeFormerLinks(undone::removedAmong);
 
@@ -382,6 +387,7 @@ final class Merge {
                 forEachChange(source, views, sides, fibers, _ -> {}, (it, _) -> each.accept(it)),
             threeWay::decideUnselected);
       }
+      deadline.begin();
       threeWay.finish(outcome);
       listUnproven(bygones, picks);
       MergeSide live = MergeSide.of(reader, source, deadline);
@@ -447,6 +453,7 @@ final class Merge {
   }
 
   private void carry(Repeats repeats, View source, List<View> bases, Picks picks) {
+    deadline.close();
     for (View base : bases) {
       pager.pageAll(
           router.lane(),
@@ -454,6 +461,7 @@ final class Merge {
           1,
           (changes, _) -> repeats.carry(picks.among(changes)));
     }
+    deadline.begin();
   }
 
   private Severances severances(View source, Sides sides, StoredSides stored, Edits edits) {

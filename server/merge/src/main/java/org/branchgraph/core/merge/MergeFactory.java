@@ -150,6 +150,7 @@ public final class MergeFactory {
         router,
         views,
         reader,
+        heap,
         transactions,
         landing(driver, 0),
         driver,

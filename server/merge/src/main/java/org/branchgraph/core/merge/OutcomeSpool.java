@@ -38,6 +38,7 @@ final class OutcomeSpool implements Outcome {
   private static final long LAST = 1000;
   private static final int BUFFER_RECORDS = 10_000;
   static final int BUFFER_BYTES = 4 << 20;
+  private static final int BUFFERS_PER_HEAP = 128;
   private static final int FIBERS = 8;
 
   /** Of a page that is read here, sent to a shard, and logged and applied by a replica. */
@@ -122,7 +123,7 @@ final class OutcomeSpool implements Outcome {
   private void add(Version version) {
     buffer.add(version);
     bytes += version.getSerializedSize();
-    if (buffer.size() >= bufferRecords || bytes >= BUFFER_BYTES) {
+    if (buffer.size() >= bufferRecords || bytes >= bufferBytes()) {
       flush();
     }
   }
@@ -130,11 +131,20 @@ final class OutcomeSpool implements Outcome {
   void flush() {
     List<Version> full = buffer;
     buffer = new ArrayList<>();
+    // The page of a larger record has paid for it.
+    long weight = COPIES * Math.min(bytes, 2 * bufferBytes());
     flushedBytes += bytes;
     bytes = 0;
     full.sort(Comparator.comparing(Version::getKey, Spans.ORDER));
-    long written = new LayerWriter(router, layer, 0).put(full, driver.step());
-    settledAt = Math.max(settledAt, written);
+    try (Account account = heap.open()) {
+      account.add(weight);
+      long written = new LayerWriter(router, layer, 0).put(full, driver.step());
+      settledAt = Math.max(settledAt, written);
+    }
+  }
+
+  private long bufferBytes() {
+    return Math.min(BUFFER_BYTES, heap.heapBytes() / BUFFERS_PER_HEAP);
   }
 
   /** A stamp that a replica has closed only if it has all that was flushed. */

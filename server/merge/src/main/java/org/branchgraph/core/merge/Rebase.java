@@ -31,6 +31,7 @@ import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
+import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.shard.CommitsQuery;
 import org.branchgraph.core.shard.IndexedCommits;
 import org.branchgraph.core.shard.LayerState;
@@ -71,6 +72,7 @@ final class Rebase {
   private final ViewReader reader;
   private final Transactions transactions;
   private final MergeStep merges;
+  private final LaterSteps steps;
 
   /** The stamp of the old branch that was merged last. */
   private long merged;
@@ -83,6 +85,7 @@ final class Rebase {
       Router router,
       Views views,
       ViewReader reader,
+      HeapBudget heap,
       Transactions transactions,
       Landing landing,
       JobLease driver,
@@ -100,6 +103,7 @@ final class Rebase {
     this.reader = reader;
     this.transactions = transactions;
     this.landing = landing;
+    steps = new LaterSteps(heap, driver::step);
   }
 
   /** Returns what adds the draft to the catalog, and gives its id. */
@@ -214,13 +218,19 @@ final class Rebase {
     }
     driver.lease(() -> transactions.lease(sofar.getStamp()));
     MergeResult late = merge();
-    MergeResult.Builder all = late.getStamp() == 0 ? null : combined(sofar, late, earlier);
+    return late.getStamp() == 0
+        ? null
+        : steps.<@Nullable MergeResult>count(() -> recounted(sofar, late, earlier));
+  }
+
+  private @Nullable MergeResult recounted(MergeResult sofar, MergeResult late, long since) {
+    MergeResult.Builder all = combined(sofar, late, since);
     if (all == null) {
       return null;
     }
     CatalogView catalogView = catalog.view();
     Branch draft = Snapshots.branch(catalogView, driver.job().getDraft());
-    new Recount(router, reader, Snapshots.inherited(catalogView, draft), driver::step)
+    new Recount(router, reader, Snapshots.inherited(catalogView, draft), steps)
         .update(
             all,
             Snapshots.view(catalogView, draft, sofar.getStamp()),
@@ -241,7 +251,7 @@ final class Rebase {
               reader,
               Snapshots.inherited(catalogView, old),
               Snapshots.inherited(catalogView, draft),
-              driver::step);
+              steps);
     }
     View earlier = Snapshots.view(catalogView, old, since);
     View later = Snapshots.view(catalogView, old, merged);
@@ -250,7 +260,7 @@ final class Rebase {
     LateBranchProps props =
         new LateBranchProps(
             parentChanges.statesWith(earlier, later),
-            MergeSide.of(reader, Snapshots.view(catalogView, draft, late.getStamp()), driver::step),
+            MergeSide.of(reader, Snapshots.view(catalogView, draft, late.getStamp()), steps),
             request.getPrefer() == MergeRequest.Side.SOURCE,
             conflicts,
             records -> all.setStamp(correct(records, message(old))));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Account implements AutoCloseable {
   /** For the cluster's own small reads, which run a few at a time. */
-  public static final Account UNMETERED = new Account(new HeapBudget(0), null, true);
+  public static final Account UNMETERED = new Account(new HeapBudget(0), null, WithoutRoom.WAITS);
 
   private static final long STEP_BYTES = 8 << 10;
   private static final long CLAIM_MILLIS = 30_000;
@@ -26,9 +26,15 @@ public final class Account implements AutoCloseable {
    */
   private static final int WAITS_PER_TIMEOUT = 3;
 
+  enum WithoutRoom {
+    WAITS,
+    IS_REFUSED,
+    OVERDRAWS
+  }
+
   private final HeapBudget budget;
   private final @Nullable Account transaction;
-  private final boolean mayWait;
+  private final WithoutRoom withoutRoom;
   private final long alarmsBefore;
   private long used;
   private long drawn;
@@ -44,8 +50,8 @@ public final class Account implements AutoCloseable {
   private boolean closed;
   private boolean refused;
 
-  Account(HeapBudget budget, @Nullable Account transaction, boolean mayWait) {
-    this.mayWait = mayWait;
+  Account(HeapBudget budget, @Nullable Account transaction, WithoutRoom withoutRoom) {
+    this.withoutRoom = withoutRoom;
     this.budget = budget;
     this.transaction = transaction;
     alarmsBefore = budget.alarms();
@@ -53,7 +59,7 @@ public final class Account implements AutoCloseable {
 
   /** The account for one request, or one part, of the transaction whose account this is. */
   public Account forRequest() {
-    return isMetered() ? new Account(budget, this, mayWait) : this;
+    return isMetered() ? new Account(budget, this, withoutRoom) : this;
   }
 
   public boolean isMetered() {
@@ -108,7 +114,7 @@ public final class Account implements AutoCloseable {
     long more = lacking(bytes);
     requirePossible(more);
     boolean granted =
-        more == 0 || budget.tryDraw(more, drawn + more) || (mayWait && await(more, patience));
+        more == 0 || tryDraw(more) || (withoutRoom == WithoutRoom.WAITS && await(more, patience));
     refused |= !granted;
     return granted && note(bytes, more);
   }
@@ -218,7 +224,7 @@ public final class Account implements AutoCloseable {
       return true;
     }
     long more = lacking(bytes - covered);
-    if (more > 0 && (closed || !isPossible(more) || !budget.tryDraw(more, drawn + more))) {
+    if (more > 0 && (closed || !isPossible(more) || !tryDraw(more))) {
       return false;
     }
     note(bytes - covered, more);
@@ -265,6 +271,14 @@ public final class Account implements AutoCloseable {
     }
   }
 
+  private boolean tryDraw(long more) {
+    if (withoutRoom != WithoutRoom.OVERDRAWS) {
+      return budget.tryDraw(more, drawn + more);
+    }
+    budget.add(more);
+    return true;
+  }
+
   private boolean await(long more, Deadline patience) {
     var draw = new HeapBudget.Draw(this, more, drawn, patience.lane(), new Promise<>());
     budget.join(draw);
@@ -292,7 +306,7 @@ public final class Account implements AutoCloseable {
   }
 
   private boolean isBarredExtra() {
-    return !mayWait && budget.isAlarmed();
+    return withoutRoom == WithoutRoom.IS_REFUSED && budget.isAlarmed();
   }
 
   private boolean isPossible(long more) {

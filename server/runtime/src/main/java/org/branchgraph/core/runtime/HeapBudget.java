@@ -86,12 +86,17 @@ public final class HeapBudget {
   }
 
   public Account open() {
-    return new Account(this, null, true);
+    return new Account(this, null, Account.WithoutRoom.WAITS);
   }
 
   /** For work that can be left out: it is refused at once where another would wait in line. */
   public Account openForExtras() {
-    return new Account(this, null, false);
+    return new Account(this, null, Account.WithoutRoom.IS_REFUSED);
+  }
+
+  /** For work that holds other accounts, and would wait for itself. Others make room instead. */
+  public Account openOverdrawing() {
+    return new Account(this, null, Account.WithoutRoom.OVERDRAWS);
   }
 
   /** The reclaimer is run, on any thread, whenever work is refused for lack of memory. */
