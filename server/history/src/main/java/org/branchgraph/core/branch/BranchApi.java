@@ -25,6 +25,7 @@ import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.catalog.WallTimes;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.view.ViewReader;
@@ -46,19 +47,20 @@ public final class BranchApi {
   private final Router router;
   private final Views views;
   private final Forks forks;
+  private final Lifecycle lifecycle;
 
   public BranchApi(Catalog catalog, Clock clock, Router router, Views views, ViewReader reader) {
     this.catalog = catalog;
     this.clock = clock;
     this.router = router;
     this.views = views;
+    lifecycle = new Lifecycle(catalog, clock, router);
     forks = new Forks(catalog, clock, router, views, reader);
   }
 
   public void register(Api api, ImportEnds imports) {
     Caller.Role reader = Caller.Role.READER;
     Caller.Role writer = Caller.Role.WRITER;
-    Lifecycle lifecycle = new Lifecycle(catalog, clock, router);
     Tags tags = new Tags(catalog, clock, router, views, forks, imports);
     api.serve(BranchesGrpc.getGetBranchMethod(), reader, this::get);
     api.serve(BranchesGrpc.getListBranchesMethod(), reader, this::list);
@@ -94,12 +96,19 @@ public final class BranchApi {
     if (BranchRef.parse(request.getName()) == null) {
       BranchNames.check("branch", request.getName());
     }
-    Branch branch = views.branch(request.getName(), deadline);
+    Branch branch;
+    try {
+      branch = views.branch(request.getName(), deadline);
+    } catch (Failure failure) {
+      lifecycle.tellOfExpiries(request.getName()::equals, deadline);
+      throw failure;
+    }
     return describe(branch).toBuilder().setUnconfirmed(views.isInDoubt(branch, deadline)).build();
   }
 
   private BranchList list(Caller caller, ListBranchesRequest request, Deadline deadline) {
     List<Branch> page = page(catalog.refresh(deadline), request);
+    lifecycle.tellOfExpiries(_ -> true, deadline);
     BranchList.Builder list = BranchList.newBuilder().setCursor(cursorAfter(page));
     page.forEach(branch -> list.addBranches(describe(branch)));
     return list.build();

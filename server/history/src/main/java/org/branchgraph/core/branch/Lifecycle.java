@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.branchgraph.api.AlterBranchRequest;
 import org.branchgraph.api.BranchName;
@@ -58,6 +59,10 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
   private static final long TTL_MILLIS_MAX = Duration.ofDays(3650).toMillis();
   private static final long CLOCK_ERROR_MILLIS = 100;
   private static final int LAYERS_AT_ONCE = 1000;
+  private static final long EXPIRY_PATIENCE_MILLIS = 1000;
+
+  /** A shard that the janitor has not reached by then is down, and must not slow every listing. */
+  private static final long EXPIRY_TOLD_WITHIN = 10 * Stamps.SECOND;
 
   /** As a difference of stamps. */
   static long ttl(long ttlMillis) {
@@ -224,19 +229,45 @@ public record Lifecycle(Catalog catalog, Clock clock, Router router) {
    * know whether they live. {@link Liveness} relies on that. Returns what it has told them.
    */
   public List<LayerState> awaitShards(Set<String> names, Deadline deadline) {
-    CatalogView view = catalog.view();
-    List<LayerState> untold =
-        view.rows(LayerStates.UNTOLD, "").values().stream()
-            .filter(
-                each ->
-                    view.branch(each.getLayer()) instanceof Branch branch
-                        && names.contains(branch.getName()))
-            .toList();
+    List<LayerState> untold = untold(catalog.view(), branch -> names.contains(branch.getName()));
     if (router.lane().start(() -> tell(untold, deadline)).settle() != null) {
       throw OUTCOME_UNKNOWN.because(
           "the change is recorded, and takes full effect once the shards of the branch that has or had the name have heard of it");
     }
     return untold;
+  }
+
+  /**
+   * An expiry has no caller who would wait for the shards. So whoever reports the branch as gone
+   * tells them first, or a node with an old catalog could still commit. It does not wait long.
+   */
+  void tellOfExpiries(Predicate<String> names, Deadline deadline) {
+    CatalogView view = catalog.view();
+    long recent = clock.now() - EXPIRY_TOLD_WITHIN;
+    List<LayerState> untold =
+        untold(
+            view,
+            branch ->
+                branch.getExpiresAt() != 0
+                    && branch.getDeletedAt() > recent
+                    && names.test(branch.getName()));
+    if (!untold.isEmpty()) {
+      Deadline patience = deadline.halfWithin(EXPIRY_PATIENCE_MILLIS);
+      router
+          .lane()
+          .start(
+              () ->
+                  Parallel.forEach(
+                      router.lane(), untold, LAYERS_AT_ONCE, state -> tellLeaders(state, patience)))
+          .settle();
+    }
+  }
+
+  private static List<LayerState> untold(CatalogView view, Predicate<Branch> wanted) {
+    return view.rows(LayerStates.UNTOLD, "").values().stream()
+        .filter(
+            each -> view.branch(each.getLayer()) instanceof Branch branch && wanted.test(branch))
+        .toList();
   }
 
   /** Spares the janitor from telling the shards again. */

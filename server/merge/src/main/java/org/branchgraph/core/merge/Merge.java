@@ -390,9 +390,8 @@ final class Merge {
       deadline.begin();
       threeWay.finish(outcome);
       listUnproven(bygones, picks);
-      MergeSide live = MergeSide.of(reader, source, deadline);
       if (uncollected.metReturn() && !isStopped()) {
-        carry(new Repeats(sides, live, target, outcome.written(), edits), source, views, picks);
+        carry(repeats(source, sides, outcome, edits), source, views, picks);
       }
       if (edits.cuts() > 0 && !isStopped()) {
         cutting = sides;
@@ -450,6 +449,11 @@ final class Merge {
     Bases bases = new Bases(views.stream().map(view -> side(() -> view)).toList(), lackMarks);
     return new Sides(
         bases, inSource.side(), inTarget.side(), stored, inSource, inTarget, request.getPrefer());
+  }
+
+  private Repeats repeats(View source, Sides sides, Outcome outcome, Edits edits) {
+    MergeSide live = MergeSide.of(reader, source, deadline);
+    return new Repeats(sides, live, target, outcome.written(), edits);
   }
 
   private void carry(Repeats repeats, View source, List<View> bases, Picks picks) {

@@ -13,42 +13,30 @@ import org.junit.jupiter.api.Test;
 /** What a merge holds besides the pages of its source's changes is counted too. */
 class MergeStepsMemoryTest {
   private static final int MEGABYTE = 1 << 20;
+  private static final Map<String, ByteString> OUTLINE = Map.of("outline", ByteString.copyFrom(new byte[MEGABYTE / 16]));
 
   @Test
-  void theTargetsChangesCountWhileTheyAreSearchedForCuts() {
+  void linksCountWhileTheyAreSearchedForWhatIsCutOff() {
     play(
         site -> {
-          site.branch("wet").write(tx -> IntStream.range(0, 200).forEach(i -> tx.unlink("root", "contains", "r" + i)));
-          addOutlines(site, "main");
+          site.branch("wet").write(tx -> tx.unlink("root", "contains", "r0"));
+          site.branch("main").write(tx -> IntStream.range(0, 64).forEach(i -> tx.link("r0", "feeds", "r1", "k" + i, OUTLINE)));
         },
         MEGABYTE);
   }
 
   @Test
   void recordsCountManyTimesOnTheirWayToTheSpool() {
-    play(site -> addOutlines(site, "wet"), 32 * MEGABYTE);
+    play(site -> site.branch("wet").write(tx -> IntStream.range(0, 64).forEach(i -> tx.create("basin" + i, "", OUTLINE))), 32 * MEGABYTE);
   }
 
-  private static void addOutlines(Site site, String branch) {
-    site.branch(branch)
-        .write(
-            tx ->
-                IntStream.range(0, 64)
-                    .forEach(
-                        i ->
-                            tx.create(
-                                "basin" + i,
-                                "",
-                                Map.of("outline", ByteString.copyFrom(new byte[MEGABYTE / 16])))));
-  }
-
-  /** The peak is that of the comparison, since the copy of the outcome has always been counted. */
+  /** A dry run, since the copy of an outcome would hide the peak of the comparison. */
   private static void play(Consumer<Site> edits, long peakMin) {
     Seeds.run(
         1,
         world -> {
           Site site = new Site(world, SimSpec.of(3));
-          site.populate("main", "r", 200);
+          site.populate("main", "r", 2);
           site.branch("main").fork("wet");
           edits.accept(site);
           world.sleep(1000);

@@ -40,9 +40,6 @@ class UnpinnedBasesTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "no backup holds the base",
-      failsWith = "after a restore.*is no longer stored")
   void aRestoredClusterHasTheForkPointOfADeletedScenario() {
     play(
         home -> {
