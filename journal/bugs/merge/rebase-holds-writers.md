@@ -6,7 +6,7 @@
 
 **Cause.** The merge of the late commits has the wrong base for what the parent has changed too. One such commit made the rebase freeze the branch and begin again.
 
-**Fix.** `LateBranchProps` decides those props from the true base, corrects the list of conflicts, and commits the right value to the draft where the late merge left another.
+**Fix.** `LateBranchProps` decides those props from the true base, and corrects the list of conflicts. If the late merge has left another value, as after a change back to the base, the result is spoilt. A first version wrote its own value instead, and [lost commits](rebase-corrects-from-the-wrong-base.md).
 It declines if a link may follow the prop: either side has changed the entity's header or links, or the parent a link that bears its id. It also predicts the late merge's conflicts, and any other one spoils the result.
 
 After any other commit that spoils it, the branch is first merged anew without a freeze. So a single such commit holds nobody, and nor does one that makes a conflict which stops the rebase.

@@ -3,33 +3,28 @@ package org.branchgraph.core.merge;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.branchgraph.api.EntityState;
-import org.branchgraph.api.Prop;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.graph.Limits;
-import org.branchgraph.core.graph.PropsSize;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
-import org.branchgraph.core.graph.Version;
 
 /**
- * Decides the props that a branch has written during its rebase, and that its parent has changed
- * too. The merge of the late commits has the wrong base for them, so its word does not count.
+ * Checks the props that a branch has written during its rebase, and that its parent has changed
+ * too. The merge of the late commits has the wrong base for them, and stands only if it has left
+ * what a single merge would.
  */
 final class LateBranchProps {
   /**
    * The snapshots of a rebase, as readers see them.
    *
-   * @param base the old fork point
-   * @param parent the new one
+   * @param base the base of their merge
+   * @param parent the new fork point
    * @param earlier the branch before its late commits
    * @param later the branch with them
    */
@@ -39,24 +34,16 @@ final class LateBranchProps {
   private final MergeSide draft;
   private final boolean branchWins;
   private final Conflicts conflicts;
-  private final Consumer<List<Version>> corrections;
   private long conflictsOfLateMerge;
 
   /**
    * @param draft with the late commits merged on top
-   * @param corrections writes to the draft
    */
-  LateBranchProps(
-      States sides,
-      MergeSide draft,
-      boolean branchWins,
-      Conflicts conflicts,
-      Consumer<List<Version>> corrections) {
+  LateBranchProps(States sides, MergeSide draft, boolean branchWins, Conflicts conflicts) {
     this.sides = sides;
     this.draft = draft;
     this.branchWins = branchWins;
     this.conflicts = conflicts;
-    this.corrections = corrections;
   }
 
   /** How many conflicts the merge of the late commits has had over the props so far. */
@@ -72,7 +59,6 @@ final class LateBranchProps {
       return false;
     }
     Set<String> settled = new HashSet<>();
-    List<Version> writes = new ArrayList<>();
     PropSides.forEachEntity(
         byEntity.keySet(),
         List.of(
@@ -82,22 +68,16 @@ final class LateBranchProps {
             sides.later()::states,
             draft::states),
         (id, states) -> {
-          if (settle(id, byEntity.get(id), states, writes)) {
+          if (settle(id, byEntity.get(id), states)) {
             settled.add(id);
           }
         });
-    boolean complete = settled.containsAll(byEntity.keySet());
-    if (complete && !writes.isEmpty()) {
-      corrections.accept(writes);
-    }
-    return complete;
+    return settled.containsAll(byEntity.keySet());
   }
 
-  private boolean settle(
-      String id, Collection<ByteString> keys, List<EntityState> states, List<Version> writes) {
+  private boolean settle(String id, Collection<ByteString> keys, List<EntityState> states) {
     List<Map<String, Value>> props =
         states.stream().map(state -> Records.byName(state.getPropsList())).toList();
-    List<Prop> corrected = new ArrayList<>(states.getLast().getPropsList());
     for (ByteString key : keys) {
       String name = Keys.rest(key).getFirst();
       PropSides was = PropSides.of(name, props.get(0), props.get(2), props.get(1));
@@ -112,10 +92,9 @@ final class LateBranchProps {
       }
       Value merged = is.merged(branchWins);
       if (!merged.equals(props.getLast().getOrDefault(name, Value.getDefaultInstance()))) {
-        writes.add(Records.of(key, merged));
-        corrected.add(Prop.newBuilder().setName(name).setValue(merged).build());
+        return false;
       }
     }
-    return Limits.fit(PropsSize.of(Records.tidy(corrected)));
+    return true;
   }
 }

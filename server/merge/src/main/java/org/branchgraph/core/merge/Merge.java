@@ -197,13 +197,12 @@ final class Merge {
     ShardMarker.checkAncestors(catalog, clock, router, source, deadline.get());
     ShardMarker.checkAncestors(catalog, clock, router, into, deadline.get());
     Ancestry ancestry = new Ancestry(catalog, router, views, reader, deadline);
-    Map<GlobalBranch, Long> offered =
-        ancestry.beyond(source, ancestry.held(into, target, ancestry.descent(source).keySet()));
-    Map<GlobalBranch, Long> held = ancestry.held(into, target, offered.keySet());
+    MergeBase search =
+        MergeBase.between(ancestry, source, into, target, () -> catalog.refresh(deadline.get()));
+    Map<GlobalBranch, Long> offered = search.offered();
+    Map<GlobalBranch, Long> held = search.held();
     offered.keySet().forEach(branch -> outcome.keep(Markers.key(branch)));
-    List<View> bases =
-        new MergeBase(ancestry, catalog.refresh(deadline.get()), source, offered, into, held)
-            .find(request);
+    List<View> bases = search.find(request);
     long exchangedUntil =
         request.getFromForkPoint()
             ? Math.max(
@@ -391,10 +390,9 @@ final class Merge {
       threeWay.finish(outcome);
       listUnproven(bygones, picks);
       if (uncollected.metReturn() && !isStopped()) {
-        carry(repeats(source, sides, outcome, edits), source, views, picks);
+        carryRepeats(source, views, sides, picks, edits, outcome);
       }
       if (edits.cuts() > 0 && !isStopped()) {
-        cutting = sides;
         settleCuts(sides, views.getFirst(), threeWay.dropsSourcesLink(), edits, outcome);
       }
       boolean filled = sides.sourceAbsences().hasFilled() || sides.targetAbsences().hasFilled();
@@ -451,12 +449,10 @@ final class Merge {
         bases, inSource.side(), inTarget.side(), stored, inSource, inTarget, request.getPrefer());
   }
 
-  private Repeats repeats(View source, Sides sides, Outcome outcome, Edits edits) {
+  private void carryRepeats(
+      View source, List<View> bases, Sides sides, Picks picks, Edits edits, Outcome outcome) {
     MergeSide live = MergeSide.of(reader, source, deadline);
-    return new Repeats(sides, live, target, outcome.written(), edits);
-  }
-
-  private void carry(Repeats repeats, View source, List<View> bases, Picks picks) {
+    Repeats repeats = new Repeats(sides, live, target, outcome.written(), edits);
     deadline.close();
     for (View base : bases) {
       pager.pageAll(
@@ -575,6 +571,7 @@ final class Merge {
 
   private void settleCuts(
       Sides sides, View base, boolean droppedLink, Edits edits, Outcome outcome) {
+    cutting = sides;
     Iterable<ChangePage> targetChanges = reads.changes(List.of(base), targetRead, Part::isOwned);
     // Settling a conflict, or a limit, may have dropped a link that the source added.
     boolean settled = droppedLink || conflicts.any() || isLimited();

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.MergeRequest;
@@ -52,7 +53,7 @@ final class MergeBase {
    * Given what the source and the target hold of each branch. The catalog must be newer than the
    * markers that were read, or it may lack their pins.
    */
-  MergeBase(
+  private MergeBase(
       Ancestry ancestry,
       CatalogView catalog,
       View source,
@@ -68,6 +69,26 @@ final class MergeBase {
     descents = new Descents(catalog);
     damaged = new DamagedSides(catalog, source, offered, target, held);
     stored = new StoredSnapshots(catalog, source, damaged.layers());
+  }
+
+  static MergeBase between(
+      Ancestry ancestry,
+      View source,
+      View target,
+      MergeSide ofTarget,
+      Supplier<CatalogView> freshCatalog) {
+    Map<GlobalBranch, Long> offered =
+        ancestry.beyond(source, ancestry.held(target, ofTarget, ancestry.descent(source).keySet()));
+    Map<GlobalBranch, Long> held = ancestry.held(target, ofTarget, offered.keySet());
+    return new MergeBase(ancestry, freshCatalog.get(), source, offered, target, held);
+  }
+
+  Map<GlobalBranch, Long> offered() {
+    return offered;
+  }
+
+  Map<GlobalBranch, Long> held() {
+    return held;
   }
 
   List<View> find(MergeRequest request) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,10 +27,10 @@ import org.branchgraph.core.view.ViewReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a parent has changed between a branch's old and new fork points. The branch's late commits
- * can be merged on top of its earlier ones only if they have nothing to do with these, but for
- * {@link LateBranchProps}. Otherwise a link that was changed and changed back, say, would override
- * the parent's.
+ * What a parent has changed between its merge base with a branch and the new fork point. The
+ * branch's late commits can be merged on top of its earlier ones only if they have nothing to do
+ * with these, but for {@link LateBranchProps}. Otherwise a link that was changed and changed back,
+ * say, would override the parent's.
  */
 final class ParentChanges {
   private static final int SPANS_AT_ONCE = 32;
@@ -75,14 +76,17 @@ final class ParentChanges {
    *
    * @param disputed whether settling a conflict may have dropped a link or an entity
    */
-  boolean bearOn(View earlier, View later, boolean disputed, LateBranchProps props) {
+  boolean bearOn(View earlier, View later, boolean disputed, Predicate<List<ByteString>> settles) {
     ViewDiff ofBranch = between(from, later);
     return StoredReader.pages(between(earlier, later), deadline)
-        .anyMatch(page -> bearOn(page.list(), disputed, ofBranch, props));
+        .anyMatch(page -> bearOn(page.list(), disputed, ofBranch, settles));
   }
 
   private boolean bearOn(
-      List<RecordChange> late, boolean disputed, ViewDiff ofBranch, LateBranchProps props) {
+      List<RecordChange> late,
+      boolean disputed,
+      ViewDiff ofBranch,
+      Predicate<List<ByteString>> settles) {
     // A merge moves the base. Routes and reachability depend on links that may lie anywhere.
     if (late.stream().anyMatch(change -> change.part() == Part.MERGED)
         || (late.stream().anyMatch(ParentChanges::isStructure)
@@ -97,7 +101,7 @@ final class ParentChanges {
             .filter(key -> shared.contains(Spans.of(key)))
             .toList();
     return !shared.isEmpty()
-        && (keys.size() < shared.size() || mayLeadRoutes(keys, ofBranch) || !props.settle(keys));
+        && (keys.size() < shared.size() || mayLeadRoutes(keys, ofBranch) || !settles.test(keys));
   }
 
   /** A link follows a prop in conflict, if either side has changed it too. */

@@ -5,7 +5,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.branchgraph.api.MergeProgress;
@@ -27,7 +29,6 @@ import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.commits.LayerLog;
 import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
-import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
@@ -77,7 +78,8 @@ final class Rebase {
   /** The stamp of the old branch that was merged last. */
   private long merged;
 
-  private @Nullable ParentChanges parentChanges;
+  /** Since each base of the merge. */
+  private @Nullable List<ParentChanges> parentChanges;
 
   Rebase(
       Catalog catalog,
@@ -194,6 +196,8 @@ final class Rebase {
   }
 
   private MergeResult mergeAnew() {
+    // A late merge may have moved the base.
+    parentChanges = null;
     Forks forks = new Forks(catalog, clock, router, views, reader);
     driver.change(
         (update, job) ->
@@ -244,28 +248,23 @@ final class Rebase {
     CatalogView catalogView = catalog.view();
     Branch old = Snapshots.branch(catalogView, driver.job().getTarget());
     Branch draft = Snapshots.branch(catalogView, driver.job().getDraft());
-    if (parentChanges == null) {
-      parentChanges =
-          new ParentChanges(
-              router,
-              reader,
-              Snapshots.inherited(catalogView, old),
-              Snapshots.inherited(catalogView, draft),
-              steps);
-    }
     View earlier = Snapshots.view(catalogView, old, since);
     View later = Snapshots.view(catalogView, old, merged);
+    if (parentChanges == null) {
+      parentChanges = parentChanges(earlier, Snapshots.inherited(catalogView, draft));
+    }
     MergeResult.Builder all = sofar.toBuilder().setStamp(late.getStamp());
     Conflicts conflicts = Conflicts.of(sofar);
     LateBranchProps props =
         new LateBranchProps(
-            parentChanges.statesWith(earlier, later),
+            parentChanges.getFirst().statesWith(earlier, later),
             MergeSide.of(reader, Snapshots.view(catalogView, draft, late.getStamp()), steps),
             request.getPrefer() == MergeRequest.Side.SOURCE,
-            conflicts,
-            records -> all.setStamp(correct(records, message(old))));
+            conflicts);
+    Predicate<List<ByteString>> settles = parentChanges.size() == 1 ? props::settle : _ -> false;
     boolean spoilt =
-        parentChanges.bearOn(earlier, later, conflicts.any(), props)
+        parentChanges.stream()
+                .anyMatch(each -> each.bearOn(earlier, later, conflicts.any(), settles))
             || late.getConflictCount() != props.conflictsOfLateMerge()
             || (conflicts.any() && request.getPrefer() == MergeRequest.Side.NEITHER)
             || !new Retained(catalog.refresh(driver.step())).holds(old, since);
@@ -274,22 +273,19 @@ final class Rebase {
         : all.clearConflicts().clearConflictCount().mergeFrom(conflicts.result().build());
   }
 
-  /** The log shows the draft's last commit as the rebase, so this has its author and message. */
-  private long correct(List<Version> records, String message) {
-    return transactions.run(
-        driver.job().getDraft(),
-        true,
-        driver.step(),
-        tx -> {
-          tx.actFor(caller);
-          tx.setMessage(message);
-          records.forEach(tx::write);
-          return tx.commit();
-        });
-  }
-
-  private String message(Branch old) {
-    return request.getMessage().isEmpty() ? "Rebase " + old.getName() : request.getMessage();
+  private List<ParentChanges> parentChanges(View branch, View parent) {
+    Ancestry ancestry = new Ancestry(catalog, router, views, reader, steps);
+    List<View> bases =
+        MergeBase.between(
+                ancestry,
+                branch,
+                parent,
+                MergeSide.of(reader, parent, steps),
+                () -> catalog.refresh(driver.step()))
+            .find(request);
+    return bases.stream()
+        .map(base -> new ParentChanges(router, reader, base, parent, steps))
+        .toList();
   }
 
   /** Any other job's snapshot would wait for the outcome of this one. */
@@ -318,7 +314,8 @@ final class Rebase {
             .clearBegunIn()
             .setSource(BranchRef.of(old).text())
             .setTarget(BranchRef.of(Snapshots.branch(catalogView, driver.job().getDraft())).text())
-            .setMessage(message(old))
+            .setMessage(
+                request.getMessage().isEmpty() ? "Rebase " + old.getName() : request.getMessage())
             .setRequestId(router.lane().random().nextLong())
             .build();
     while (true) {

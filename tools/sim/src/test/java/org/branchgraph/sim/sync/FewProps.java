@@ -10,16 +10,18 @@ import org.branchgraph.sim.client.SimBranch;
  *
  * @param entities how many there are, from {@code r0} on
  */
-record FewProps(Site site, int entities) {
+record FewProps(Site site, int entities, int values) {
   void write(SimBranch branch, int edits) {
     var random = site.world.random();
     branch.write(
         tx -> {
           for (int i = 0; i < edits; i++) {
-            int value = random.nextInt(4);
+            int value = random.nextInt(values + 1);
             tx.set(
                 "r" + random.nextInt(entities),
-                Map.of(site.world.pick(List.of("flow", "depth")), value == 3 ? Props.NONE : value));
+                Map.of(
+                    site.world.pick(List.of("flow", "depth")),
+                    value == values ? Props.NONE : value));
           }
         });
   }

@@ -13,21 +13,31 @@ import org.junit.jupiter.api.Test;
 /** What a merge holds besides the pages of its source's changes is counted too. */
 class MergeStepsMemoryTest {
   private static final int MEGABYTE = 1 << 20;
-  private static final Map<String, ByteString> OUTLINE = Map.of("outline", ByteString.copyFrom(new byte[MEGABYTE / 16]));
+  private static final Map<String, ByteString> OUTLINE =
+      Map.of("outline", ByteString.copyFrom(new byte[MEGABYTE / 16]));
 
   @Test
   void linksCountWhileTheyAreSearchedForWhatIsCutOff() {
     play(
         site -> {
           site.branch("wet").write(tx -> tx.unlink("root", "contains", "r0"));
-          site.branch("main").write(tx -> IntStream.range(0, 64).forEach(i -> tx.link("r0", "feeds", "r1", "k" + i, OUTLINE)));
+          site.branch("main")
+              .write(
+                  tx ->
+                      IntStream.range(0, 64)
+                          .forEach(i -> tx.link("r0", "feeds", "r1", "k" + i, OUTLINE)));
         },
         MEGABYTE);
   }
 
   @Test
   void recordsCountManyTimesOnTheirWayToTheSpool() {
-    play(site -> site.branch("wet").write(tx -> IntStream.range(0, 64).forEach(i -> tx.create("basin" + i, "", OUTLINE))), 32 * MEGABYTE);
+    play(
+        site ->
+            site.branch("wet")
+                .write(
+                    tx -> IntStream.range(0, 64).forEach(i -> tx.create("basin" + i, "", OUTLINE))),
+        32 * MEGABYTE);
   }
 
   /** A dry run, since the copy of an outcome would hide the peak of the comparison. */

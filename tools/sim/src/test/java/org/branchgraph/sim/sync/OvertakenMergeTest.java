@@ -96,7 +96,7 @@ class OvertakenMergeTest {
           Merges merges = new Merges(site);
           site.populate("main", "r", 12);
           SimBranch main = site.branch("main");
-          FewProps props = new FewProps(site, 12);
+          FewProps props = new FewProps(site, 12, 3);
           props.write(main.fork("wet"), 15);
           site.branch("wet").write(tx -> tx.setContent("r0", ByteString.copyFromUtf8("survey")));
           Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));

@@ -29,6 +29,8 @@ import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.client.SimUser;
 import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rebase of a branch that is being written ends soon, and gives what one at an instant would. */
 class RebaseBesideWritersTest {
@@ -179,7 +181,14 @@ class RebaseBesideWritersTest {
           site.populate("main", "r", 30);
           SimBranch old = site.branch("main").fork("wet");
           site.populate("wet", "dam", 10);
-          FewProps props = new FewProps(site, 30);
+          FewProps props = new FewProps(site, 30, site.world.pick(List.of(3, 1000)));
+          if (site.world.chance(0.5)) {
+            List<String> ends =
+                site.world.pick(List.of(List.of("main", "wet"), List.of("wet", "main")));
+            props.write(site.branch(ends.getFirst()), 20);
+            new Merges(site).merge(ends.getFirst(), ends.getLast());
+            site.populate("wet", "weir", 10);
+          }
           props.write(old, 10);
           props.write(site.branch("main"), 30);
           Side prefer = site.world.pick(List.of(Side.SOURCE, Side.TARGET));
@@ -194,6 +203,33 @@ class RebaseBesideWritersTest {
           assertThat(new Commits(site).log(Commits.of("wet")))
               .extracting(CommitInfo::getStamp, CommitInfo::getAuthor, CommitInfo::getMessage)
               .containsExactly(tuple(result.getStamp(), "admin", "Rebase wet"));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"main,wet", "wet,main"})
+  void latePropsAreJudgedFromTheLastMergeWithTheParent(String source, String target) {
+    Site.play(
+        2,
+        site -> {
+          site.populate("main", "r", 1);
+          SimBranch old = site.branch("main").fork("wet");
+          new Names(site).setFlow(source, "r0", 2);
+          new Merges(site).merge(source, target);
+          site.populate("wet", "dam", 100);
+          AtomicInteger commits = new AtomicInteger();
+
+          MergeResult result =
+              rebaseBeside(
+                  site,
+                  request -> request.setPieceRecords(4),
+                  () ->
+                      old.write(
+                          tx ->
+                              tx.set("r0", Map.of("flow", commits.incrementAndGet() < 5 ? 2 : 0))));
+
+          assertThat(site.branch("wet").<Long>read(tx -> tx.number("r0", "flow"))).isZero();
+          assertAsAtOneInstant(site, Side.NEITHER, result);
         });
   }
 
