@@ -537,3 +537,5 @@ That easing has since been taken back, and `RebaseTwinsTest` and `SyncThroughCra
 | `ArchiveIT` | It repeats a command that timed out, after one such failure on a saturated machine that was not traced |
 
 Three of these have been answered. The drill compares the restored data again, before and after the take-over. The crashed sync goes through the command, so the nodes carry its chunks. `ArchiveIT` repeats nothing, and gives its calls a minute, since [its failure](../bugs/commands/start-up-counts-against-the-first-call.md) came of a starved client.
+
+`Campaign` now lets its last, calm read be repeated if it met a sweep of the campaign's own garbage, as the guarantees allow. Seed 9302874 had failed on that.

@@ -104,3 +104,23 @@ The median weak edit took 7.2 ms where it took 5.6. With a killed node the slowe
 | | | ba526fa1 | 1,215 | 8.3, 2.1, 12 | 41, 18, 56 | 1,409, 1,425, 1,180 | 276 | 17 |
 | | 7403 | 0d5f13b | 1,517 | 5.5, 1.3, 6.8 | 48, 16, 82 | 553, 518, 510 | 470 | 14 |
 | | | ba526fa1 | 1,155 | 8.2, 2.0, 12 | 36, 15, 57 | 1,589, 1,540, 1,409 | 352 | 15 |
+
+## The fixes after 0.4.0: aeae0a4d and cbc72591
+
+By the same method. No cost shows. In the medians, commits for each core-second were 0.96 times those of aeae0a4d without faults, and 0.99 times with a killed node, both within the spread.
+All twelve runs passed their checks, with no error.
+
+| Nodes | Seed | Commit | Commits a core-second | Median | p99 | Slowest | Gap, ms | Wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 9101 | aeae0a4d | 2,669 | 9.2, 4.6, 12 | 24, 16, 31 | 50, 46, 59 | 59 | 22 |
+| 3 | 9101 | cbc72591 | 2,979 | 8.9, 4.4, 12 | 18, 12, 23 | 34, 26, 31 | 34 | 1.3 |
+| 3 | 9102 | aeae0a4d | 3,140 | 8.6, 4.4, 12 | 17, 11, 22 | 32, 23, 55 | 36 | 0.9 |
+| 3 | 9102 | cbc72591 | 3,354 | 8.6, 4.4, 12 | 17, 11, 21 | 31, 20, 33 | 31 | 0.4 |
+| 3 | 9103 | aeae0a4d | 3,818 | 8.4, 4.2, 11 | 17, 11, 21 | 27, 29, 30 | 27 | 0.5 |
+| 3 | 9103 | cbc72591 | 3,013 | 8.7, 4.4, 12 | 18, 11, 22 | 46, 35, 38 | 45 | 2.5 |
+| 5, one killed | 9101 | aeae0a4d | 1,698 | 9.7, 4.6, 13 | 38, 18, 62 | 520, 291, 528 | 264 | 22 |
+| 5, one killed | 9101 | cbc72591 | 1,966 | 9.2, 4.6, 12 | 41, 17, 49 | 602, 274, 647 | 526 | 1.3 |
+| 5, one killed | 9102 | aeae0a4d | 2,027 | 9.0, 4.4, 12 | 34, 14, 42 | 959, 303, 549 | 245 | 0.9 |
+| 5, one killed | 9102 | cbc72591 | 2,317 | 9.0, 4.3, 12 | 22, 13, 29 | 344, 277, 332 | 322 | 0.4 |
+| 5, one killed | 9103 | aeae0a4d | 2,142 | 9.0, 4.4, 12 | 35, 15, 49 | 557, 320, 569 | 528 | 0.5 |
+| 5, one killed | 9103 | cbc72591 | 2,001 | 9.1, 4.2, 12 | 25, 13, 34 | 373, 220, 342 | 315 | 2.5 |

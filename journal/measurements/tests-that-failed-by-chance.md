@@ -15,3 +15,5 @@ The first guess for `LostChangeTest` had been the time for loading classes. Conn
 ## One that was traced later
 
 The first `put` of `ArchiveIT` once ran into its timeout of 10 s on a saturated machine. For a while the test repeated such a command, up to ten times. [The client's own start-up](../bugs/commands/start-up-counts-against-the-first-call.md) counted against that timeout.
+
+`OutcomesTest.everyStreamKnowsTheNodesThatOneHasHeardOf` once saw 17 of 20 commits on the second node. By reading, the scripted first node had served the others: a listener that is closed while a thread waits in `accept` can still take one connection. `SharedPort` now closes that one.

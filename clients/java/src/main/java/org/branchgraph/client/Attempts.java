@@ -1,6 +1,7 @@
 package org.branchgraph.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
@@ -17,6 +18,12 @@ final class Attempts {
 
   /** Too little time for another attempt. */
   private static final long RESERVE = MILLISECONDS.toNanos(150);
+
+  /** A node whose disk hangs still answers pings. After so long, it is taken for such a one. */
+  private static final long STALLED = SECONDS.toNanos(30);
+
+  /** A call with so many times as long can afford to give up a node that was only slow. */
+  private static final int STALLS_PER_TIMEOUT = 10;
 
   private final Nodes nodes;
 
@@ -102,6 +109,19 @@ final class Attempts {
     }
     long early = failures == 0 ? share(1, 4) : share(1, 2);
     return deadline - early > RESERVE ? early : deadline;
+  }
+
+  /** The deadline of a unary attempt that could be repeated. */
+  long unaryDeadline() {
+    boolean hasTimeToSpare = deadline - clock.read() > STALLS_PER_TIMEOUT * STALLED;
+    return mayMove() && hasTimeToSpare ? startedAt + STALLED : deadline;
+  }
+
+  /** Keeps a job's later pages from a node that has sat on this one. */
+  void avoidIfStalled(Node node) {
+    if (System.nanoTime() - startedAt > STALLED - SLOW) {
+      nodes.named(node.address()).shun(STALLS_PER_TIMEOUT * STALLED);
+    }
   }
 
   /** Whether an attempt may be given up early for another node's sake. */

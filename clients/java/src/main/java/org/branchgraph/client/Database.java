@@ -361,8 +361,12 @@ public final class Database implements AutoCloseable {
           changeSent = true;
         }
         attempts.sentOn(node.session());
-        return node.call(method, request, attempts.deadline(), attempts.patience());
+        long deadline = method.isIdempotent() ? attempts.unaryDeadline() : attempts.deadline();
+        return node.call(method, request, deadline, attempts.patience());
       } catch (BranchgraphException e) {
+        if (node != null && e instanceof NodeLostException) {
+          attempts.avoidIfStalled(node);
+        }
         if (changeSent && (e instanceof NodeLostException || pools.get(0).isClosed())) {
           unanswered.set(true);
         }

@@ -206,7 +206,12 @@ final class Node {
 
   /** Prefers other nodes for a while: this one answers, but may be cut off from the majority. */
   void shun() {
-    shunnedUntil = System.nanoTime() + SHUN_TIME;
+    shun(SHUN_TIME);
+  }
+
+  void shun(long nanos) {
+    long now = System.nanoTime();
+    shunnedUntil = now + Math.max(nanos, shunnedUntil - now);
   }
 
   /** Notes that it has acknowledged a write, and so reaches a majority. */

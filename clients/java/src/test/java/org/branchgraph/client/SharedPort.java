@@ -39,6 +39,10 @@ final class SharedPort implements AutoCloseable {
       Socket client = listener.accept();
       client.setTcpNoDelay(true);
       open.add(client);
+      // A listener that is closed during the call can still accept one.
+      if (listener.isClosed()) {
+        client.close();
+      }
       inThread(client, () -> sort(client));
     }
   }

@@ -20,8 +20,8 @@ import org.branchgraph.core.store.KeyRange;
 import org.branchgraph.core.store.Store;
 
 /**
- * How much a shard stores of each layer. The store mixes all content in the same files, and cannot
- * tell whose it is. So the sizes in a layer's own records are added up, and remembered.
+ * How much a shard stores of each layer. The store mixes all content in the same files, and counts
+ * pruned records until it compacts them. So a layer's own records are added up, and remembered.
  */
 final class LayerSizes {
   /** Records lie in the order of a hash, so the first of a larger layer stand for the rest. */
@@ -44,7 +44,17 @@ final class LayerSizes {
     }
   }
 
-  private record Sum(long contentBytes, long recordBytes, long lastWrite, long takenAt) {
+  /** What a scan has found, without compression. */
+  private record Found(long recordBytes, long contentBytes) {}
+
+  /**
+   * @param recordBytes what the store counted at that time
+   */
+  private record Sum(Found found, long recordBytes, long lastWrite, long takenAt) {
+    long bytes(long recordBytesNow) {
+      long grown = Math.max(0, recordBytesNow - recordBytes);
+      return Math.min(recordBytesNow, found.recordBytes() + grown) + found.contentBytes();
+    }
 
     boolean stands(long recordBytesNow, long lastWriteNow, long now) {
       long rest = Math.min(recordBytes, SCANNED_BYTES_MAX) / SCANNED_BYTES_PER_SECOND;
@@ -56,7 +66,7 @@ final class LayerSizes {
   private final Map<Positions, Sum> sums =
       CacheBuilder.newBuilder().maximumSize(REMEMBERED_MAX).<Positions, Sum>build().asMap();
 
-  /** For a worker. One call takes all sums that are missing, but renews only the oldest. */
+  /** For a worker. One call scans the oldest sums again, and all content that has none. */
   void fillIn(List<LayerUsage.Builder> usages, Shard shard, Store store, long now) {
     Map<Integer, Long> takenAt = new HashMap<>();
     for (LayerUsage.Builder usage : usages) {
@@ -75,36 +85,47 @@ final class LayerSizes {
       }
       long recordBytes = store.approximateBytes(held.in(Column.GRAPH));
       Sum sum = sums.get(held);
-      if (sum == null
-          || (scanned < SCANNED_BYTES_MAX && !sum.stands(recordBytes, usage.getLastWrite(), now))) {
+      boolean isDue = sum == null || !sum.stands(recordBytes, usage.getLastWrite(), now);
+      // The store's figure will do for a busy layer, unless a scan has shown it to be off.
+      boolean isWorthIt =
+          usage.getCommitsPerSecond() == 0
+              || (sum != null && sum.bytes(recordBytes) != recordBytes);
+      if (isDue
+          && (scanned < SCANNED_BYTES_MAX
+              ? isWorthIt || hasContent(held, store)
+              : sum == null && hasContent(held, store))) {
         scanned += recordBytes;
-        sum =
-            new Sum(contentBytes(held, recordBytes, store), recordBytes, usage.getLastWrite(), now);
+        sum = new Sum(scan(held, recordBytes, store), recordBytes, usage.getLastWrite(), now);
         sums.put(held, sum);
       }
-      usage.setBytes(recordBytes + sum.contentBytes());
+      usage.setBytes(sum == null ? recordBytes : sum.bytes(recordBytes));
     }
   }
 
-  private static long contentBytes(Positions held, long recordBytes, Store store) {
+  private static boolean hasContent(Positions held, Store store) {
     try (Cursor first = store.scanOnce(held.in(Column.CONTENT))) {
-      if (!first.valid()) {
-        return 0;
-      }
+      return first.valid();
     }
+  }
+
+  private static Found scan(Positions held, long recordBytes, Store store) {
     long width = held.to() - held.from();
     long sampled = Math.ceilDiv(width, 1 + recordBytes / SCANNED_BYTES_MAX);
-    long bytes = 0;
+    long records = 0;
+    long content = 0;
     try (Cursor stored =
         store.scanOnce(new Positions(held.from(), held.from() + sampled).in(Column.GRAPH))) {
       for (; stored.valid(); stored.next()) {
-        if (Keys.storedPart(stored.key()) == Part.CONTENT) {
+        byte[] key = stored.key();
+        records += key.length + stored.valueBytes();
+        if (Keys.storedPart(key) == Part.CONTENT) {
           ByteString value =
               Remains.uncollected(StoredValues.version(0, stored.value())).getValue();
-          bytes += Protos.parse(ContentRef.parser(), value).getSize();
+          content += Protos.parse(ContentRef.parser(), value).getSize();
         }
       }
     }
-    return Math.round((double) bytes * width / sampled);
+    double scale = (double) width / sampled;
+    return new Found(Math.round(records * scale), Math.round(content * scale));
   }
 }

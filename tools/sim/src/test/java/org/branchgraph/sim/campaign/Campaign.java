@@ -252,15 +252,25 @@ final class Campaign {
                 >= COMMITS_IN_CALM_MIN);
   }
 
+  private void auditInCalm(User user) {
+    try {
+      audit(user.steady());
+    } catch (ClientError error) {
+      boolean metSweep =
+          String.valueOf(error.getMessage())
+              .matches(".*'garbage/[^']*' has been collected since.*");
+      assertThat(error.code() == ErrorCode.CONFLICT && collects() && (metSweep || !hasFewShards()))
+          .as("whether a read in calm may fail with %s", error)
+          .isTrue();
+      auditInCalm(user);
+    }
+  }
+
   private void readEveryBranch() {
     for (SimBranch branch : branching.alive()) {
       User user = user(0, cluster.client(), branch);
       // Revivals and the collector may still be committing.
-      ErrorCode outcome;
-      do {
-        outcome = ClientError.codeOf(() -> audit(user.steady()));
-      } while (outcome == ErrorCode.CONFLICT && collects() && !hasFewShards());
-      assertThat(outcome).as("the error of a read in calm").isNull();
+      auditInCalm(user);
       Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
       workloads.forEach(workload -> workload.finish(user));
     }

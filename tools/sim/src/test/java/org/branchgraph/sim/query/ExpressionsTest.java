@@ -24,6 +24,18 @@ class ExpressionsTest {
   }
 
   @Test
+  void removingAnAbsentPropLeavesALinkAlone() {
+    ask(
+        tx -> {
+          tx.query("MATCH ()-[r]->() REMOVE r.absent");
+          long read = tx.snapshot();
+          assertThat(tx.commit())
+              .as("the stamp of a transaction that wrote nothing")
+              .isEqualTo(read);
+        });
+  }
+
+  @Test
   void coalesceStopsAtItsFirstValue() {
     ask(
         tx ->

@@ -363,6 +363,10 @@ public final class EditedGraph implements Graph, Elements {
     Map<String, Object> props = change == null || isDeleted(link) ? null : change.props;
     if (props == null) {
       props = props(link);
+      if (value == NULL && !props.containsKey(name)) {
+        // Writing the link again would take it from its tables.
+        return;
+      }
       meter.memory().add(meter.weigh(props));
       change(link).props = props;
     }
