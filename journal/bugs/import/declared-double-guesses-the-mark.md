@@ -6,6 +6,6 @@
 
 **Cause.** Declared columns are not surveyed, and are read as Java spells numbers.
 
-**Fix.** Such a cell is refused if another column of the file clearly has decimal commas. Semicolons alone do not count, since Neo4j's files use them with points.
+**Fix.** Such a cell is refused if the file has semicolons, and another column clearly has decimal commas. Semicolons alone do not count, since Neo4j's files use them with points.
 
 **Test.** `NumberSpellingsTest.aDeclaredDoubleBesideDecimalCommasAsksForTheMark`.

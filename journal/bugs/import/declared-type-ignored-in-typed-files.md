@@ -6,6 +6,6 @@
 
 **Cause.** Typed cells were converted only from integers to doubles, and a declared column is not fitted to the branch either.
 
-**Fix.** Every value of a declared column is converted exactly, or refused. A new name in `props` is parsed like any other.
+**Fix.** Every value of a declared column is converted exactly, or refused. Bytes and lists of ends stay as they were, since refusing them broke files that had loaded. A new name in `props` is parsed like any other.
 
 **Test.** `NumberSpellingsTest.aDeclaredTypeHoldsInJsonToo`.

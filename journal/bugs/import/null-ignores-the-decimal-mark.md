@@ -6,8 +6,8 @@
 
 **Cause.** Cells were compared with the markers as if a lone mark were always the decimal one.
 
-**Fix.** They are read with the mark that an option gives, or else with the one that other cells of their column leave no doubt of.
+**Fix.** In a column of numbers they are read with the column's own mark, if an option or some cell has settled that. The first form used the option's mark everywhere, and a tester showed that it dropped text, and values of a column with clear decimal points.
 
-**Weighed and dropped.** The mark that the column is finally read with. Markers are left out of the survey, so among integers `-1,000` would have got the default point, and become a value.
+**Weighed and dropped.** The column's mark in all cases. Markers are left out of the survey, so among integers `-1,000` would have got the default point, and become a value.
 
 **Test.** `NumberSpellingsTest.aNullGoesByTheChosenDecimalMark`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only an integer became text where it replaced a code.
 
-**Fix.** A double that is exactly whole does too. In delimited text `1203.0` stays as it is spelled, since codes such as `2.0` and `2.10` exist.
+**Fix.** A double that is exactly whole does too, if the stored text has only digits. At first any numeral counted, so 2.0 over `1.5` became the text `2`. In delimited text `1203.0` stays as it is spelled, since codes such as `2.0` and `2.10` exist.
 
 **Test.** `SparseRowsTest.aWholeDoubleReplacesACodeAsText`.

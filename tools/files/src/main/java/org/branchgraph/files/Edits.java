@@ -49,7 +49,15 @@ final class Edits {
 
   /** A list may mix integers and doubles, and stays as it is if the row has the same numbers. */
   private static Object fit(Object value, Held held, Object stored) {
-    return Held.INTEGERS.fit(value).equals(Held.INTEGERS.fit(stored)) ? stored : held.fit(value);
+    Object whole = Held.INTEGERS.fit(value);
+    if (whole.equals(Held.INTEGERS.fit(stored))) {
+      return stored;
+    }
+    // Data frames turn a column of codes into doubles once it has a gap.
+    return held.fit(
+        stored instanceof String code && Numerals.isDigits(code) && whole instanceof Long
+            ? whole
+            : value);
   }
 
   /** Sets the row's props as {@link #updated} has them, and removes those that this lacks. */

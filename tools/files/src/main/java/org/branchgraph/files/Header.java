@@ -395,20 +395,12 @@ final class Header {
     return columns.stream().anyMatch(column -> column.entity == role || column.link == role);
   }
 
-  /** Neither row numbers nor a declared type may change the names of the other props. */
+  /** Row numbers that are left out must not change the names of the props. */
   private List<String> titlesForCase() {
     return IntStream.range(0, written.size())
         .filter(i -> i != rowNumbers)
-        .mapToObj(
-            i ->
-                onlyDeclaresType(columns.get(i), written.get(i))
-                    ? written.get(i)
-                    : columns.get(i).title)
+        .mapToObj(titles()::get)
         .toList();
-  }
-
-  private static boolean onlyDeclaresType(Column column, String written) {
-    return !column.title.equals(column.name) && column.name.equalsIgnoreCase(written);
   }
 
   private List<String> titles() {

@@ -38,8 +38,6 @@ enum Held {
               && real.equals((double) real.longValue()) ->
           real.longValue();
       case Long integer when this == CODES -> integer.toString();
-      case Double real when this == CODES && INTEGERS.fit(real) instanceof Long whole ->
-          whole.toString();
       case List<?> list when isNumber() -> list.stream().map(this::fit).toList();
       default -> value;
     };

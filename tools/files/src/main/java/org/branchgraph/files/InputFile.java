@@ -90,7 +90,7 @@ record InputFile(
                   isPart,
                   isPart || startsWith(part, PARQUET) ? Partition.cells(part) : Map.of(),
                   options,
-                  new Nulls(options.nulls, options.decimalMark),
+                  new Nulls(options.nulls),
                   unseenColumns));
         }
       }

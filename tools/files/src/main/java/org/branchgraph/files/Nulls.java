@@ -13,10 +13,8 @@ final class Nulls {
   private final Set<String> texts;
   private final List<BigDecimal> numbers = new ArrayList<>();
   private final boolean anyButZero;
-  private final @Nullable DecimalMark chosenMark;
 
-  Nulls(List<String> markers, @Nullable DecimalMark chosenMark) {
-    this.chosenMark = chosenMark;
+  Nulls(List<String> markers) {
     texts = Set.copyOf(markers);
     for (String marker : markers) {
       BigDecimal number = Numerals.value(marker);
@@ -29,7 +27,7 @@ final class Nulls {
 
   /** Whether a link's end is none. */
   boolean isEnd(String cell) {
-    return matches(cell, chosenMark);
+    return matches(cell, null);
   }
 
   private boolean matches(String cell, @Nullable DecimalMark mark) {
@@ -49,14 +47,13 @@ final class Nulls {
     return isProp(value, null);
   }
 
-  /** The same, in a column whose other cells may show the decimal mark. */
-  boolean isProp(Object value, @Nullable DecimalMark evidentMark) {
+  /** The same, for a cell that is known to have this decimal mark. */
+  boolean isProp(Object value, @Nullable DecimalMark mark) {
     if (!anyButZero || value instanceof List || value instanceof ByteString) {
       return false;
     }
     String cell = value.toString();
-    DecimalMark mark = chosenMark == null ? evidentMark : chosenMark;
-    return (matches(cell, value instanceof String ? mark : null) && !isZero(cell))
+    return (matches(cell, mark) && !isZero(cell))
         || (value.equals(Double.NaN) && texts.contains("nan"));
   }
 

@@ -7,6 +7,7 @@ import static org.branchgraph.files.Graph.ROOT;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -146,7 +147,7 @@ final class ParsedRow {
 
   private void read(Cell cell, Object value) {
     Column column = cell.column();
-    if (column.isProp() && !nulls.isProp(value, sheet.sideOf(column).marks.get(column.name))) {
+    if (column.isProp() && !nulls.isProp(value, knownMark(cell))) {
       setProp(column, prop(cell, value));
     }
     if ((value instanceof Double real && real.isNaN()) || sheet.isGapAmongNames(cell)) {
@@ -166,6 +167,22 @@ final class ParsedRow {
       case LABEL -> linkType = Names.labels(requireNonNullElse(linkType, ""), name(value));
       default -> {}
     }
+  }
+
+  /** Null for text, and where the point is only the default. */
+  private ImportOptions.@Nullable DecimalMark knownMark(Cell cell) {
+    Column column = cell.column();
+    Sheet.Side side = sheet.sideOf(column);
+    Survey.Reading reading = column.isOpen() ? side.readings.get(column.name) : null;
+    if (cell.spelling() == null
+        || (reading == null ? column.type : reading.type()) == CellType.TEXT) {
+      return null;
+    } else if (reading == null) {
+      return options.decimalMark;
+    }
+    return options.decimalMark != null || side.marks.containsKey(column.name)
+        ? reading.mark()
+        : null;
   }
 
   private void readId(Column column, String text) {
@@ -230,16 +247,19 @@ final class ParsedRow {
       }
       return column.type == null || (column.type == CellType.TEXT && cell.spelling() == null)
           ? value
-          : declared(column.type, column.list, value);
+          : declared(column.type, column, value);
     } catch (BadValue e) {
       throw new BadValue("in column %s, %s", quote(column.name), e.cause());
     }
   }
 
-  private @Nullable Object declared(CellType declared, boolean isList, Object value) {
+  private @Nullable Object declared(CellType declared, Column column, Object value) {
     return switch (value) {
+      case ByteString bytes -> bytes;
+      case List<?> ends when column.isEnd() ->
+          declared == CellType.REAL ? Held.DOUBLES.fit(ends) : ends;
       case List<?> items -> items.stream().map(item -> convert(declared, item)).toList();
-      case String text when isList -> list(declared, text);
+      case String text when column.list -> list(declared, text);
       case String text when text.isEmpty() -> null;
       case Double gap when gap.isNaN() && declared != CellType.REAL -> null;
       default -> convert(declared, value);
@@ -254,6 +274,7 @@ final class ParsedRow {
     } else if (declared == CellType.REAL
         && options.decimalMark == null
         && sheet.hasDecimalCommas
+        && sheet.table.hasSemicolons()
         && Numerals.shape(text.strip()) == Numerals.Shape.POINT_OR_THOUSANDS) {
       throw new BadValue(
           "%s can be read in more than one way; pass --decimal-comma or --decimal-point",

@@ -3,6 +3,7 @@ package org.branchgraph.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -58,14 +59,32 @@ class NumberSpellingsTest extends MemoryImports {
   }
 
   @Test
-  void declaringATypeLeavesTheCaseOfOtherProps() throws IOException {
-    options.renames = Map.of("KM", "km:double");
+  void aNewNameKeepsItsCase() throws IOException {
+    options.renames = Map.of("KM", "Km:double");
     load(file("rows", "ID,KM,FLOW\na,1,2\n"));
-    assertThat(graph.props("a")).isEqualTo(Map.of("km", 1.0, "flow", 2L));
+    assertThat(graph.props("a")).isEqualTo(Map.of("Km", 1.0, "FLOW", 2L));
   }
 
   @Test
-  void soDoRowNumbersThatAreLeftOut() throws IOException {
+  void theChosenMarkFindsNoNullsInTextOrAmongDecimalPoints() throws IOException {
+    options.nulls = List.of("-9999", "-999");
+    options.decimalMark = ImportOptions.DecimalMark.COMMA;
+    options.textColumns = List.of("code");
+    load(file("rows", "id;lon;code\na;-999.000;-9.999\nb;-9.999;\nc;0.125;\n"));
+    assertThat(List.of(graph.props("a"), graph.props("b")))
+        .containsExactly(Map.of("code", "-9.999"), Map.of("lon", -9.999));
+  }
+
+  @Test
+  void bytesStayBytesAndOnlyDigitsAreACode() throws IOException {
+    graph.put("a", "", Map.of("km", "1.5"));
+    options.renames = Map.of("blob", "blob:byte[]");
+    load(file("rows", "{'id':'a','km':2.0,'blob':{'$bytes':'YQ=='}}"));
+    assertThat(graph.props("a")).isEqualTo(Map.of("km", 2.0, "blob", ByteString.copyFromUtf8("a")));
+  }
+
+  @Test
+  void rowNumbersThatAreLeftOutChangeNoName() throws IOException {
     options.entities = List.of(file("rows", ""));
     InputFile file = InputFile.all(options, new HashSet<>()).getFirst();
     Header header = Header.parseParquet(List.of("ID", "FLOW", "__index_level_0__"), file);
