@@ -44,6 +44,7 @@
 | [frame-with-one-double](frame-with-one-double.md) | One double in a column of integers turned them all into doubles |
 | [handler-waits-for-a-first-call](handler-waits-for-a-first-call.md) | A signal handler that waited for another thread's first call hung |
 | [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
+| [inherited-data-beyond-a-cut](inherited-data-beyond-a-cut.md) | A weak read waits for inherited data beyond a cut (open) |
 | [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
 | [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
 | [iterators-lose-their-database](iterators-lose-their-database.md) | `history` and `diff` lost their database |

@@ -12,6 +12,6 @@
 
 **`DETACH DELETE`** sends one edit, and only the commit read the links, after the summary had gone out. Over Bolt the query now counts their keys, page by page, with the transaction's earlier edits over them. A link between two deleted entities counts at its source.
 
-Listing them as a query does was weighed and not built: they would count as read, and a hub that keeps getting links could never be deleted. So the count is that of the snapshot. It costs one more read of those links, within the query's timeout. Our own clients report no counters, and do not pay it.
+Listing them as a query does was weighed and not built: they would count as read, and a hub that keeps getting links could never be deleted. So the count is that of the snapshot. It costs one more read of those links, within the query's timeout: in one run on a busy machine, the query for a hub of 600,000 links took 1.6 s, and its commit 8.5 s. Our own clients report no counters, and do not pay it.
 
 **Tests.** `test_bolt_counters.py`.

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -308,7 +309,9 @@ final class Session implements Connection.Listener {
 
   @Override
   public void broke(IOException cause) {
-    close(new NodeLostException(node.address(), Throwables.getRootCause(cause).getMessage()));
+    boolean unasked = !greeted && cause instanceof EOFException;
+    String why = unasked ? " at once, as nodes before release 0.4.0 do" : "";
+    close(new NodeLostException(node.address(), Throwables.getRootCause(cause).getMessage() + why));
   }
 
   /**
