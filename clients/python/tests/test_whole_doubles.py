@@ -8,7 +8,7 @@ import pytest
 from cluster import NODES, Cluster
 from reading import props
 
-from branchgraph import Branch, Transaction
+from branchgraph import Branch, InvalidArgument, Transaction
 
 
 def doubles(id: str, **values: float) -> Any:
@@ -73,25 +73,40 @@ def test_the_comparison_gives_a_writer_of_other_cells_no_conflict(branch: Branch
     assert repr(props(branch)["flow"]) == "2.0"
 
 
-def test_nor_does_it_queue_behind_a_transaction_that_has_read(
+def test_it_is_with_the_present_also_after_a_read(branch: Branch) -> None:
+    with branch.transaction() as tx:
+        tx.get("b")
+        store(branch, "a", 0.5)
+        tx.set_frame(doubles("a", flow=1))
+    assert repr(props(branch)["flow"]) == "1.0"
+
+
+def test_it_does_not_queue_behind_its_own_transaction(
     branch: Branch, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Only a strong read of the present takes a turn at a busy entity."""
-    stored, stamps = Transaction._stored, []
+    retrying, skips = Branch._retrying, []
 
-    def noting(reader: Transaction, ids: list[str], names: list[str]) -> Any:
-        if ids:
-            stamps.append(reader.snapshot)
-        return stored(reader, ids, names)
+    def noting(self: Branch, begin: Any, attempt: Any) -> Any:
+        skips.append(begin.skips_queues)
+        return retrying(self, begin, attempt)
 
-    monkeypatch.setattr(Transaction, "_stored", noting)
+    monkeypatch.setattr(Branch, "_retrying", noting)
     with branch.transaction() as tx:
         tx.get("a")
-        snapshot = tx.snapshot
-        store(branch, "b", 0.5)
-        tx.set_frame(pd.DataFrame({"flow": 1.0}, ["a", "b"]))
-    assert stamps == [snapshot]
-    assert repr([props(branch, id)["flow"] for id in "ab"]) == "[1, 1.0]"
+        tx.set_frame(doubles("a", flow=1))
+    assert skips == [True]
+
+
+def test_a_large_integer_that_pandas_has_rounded_is_refused(branch: Branch) -> None:
+    store(branch, "a", 2**60 + 1)
+    store(branch, "b", 2**60)
+    read = branch.run(lambda tx: tx.entities_frame(ids=["a", "b"]))
+    rounded = read.reindex(["a", "b", "root"])
+    with pytest.raises(InvalidArgument, match="rounded"):
+        branch.write_frame(rounded)
+    branch.write_frame(rounded.drop("a"))
+    branch.write_frame(read.astype("Int64").reindex(rounded.index))
+    assert repr([props(branch, id)["flow"] for id in "ab"]) == repr([2**60 + 1, 2**60])
 
 
 @pytest.mark.parametrize(
@@ -119,6 +134,7 @@ def test_integers_survive_rows_of_doubles_that_are_added(branch: Branch, combine
         lambda read: read.where(read < 2),
         lambda read: read.where(read < 2).fillna(0),
         lambda read: read["flow"].clip(upper=1.5),
+        lambda read: read.astype(float).assign(checked=True),
         lambda read: read.assign(depth=0.5).apply(lambda row: row, axis=1),
     ],
 )

@@ -215,6 +215,7 @@ class Branch:
     def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
         """Each row is at least as new as this call. They need not be of one moment."""
         begin = self._begin("strong", None)
+        begin.skips_queues = True  # Or it would wait for the transaction that it serves.
 
         def attempt(transaction: Transaction) -> list[Frame]:
             # A steady stamp meets no conflict, but needs shards that hold none of the rows.

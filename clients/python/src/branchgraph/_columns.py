@@ -30,6 +30,8 @@ _INTEGERS = "branchgraph.integers"
 # Also there, as JSON text: the columns of numbers that were read, each with its kind, length and
 # checksum. A column that has grown has values from elsewhere.
 _NUMBERS = "branchgraph.numbers"
+# And the names of the other columns.
+_OTHERS = "branchgraph.others"
 
 
 class StoredNaN(float):
@@ -82,6 +84,7 @@ def table(props: Mapping[str, list[Run]], index: Any, ids: list[Any]) -> Any:
     }
     if numbers:
         frame.attrs[_NUMBERS] = json.dumps(numbers)
+        frame.attrs[_OTHERS] = json.dumps([name for name in columns if name not in numbers])
     return frame
 
 
@@ -153,15 +156,27 @@ def take_apart(frame: Any, stored: Stored) -> list[list[Run]]:
     for position, name in enumerate(map(name_of, frame.columns)):
         rows, values = columns[position][-1]
         if name not in noted and values.dtype.kind == "f":
-            whole = (values == np.trunc(values)) & (np.abs(values) <= _EXACT_INTEGER_MAX)
+            whole = (values == np.trunc(values)) & (np.abs(values) <= float(_values.INTEGER_MAX))
             if whole.any():
                 doubtful[name], wanted[rows[whole]] = position, True
     if doubtful:
         ids, found = stored(frame.index[wanted].tolist(), list(doubtful))
         for name, position in doubtful.items():
             integers = set(_cells(found.get(name, []), "i", [ids]))
+            _refuse_rounded(name, frame.iloc[:, position], integers)
             columns[position][-1:] = _restore(columns[position][-1], frame.index, integers)
     return columns
+
+
+def _refuse_rounded(name: str, doubles: Any, integers: set[Any]) -> None:
+    """Such a double may stand for the integer, or for a small change to it."""
+    rounded = {(id, float(each)): each for id, each in integers if float(each) != each}
+    for id, double in doubles.dropna().items() if rounded else ():
+        if integer := rounded.get((id, double)):
+            raise InvalidArgument(
+                f"prop {name!r} of {id!r} is {integer}, which the frame has rounded to a double;"
+                " give the column the dtype Int64 before you change or join it"
+            )
 
 
 def _trusted_notes(frame: Any) -> set[str]:
@@ -169,10 +184,15 @@ def _trusted_notes(frame: Any) -> set[str]:
     numbers = json.loads(frame.attrs.get(_NUMBERS, "{}"))
     doubles = {name_of(label): each for label, each in frame.items() if each.dtype.kind == "f"}
     cast = {name for name, (kind, _, _) in numbers.items() if kind == "i" and name in doubles}
-    # If no double differs from what was read, the new type is all that the write can be for.
-    if cast and all(
-        name in numbers and numbers[name][1:] == [len(frame), _checksum(column)]
-        for name, column in doubles.items()
+    read = {*numbers, *json.loads(frame.attrs.get(_OTHERS, "[]"))}
+    # If no column is new and no double has changed, the write is for the new type.
+    if (
+        cast
+        and read.issuperset(map(name_of, frame.columns))
+        and all(
+            name in numbers and numbers[name][1:] == [len(frame), _checksum(column)]
+            for name, column in doubles.items()
+        )
     ):
         return set(doubles)
     grown = {name for name, (_, length, _) in numbers.items() if length < len(frame)}

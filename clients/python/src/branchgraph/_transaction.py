@@ -313,12 +313,7 @@ class Transaction:
             return self._stored(ids, props)
         # A read of its own invites conflicts, but no other would see its edits.
         edited, others = self._edited.split(ids, props)
-        own = self._stored(edited, props)
-        if not (others and self._conversation.is_strong() and self._conversation.snapshot):
-            return own + self._branch._stored(others, props)
-        # A strong read would queue behind this transaction's own turn at a busy entity.
-        with self._branch.transaction(at=self._conversation.snapshot) as beside:
-            return own + beside._stored(others, props)
+        return self._stored(edited, props) + self._branch._stored(others, props)
 
     def _stored(self, ids: list[str], props: list[str]) -> list[Frame]:
         request = _frame_request(None, props, self._edit_count, links=False)

@@ -120,7 +120,10 @@ public final class Transaction extends Bag.Member {
       return snapshots.weak(layers, begin);
     }
     StrongSnapshot strong =
-        snapshots.strong(layers, claim(), after(), kind == Kind.SYSTEM).steady(begin.getSteady());
+        snapshots
+            .strong(layers, claim(), after(), kind == Kind.SYSTEM)
+            .steady(begin.getSteady())
+            .claiming(!begin.getSkipsQueues());
     return kind == Kind.SYSTEM ? strong : strong.startingAbove(snapshots.leaderClocks());
   }
 

@@ -236,7 +236,7 @@ final class Routing {
     boolean lacksShards = !around.cut().beyond().isEmpty();
     boolean ofThePast = terms.begin().getAt() != 0;
     return around.cutOff()
-        ? lacksShards || ofThePast || terms.branch().getMirror()
+        ? lacksShards || ofThePast || (terms.branch().getMirror() && !around.unreached().isEmpty())
         : lacksShards && !around.cut().leavesShards() && !ofThePast;
   }
 

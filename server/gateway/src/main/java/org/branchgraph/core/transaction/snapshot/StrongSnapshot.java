@@ -76,6 +76,7 @@ public final class StrongSnapshot implements Snapshot {
   private boolean steady;
   private boolean frozen;
   private boolean queues = true;
+  private boolean claims = true;
 
   StrongSnapshot(
       BranchReader layers,
@@ -113,6 +114,12 @@ public final class StrongSnapshot implements Snapshot {
   /** If not, a read that finds an entity leased goes ahead without a lease. */
   public StrongSnapshot queuing(boolean wanted) {
     queues = wanted;
+    return this;
+  }
+
+  /** If not, it takes no leases, and so teaches {@link Habits} nothing. */
+  public StrongSnapshot claiming(boolean wanted) {
+    claims = wanted;
     return this;
   }
 
@@ -223,7 +230,7 @@ public final class StrongSnapshot implements Snapshot {
     request.setFreshness(Freshness.LATEST);
     long least = lowest;
     for (int queueings = 0; ; queueings++) {
-      if (queueings < (queues ? QUEUEINGS_MAX : 1)) {
+      if (claims && queueings < (queues ? QUEUEINGS_MAX : 1)) {
         leases.claimFor(strong, spans);
       } else {
         strong.clearClaim();
