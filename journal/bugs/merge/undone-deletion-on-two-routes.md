@@ -15,6 +15,7 @@ From there on they are ordinary changes, for merges, picks, reverts and rebases 
 
 - A severed link's remains stayed when its source came back or was deleted, and later passed for a former link, which counts as unchanged. They now get a tombstone then.
 - That clearing also hit remains which the same merge had just written.
+- A reset put severed remains back with a new stamp, later than the deletion. It now writes a tombstone for them.
 - A large merge missed the mark where a page ended inside its entity.
 - Links of an earlier entity of the same id got the conflict too, until the four fates were told apart.
 

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.branchgraph.core.compare.ChangePage;
+import org.branchgraph.core.compare.LinkFate;
 import org.branchgraph.core.compare.RecordChange;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
@@ -33,6 +34,8 @@ import org.branchgraph.core.graph.Version;
  */
 record BranchReset(
     MergeSide source,
+    MergeSide target,
+    Severances.Side storedSource,
     UnaryOperator<Version> withContent,
     UndoneDeletions undone,
     Incarnations incarnations,
@@ -44,7 +47,8 @@ record BranchReset(
     while (pages.hasNext()) {
       List<Span> contents = new ArrayList<>();
       List<Version> collected = new ArrayList<>();
-      List<RecordChange> changes = withoutLastingDeletions(pages.next().list());
+      List<RecordChange> changes = withoutSevered(withoutLastingDeletions(pages.next().list()));
+      List<String> touched = new ArrayList<>();
       markIncarnations(changes);
       Set<ByteString> unlinked = unlinked(changes);
       Set<String> namesakes =
@@ -68,7 +72,7 @@ record BranchReset(
           edits.count(0, 1);
         } else if (visible && !Keys.sameEntity(key, lastBody)) {
           lastBody = key;
-          edits.count(1, 0);
+          touched.add(Keys.entity(key));
         }
         if (change.part() == Part.CONTENT && change.after() != null) {
           contents.add(Spans.of(key));
@@ -82,9 +86,31 @@ record BranchReset(
                   : inSource(change));
         }
       }
+      // Other records may hold the same values.
+      edits.count(
+          touched.size()
+              - Sides.alike(touched, source.states(touched), target.states(touched)).size(),
+          0);
       undone.rename(collected).forEach(edits::writeAtBothEnds);
       edits.copy(source, contents);
     }
+  }
+
+  /** With a new stamp, such remains would seem later than the deletion of their far end. */
+  private List<RecordChange> withoutSevered(List<RecordChange> changes) {
+    List<ByteString> links =
+        changes.stream()
+            .filter(each -> each.part() == Part.OUT && !each.remainsAfter().isEmpty())
+            .map(RecordChange::key)
+            .toList();
+    Set<ByteString> severed = Set.copyOf(storedSource.withFate(links, LinkFate.SEVERED));
+    return changes.stream()
+        .map(
+            each ->
+                severed.contains(each.key())
+                    ? new RecordChange(each.key(), each.before(), null)
+                    : each)
+        .toList();
   }
 
   /** The mark of a deletion goes only if its entity comes back. */

@@ -244,6 +244,8 @@ final class Merge {
     BranchReset reset =
         new BranchReset(
             MergeSide.of(reader, source, deadline),
+            stored(targetRead).shown(),
+            new Severances.Side(reads, uncollected, stored(() -> source), () -> source),
             remains -> uncollected.withContent(source, remains, deadline.get()),
             undoneDeletions(),
             incarnations(source, edits),

@@ -34,7 +34,7 @@ record Severances(
     Sides sides, StoredSides stored, Side source, Side target, Conflicts conflicts, Edits edits) {
   /** The source or the target. */
   record Side(StoredReader reads, Uncollected uncollected, MergeSide stored, Supplier<View> view) {
-    private List<ByteString> withFate(List<ByteString> links, LinkFate... wanted) {
+    List<ByteString> withFate(List<ByteString> links, LinkFate... wanted) {
       List<Version> remains =
           stored.newest(links).values().stream().filter(Remains::areIn).toList();
       Map<ByteString, LinkFate> fates =

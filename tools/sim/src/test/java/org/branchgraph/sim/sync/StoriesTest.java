@@ -4,12 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import org.branchgraph.sim.Seeds;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Short histories whose merges once depended on collection, or on a restore. */
+/** Short histories whose merges once went wrong. */
 class StoriesTest {
   private static final String KEEPER = "s fork main; k fork main old; k edit link root a; ";
+
+  @Test
+  void resetCountsOnlyTheEntitiesThatItChanges() {
+    Seeds.run(
+        1,
+        world -> {
+          Story story = new Story(world, "plain", false);
+          long before = story.site().branch("main").latestStamp();
+          story.take("main edit set b p=1, set c p=1");
+          story.take("main edit set c p=0");
+
+          assertThat(new Commits(story.site()).reset("main", before).getEntities()).isEqualTo(1);
+        });
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -18,6 +33,9 @@ class StoriesTest {
         "m fork main; d: s edit delete c; m merge s; k merge s; s reset d; m merge s; k merge m",
         "d: s edit delete c; k merge s; s merge k; s revert d; k merge s",
         "d: s edit delete c; s merge k; s revert d",
+        "main edit delete c; d: main merge k; k rebase; main reset d; k merge main;"
+            + " main edit put c T; main merge k",
+        "s edit delete c; s edit create c U, keep c; s rebase; k merge s",
         "main edit delete c; d: k merge main; k revert d; s merge main; main merge k; s merge main",
         "d: s edit delete c; k edit link b c w=1; s revert d; s merge k",
         "main edit delete c; main merge k; s edit link root c; s merge main target",
