@@ -528,7 +528,7 @@ That easing has since been taken back, and `RebaseTwinsTest` and `SyncThroughCra
 
 | Test | Objection |
 | --- | --- |
-| `Twins` | Its narrower excuse for a missing conflict now also applies to histories without replays. Its histories come from a random stream of their own, so every seed plays a new one |
+| `Twins` | Its narrower excuse for a missing conflict also applied to histories without replays, and [has since been removed](../bugs/merge/twins-excuse-too-much.md). Its histories come from a random stream of their own, so every seed plays a new one |
 | `test_tls_and_the_loss_of_a_node` | No driver runs with both default settings and Python's `ssl` as it is. Mended: a test beside it does, and is expected to fail |
 | Bolt's long query, slow reader and large batch | In the shared scenarios they no longer cover auto-commit. Mended: all three also run in auto-commit, the reader with one row for each fetch |
 | The drill in `RepositoryFaultsTest` | It no longer checks the restored data |

@@ -77,6 +77,12 @@ class MergeTwinsTest {
     historiesThatOnceDiffered(9154, true);
   }
 
+  @Test
+  @KnownIssue(cause = "none of the snapshots has a record of it", failsWith = "e11")
+  void garbageThatWasPrunedUnseenMakesItsConflictAllTheSame() {
+    historiesThatOnceDiffered(40_078, true);
+  }
+
   private static void play(boolean withPartner, boolean varied) {
     play(withPartner, varied, false, false);
   }

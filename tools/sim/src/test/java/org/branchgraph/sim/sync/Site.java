@@ -209,11 +209,6 @@ final class Site {
     return Remains.anyIn(storedHeader(name, id));
   }
 
-  /** Whether the branch stores the entity, its remains or its tombstone. */
-  boolean hasRecordOf(String name, String id) {
-    return storedHeader(name, id).getCount() > 0;
-  }
-
   private Page storedHeader(String name, String id) {
     Gateway gateway = cluster.node(0).gateway();
     View view =

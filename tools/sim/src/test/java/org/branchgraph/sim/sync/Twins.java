@@ -54,7 +54,6 @@ final class Twins {
   private final Set<String> madeAgain = new HashSet<>();
 
   private int names;
-  private boolean replayed;
 
   private int merges;
   private int compared;
@@ -145,7 +144,6 @@ final class Twins {
 
   /** Rebases a branch, or makes a commit that is later reverted, picked or undone by a reset. */
   void takeRandomReplay(boolean resets) {
-    replayed = true;
 
     Place place = choices.pick(places);
     String branch = choices.pick(place.writable());
@@ -317,27 +315,10 @@ final class Twins {
         if (varied && isGarbage && extra.getBase().equals("(bases differ)")) {
           continue;
         }
-        if (replayed && isGoneWithoutTrace(place, List.of(source, target), extra)) {
-          continue;
-        }
         boolean inSource = extra.getSource().equals("linked");
         assertLinkedByGarbage(place, inSource ? source : target, extra);
       }
     }
-  }
-
-  /**
-   * The twin hands on garbage that was pruned before any other branch saw it, so its bases can
-   * differ in an entity of which neither side here stores a record.
-   */
-  private boolean isGoneWithoutTrace(Place place, List<String> sides, MergeConflict conflict) {
-    String id = conflict.getId();
-    return conflict.getBase().equals("(bases differ)")
-        && sides.stream()
-            .noneMatch(
-                side ->
-                    place.site.hasRecordOf(side, id)
-                        || plain.graph(place.twins.get(side)).live().contains(id));
   }
 
   private static Set<MergeConflict> tryOut(Site site, String source, String target, Kind kind) {
