@@ -12,4 +12,7 @@ As a cost, a restored cluster may doubt a deletion that the original would merge
 **What was weighed.** Trusting restored tombstones too would pass the test below, but a copy does not say which of them it made up, and a wrong guess deletes in silence. Marking those needs a new chunk format, and helps no existing backup.
 A tag that shows the entity, or a lasting record of each sweep on a branch that is backed up, [now proves a deletion](../sync/old-backup-doubts-deletions.md). That leaves bases from before those records began, and entities that were really collected. For these no exact merge is possible short of keeping all remains for good, since the edits before the sweep are gone.
 
+**An entity that the side never had** is doubted too, as in seed 2227 of `MergeTwinsTest`. One of two bases had it from a partner, and rested on a fork point of `main` that a restore and a rebase had let go. The conflict is real, and only its label differs from the twin's.
+Two ways out fail on paper. Doubting only where the base has merged a later stamp of that branch does not help, since this one has. An entity that the forgotten stamp lacks cannot be pruned until a retention later, which would pass this seed but only put the doubt off.
+
 **Test.** `RestoredRelativesTest.norIsItAConflictWhereAForkOfThatTimeWouldHaveNone` is marked as expected to fail. `whatWentLongAgo…` and `NamedSweepsTest` show that the doubt is reported, and never guessed at.

@@ -1,6 +1,7 @@
 package org.branchgraph.core.merge;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -8,11 +9,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.compare.Difference;
 import org.branchgraph.core.compare.Retained;
@@ -25,6 +29,7 @@ import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Span;
 import org.branchgraph.core.graph.Version;
 import org.branchgraph.core.sync.lineage.Descents;
+import org.branchgraph.core.sync.lineage.GlobalBranch;
 import org.branchgraph.core.view.Layer;
 import org.branchgraph.core.view.View;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +80,7 @@ final class MissingRecords {
       List<View> forgotten =
           bases.stream()
               .flatMap(base -> base.layers().stream())
-              .filter(layer -> !forgetters(catalog, side, layer).isEmpty())
+              .filter(layer -> isForgotten(catalog, side, layer))
               .map(layer -> Snapshots.view(catalog, Snapshots.of(layer.id(), layer.stamp())))
               .toList();
       return new Trust(
@@ -122,17 +127,47 @@ final class MissingRecords {
       return until;
     }
 
-    /** The side's branches that the layer is a copy of, at a past stamp which they do not keep. */
+    /** A fork keeps the remains of all that a partner has had. */
+    private static boolean wasSent(CatalogView catalog, Branch fork, long stamp) {
+      return fork.getParent() != 0
+          && (Pins.forgottenUntil(catalog, fork.getId()) >= stamp
+              || Maps.filterKeys(Pins.on(catalog, fork.getId()), Pins::isForPartner)
+                  .values()
+                  .stream()
+                  .anyMatch(pin -> pin.getStamp() >= stamp));
+    }
+
+    private static boolean isForgotten(CatalogView catalog, View side, Layer layer) {
+      Descents descents = new Descents(catalog);
+      GlobalSnapshot name = descents.name(layer.id(), layer.stamp());
+      int maker = descents.localId(name);
+      return (maker != 0
+              && catalog.branch(maker) == null
+              && !descents.held(side).containsKey(GlobalBranch.of(name)))
+          || !forgetters(catalog, side, layer).isEmpty();
+    }
+
+    /**
+     * The branches that the layer is a copy of, at a past stamp which they do not keep. The side
+     * descends from them, or else has their later commits through a merge or a rebase.
+     */
     static List<Branch> forgetters(CatalogView catalog, View side, Layer layer) {
       Descents descents = new Descents(catalog);
       GlobalSnapshot name = descents.name(layer.id(), layer.stamp());
       Retained retained = new Retained(catalog);
       // A restored branch is as much its own as the original was.
-      return side.layers().stream()
-          .filter(own -> own.stamp() > layer.stamp())
-          .filter(
-              own -> own.id() != layer.id() && descents.name(own.id(), layer.stamp()).equals(name))
-          .map(own -> Snapshots.branch(catalog, own.id()))
+      IntPredicate hadIt = id -> descents.name(id, layer.stamp()).equals(name);
+      List<Layer> line = side.layers().stream().filter(own -> hadIt.test(own.id())).toList();
+      Stream<Branch> makers =
+          line.isEmpty() && Snapshots.branch(catalog, layer.id()).getMirror()
+              ? catalog
+                  .branches()
+                  .filter(own -> own.getId() == name.getBranch() || Descents.isCopied(own))
+                  .filter(own -> hadIt.test(own.getId()) && !wasSent(catalog, own, layer.stamp()))
+              : line.stream()
+                  .filter(own -> own.stamp() > layer.stamp() && own.id() != layer.id())
+                  .map(own -> Snapshots.branch(catalog, own.id()));
+      return makers
           .filter(own -> !own.getMirror() && !own.getKeepsRemains())
           .filter(own -> !retained.holds(own, layer.stamp()))
           .filter(own -> !retained.holdsForEarlierTags(own, layer.stamp()))

@@ -15,19 +15,21 @@ import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.RecordedSweeps;
+import org.branchgraph.core.compare.Retained;
 import org.branchgraph.core.compare.Snapshots;
+import org.branchgraph.core.compare.ViewDiff;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.view.View;
 
 /**
- * Proves that users deleted entities on one of a side's branches, since a base that this branch no
- * longer has. After the start, whatever the branch collected has its remains or the record of its
- * sweep.
+ * Proves that users deleted entities on a branch that a side holds, since a base that this branch
+ * no longer has. After the start, whatever the branch collected has its remains or the record of
+ * its sweep.
  *
  * @param start the base, or a later snapshot that the branch keeps
- * @param end the branch as the side has it
+ * @param end the branch as the side has it, or at the side's stamp if it was only merged
  */
 record UsersDeletions(MergeSide start, long startStamp, MergeSide end) {
   /** One for each of the side's branches that has such a start. */
@@ -38,22 +40,28 @@ record UsersDeletions(MergeSide start, long startStamp, MergeSide end) {
       Function<Supplier<View>, MergeSide> stored) {
     List<UsersDeletions> proofs = new ArrayList<>();
     for (Branch own : MissingRecords.Trust.forgetters(catalog, side.get(), forgotten.top())) {
+      boolean isInherited = ViewDiff.layerOf(side.get(), own.getId()) != null;
+      if (!isInherited
+          && (own.getDeletedAt() != 0 || !new Retained(catalog).holds(own, side.get().stamp()))) {
+        continue;
+      }
+      Supplier<View> end =
+          () ->
+              isInherited
+                  ? from(own, side.get())
+                  : Snapshots.view(catalog, own, side.get().stamp());
       Optional<View> start =
           RecordedSweeps.after(catalog, own.getId()) <= forgotten.stamp()
               ? Optional.of(forgotten)
               : Pins.tags(catalog, own.getId()).values().stream()
                   .map(Pin::getStamp)
-                  .filter(
-                      stamp -> stamp > forgotten.stamp() && stamp < from(own, side.get()).stamp())
+                  .filter(stamp -> stamp > forgotten.stamp() && stamp < end.get().stamp())
                   .min(Comparator.naturalOrder())
                   .map(stamp -> Snapshots.view(catalog, own, stamp));
       start.ifPresent(
           view ->
               proofs.add(
-                  new UsersDeletions(
-                      stored.apply(() -> view),
-                      view.stamp(),
-                      stored.apply(() -> from(own, side.get())))));
+                  new UsersDeletions(stored.apply(() -> view), view.stamp(), stored.apply(end))));
     }
     return proofs;
   }

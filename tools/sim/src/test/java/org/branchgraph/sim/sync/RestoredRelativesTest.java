@@ -288,6 +288,48 @@ class RestoredRelativesTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"wet", "main"})
+  void whatAForkHasCollectedSinceIsNotTakenForDeletedAfterARebaseOrMerge(String source) {
+    play(
+        site -> {
+          Merges merges = new Merges(site);
+          site.tag("main", "start", site.branch("main").fork("wet").info().getForkedAt());
+          merges.draw("wet", "root>dam>turbine");
+          Restore backup = backUp(site);
+          merges.cut("wet", "root", "dam");
+          forgetEarlierBackups(site);
+          if (source.equals("wet")) {
+            new Commits(site).rebase("wet", Side.NEITHER);
+          } else {
+            merges.merge("wet", "main");
+          }
+          finish(site, load(site, backup, "wet", "monday"), "monday");
+          site.branch("monday").write(tx -> tx.link("root", "studies", "dam"));
+
+          merges.merge(source, "monday", Side.TARGET);
+
+          assertThat(site.graph("monday").live()).as("what the root reaches").contains("turbine");
+        });
+  }
+
+  @Test
+  void whatThatForkHasDeletedIsNoConflictAfterAMerge() {
+    play(
+        site -> {
+          site.tag("main", "start", site.branch("main").fork("wet").info().getForkedAt());
+          site.populate("wet", "dam", 1);
+          Restore backup = backUp(site);
+          site.remove("wet", "dam0");
+          forgetEarlierBackups(site);
+          new Merges(site).merge("wet", "main");
+          finish(site, load(site, backup, "wet", "monday"), "monday");
+
+          assertThat(new Merges(site).merge("main", "monday").getConflictsList()).isEmpty();
+          assertThat(site.graph("monday")).isEqualTo(site.graph("main"));
+        });
+  }
+
   /** By then the cluster has pruned all that only the backup's stamp had kept. */
   private static void restoreMondayLongAfter(Site site, Runnable changes) {
     Restore backup = backUp(site);
