@@ -81,9 +81,10 @@ final class Bygones {
     return partedAt;
   }
 
-  /** The ids met so far that may name one entity or two, each with the side that has it live. */
-  SortedMap<String, MergeRequest.Side> unproven() {
-    return unproven;
+  /** Reports the ids met so far that may name one entity or two. */
+  void listUnproven(Picks picks, Conflicts conflicts) {
+    Set<String> leftOut = picks.entitiesLeftOut(List.copyOf(unproven.keySet()));
+    Maps.filterKeys(unproven, id -> !leftOut.contains(id)).forEach(conflicts::unproven);
   }
 
   /** Takes remains of bodies. An entity's other remains count only if its header's do. */

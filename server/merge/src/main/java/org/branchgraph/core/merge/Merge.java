@@ -5,11 +5,9 @@ import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -390,7 +388,7 @@ final class Merge {
       }
       deadline.begin();
       threeWay.finish(outcome);
-      listUnproven(bygones, picks);
+      bygones.listUnproven(picks, conflicts);
       if (uncollected.metReturn() && !isStopped()) {
         carryRepeats(source, views, sides, picks, edits, outcome);
       }
@@ -549,11 +547,6 @@ final class Merge {
         new Party(ancestry, into, stored(targetRead)),
         ancestry.partedAt(Stream.concat(bases.stream(), Stream.of(source, into)).toList()),
         request.getPrefer());
-  }
-
-  private void listUnproven(Bygones bygones, Picks picks) {
-    Set<String> leftOut = picks.entitiesLeftOut(List.copyOf(bygones.unproven().keySet()));
-    Maps.filterKeys(bygones.unproven(), id -> !leftOut.contains(id)).forEach(conflicts::unproven);
   }
 
   private MissingRecords absences(MergeSide side, Supplier<View> view, List<View> bases) {
