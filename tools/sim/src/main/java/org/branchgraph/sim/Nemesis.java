@@ -213,15 +213,15 @@ public final class Nemesis {
    * answers, so the command is refused unless it does lack them.
    */
   private void declareLostWhenAsked(SimNode node, int disksLostBefore) {
+    long began = world.millis();
     while (unrepaired == node) {
-      long asked = world.millis();
       if ((node.host().disksLost() > disksLostBefore || (stopped && restored == node))
           && cluster.waitsFor(node)
           && unrepaired == node
           && anotherHasBooted(node)) {
         ClientError.codeOf(() -> cluster.declareLost(node));
         // The loss was still in force, also if its own episode was closed when the faults ended.
-        episodes.add(new Episode(Fault.WIPE, asked - OPERATOR_MILLIS, world.millis()));
+        episodes.add(new Episode(Fault.WIPE, began, world.millis()));
       }
       world.sleep(OPERATOR_MILLIS);
     }
