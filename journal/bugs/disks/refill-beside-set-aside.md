@@ -11,3 +11,5 @@ I had reasoned that a majority then holds all that any member acknowledged. Anot
 **What a fix needs.** Evidence for each group that the live log contains the old one's last committed entry. The old log may be what is damaged, and terms and indexes repeat after a cold copy, so they are not enough.
 
 **Test.** `CopiesWithoutRoomTest.distrustedDataMakesWayForTheRefill`, marked as expected to fail.
+
+**Considered since, and not built.** The note could also carry the clock's era, which a return to a cold copy changes. But a peer that [resumes with its memory](resumed-with-memory.md), or goes on after `retire --lost`, drops commits within one era, and the set-aside data may then be their last copy. Deleting it would again trade a stall that `status` explains for a loss.

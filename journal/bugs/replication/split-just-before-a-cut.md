@@ -12,4 +12,6 @@
 
 Routing commits as reads are routed would be unsafe. Other shards settle a prepare by asking its participants, so one that cannot find the child would keep its locks, and the stall would spread. A fix would have prepares carry their participants' members, and resolving follow splits without the catalog.
 
+**Tried, and taken out.** I routed only commits of a single shard that way, since they have no prepares. The marked test then passed. But `resolve` of such a commit ended in `OutcomeUnknown`, because it still asks the parent, and a commit that also touched a second shard was refused as before. So a clean refusal had become a commit whose outcome a client could not learn until the catalog was back, and only nodes with a replica of the child gained anything.
+
 **Test.** `PartitionReadsTest.aNodeThatIsCutOffReadsAShardWhoseSplitItsCatalogHasMissed`.

@@ -221,7 +221,7 @@ public final class Mover {
   private void carryOut(Shard group, Change change) {
     if (change.getChild() != 0) {
       split(group, change);
-    } else if (change.hasJoining() && change.hasLeaving()) {
+    } else if (change.hasJoining() && change.hasLeaving() && isGone(change.getLeaving())) {
       site.log(group.getId()).addInPlaceOf(change.getJoining(), change.getLeaving()).await();
     } else if (change.hasJoining()) {
       site.log(group.getId()).add(change.getJoining()).await();
@@ -232,7 +232,13 @@ public final class Mover {
         lane.deadline(STEP_MILLIS), update -> GroupChanges.advance(update, change, clock.now()));
   }
 
-  private void split(Shard group, Change change) {
+  /** Any other stays a voter until its successor is one, since two voters outlast no lost disk. */
+private boolean isGone(Member member) {
+  CatalogView view = catalog.view();
+  return NodeRoster.isLost(view, member) || NodeRoster.row(view, member.getNode()).getAbsent();
+}
+
+private void split(Shard group, Change change) {
     flushAhead(group);
     // The child cannot be reached until the catalog has its row, so make sure that it is up.
     Deadline deadline = lane.deadline(STEP_MILLIS);
