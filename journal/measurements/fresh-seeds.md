@@ -126,3 +126,7 @@ With that change on the old commit, `status` named the node, the command release
 **7108322.** A sweep took a cycle of two entities at 9.587 s. A weak transaction began 13 ms later, at a snapshot from before the sweep, and read one of them. `Expired` is the documented end of that.
 The checker allows it if the stores show the sweep at the time of the read. But it looked only at the entity that was named, whose shard had not applied the decision yet. It now looks at the whole cycle, which one commit takes. With that change the seed passes on the old commit.
 The first guess was a pardon that full disks had refused; that fault was in force, and no pardon of this cycle failed.
+
+**9403445, on 9f976b6c.** Shard 1 never had a leader again. That was a [bug in the order of a move](../bugs/replication/two-voters-in-a-move.md).
+
+**9404314, on 9f976b6c.** A weak read at 33.5 s was stale, and said so by its age. All machines had booted at 27 s, and waited for one whose disk was old, until it was declared lost at 38.9 s. That wait counts as a cut. But the campaign had closed the disk's episode when the faults ended, and opened another only a second before the command. It now counts all the time from the loss to the command. With that change the seed passes on the old commit.
