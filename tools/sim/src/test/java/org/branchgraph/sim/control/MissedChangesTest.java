@@ -1,21 +1,21 @@
 package org.branchgraph.sim.control;
 
-import org.branchgraph.core.cluster.GroupChanges;
-import org.branchgraph.testing.KnownIssue;
-import org.branchgraph.sim.world.World;
-import org.branchgraph.api.MoveRequest;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.branchgraph.api.ClusterGrpc;
+import org.branchgraph.api.MoveRequest;
 import org.branchgraph.api.NodeStatus;
 import org.branchgraph.api.RetireRequest;
+import org.branchgraph.core.cluster.GroupChanges;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Stalls after a change of members that a node has missed, or that a fault has interrupted. */
@@ -77,46 +77,55 @@ class MissedChangesTest {
   }
 
   @Test
-void aMoveOutlastsALostDiskThoughItsLeaverWasSilentForAMoment() {
-  Seeds.run(4, world -> loseTheLeaderInAMove(world, false));
-}
+  void aMoveOutlastsALostDiskThoughItsLeaverWasSilentForAMoment() {
+    Seeds.run(4, world -> loseTheLeaderInAMove(world, false));
+  }
 
-@Test
-@KnownIssue(cause = "a member that is down makes way before its successor votes", failsWith = "in vain for: a leader")
-void soItDoesThoughItsLeaverWasDown() {
-  Seeds.run(1, world -> loseTheLeaderInAMove(world, true));
-}
+  @Test
+  @KnownIssue(
+      cause = "a member that is down makes way before its successor votes",
+      failsWith = "in vain for: a leader")
+  void soItDoesThoughItsLeaverWasDown() {
+    Seeds.run(1, world -> loseTheLeaderInAMove(world, true));
+  }
 
-private static void loseTheLeaderInAMove(World world, boolean leaverIsDown) {
-  SimCluster cluster = Outages.filled(world, 3);
-  List<SimNode> others = new ArrayList<>(cluster.nodes());
-  SimNode spare = Outages.addSpare(cluster);
-  world.sleep(3000);
-  SimNode leader = cluster.leaderOf(1);
-  others.remove(leader);
-  cluster.replication().hold(1, others.getFirst().address());
-if (leaverIsDown) {
-others.getFirst().crash();
-world.await("the repair", 1_000_000, () -> GroupChanges.of(leader.gateway().catalog().view(), 1) != null);
-} else {
-var move = MoveRequest.newBuilder().setShard(1).setFrom(others.getFirst().name()).setTo(spare.name());
-cluster.client(leader).call(ClusterGrpc.getMoveReplicaMethod(), move.build());
-}
-  world.sleep(700);
-// The first change of voters then takes a while to commit.
-  others.getLast().host().setDiskStuck(true);
-  world.sleep(3000);
+  private static void loseTheLeaderInAMove(World world, boolean leaverIsDown) {
+    SimCluster cluster = Outages.filled(world, 3);
+    List<SimNode> others = new ArrayList<>(cluster.nodes());
+    SimNode spare = Outages.addSpare(cluster);
+    world.sleep(3000);
+    SimNode leader = cluster.leaderOf(1);
+    others.remove(leader);
+    cluster.replication().hold(1, others.getFirst().address());
+    if (leaverIsDown) {
+      others.getFirst().crash();
+      world.await(
+          "the repair",
+          1_000_000,
+          () -> GroupChanges.of(leader.gateway().catalog().view(), 1) != null);
+    } else {
+      var move =
+          MoveRequest.newBuilder()
+              .setShard(1)
+              .setFrom(others.getFirst().name())
+              .setTo(spare.name());
+      cluster.client(leader).call(ClusterGrpc.getMoveReplicaMethod(), move.build());
+    }
+    world.sleep(700);
+    // The first change of voters then takes a while to commit.
+    others.getLast().host().setDiskStuck(true);
+    world.sleep(3000);
 
-  leader.wipe();
-  others.getLast().host().setDiskStuck(false);
-  world.sleep(100);
-  others.getFirst().start();
-cluster.replication().releaseAll();
+    leader.wipe();
+    others.getLast().host().setDiskStuck(false);
+    world.sleep(100);
+    others.getFirst().start();
+    cluster.replication().releaseAll();
 
-  world.await("a leader", 60_000, () -> cluster.replication().leaderOf(1) != null);
-}
+    world.await("a leader", 60_000, () -> cluster.replication().leaderOf(1) != null);
+  }
 
-private static void retire(SimCluster cluster, int index) {
+  private static void retire(SimCluster cluster, int index) {
     cluster.retire(cluster.node(index));
     cluster
         .world()

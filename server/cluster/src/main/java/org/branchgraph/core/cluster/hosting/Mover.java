@@ -233,12 +233,12 @@ public final class Mover {
   }
 
   /** Any other stays a voter until its successor is one, since two voters outlast no lost disk. */
-private boolean isGone(Member member) {
-  CatalogView view = catalog.view();
-  return NodeRoster.isLost(view, member) || NodeRoster.row(view, member.getNode()).getAbsent();
-}
+  private boolean isGone(Member member) {
+    CatalogView view = catalog.view();
+    return NodeRoster.isLost(view, member) || NodeRoster.row(view, member.getNode()).getAbsent();
+  }
 
-private void split(Shard group, Change change) {
+  private void split(Shard group, Change change) {
     flushAhead(group);
     // The child cannot be reached until the catalog has its row, so make sure that it is up.
     Deadline deadline = lane.deadline(STEP_MILLIS);
