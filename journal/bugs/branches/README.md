@@ -8,10 +8,12 @@
 | [check-beside-deleted-fork](check-beside-deleted-fork.md) | `check` failed when an old fork was deleted meanwhile |
 | [console-calls-a-rebased-past-deleted](console-calls-a-rebased-past-deleted.md) | The console called a rebased branch's past deleted |
 | [cut-off-node-keeps-a-token](cut-off-node-keeps-a-token.md) | A node that is cut off accepts a revoked token |
+| [deleted-tag-from-before-a-rebase](deleted-tag-from-before-a-rebase.md) | An open transaction lost its snapshot with a tag from before a rebase |
 | [deleted-wide-fork-read](deleted-wide-fork-read.md) | A deleted fork on two shards still served strong reads |
 | [empty-list-of-writers-lifts-protection](empty-list-of-writers-lifts-protection.md) | `branch protect --writers ,` lifted the protection |
 | [entity-log-misplaces-a-rebase](entity-log-misplaces-a-rebase.md) | An entity's log listed a rebase for the wrong entities |
 | [erased-branchs-id-drawn-again](erased-branchs-id-drawn-again.md) | Backups and partners took a new branch for an erased one with its id |
+| [expired-branch-takes-commits](expired-branch-takes-commits.md) | A branch took commits after its expiry had been seen |
 | [first-token-after-an-upgrade](first-token-after-an-upgrade.md) | An upgraded cluster kept the admin's token on its first host |
 | [first-token-on-a-host](first-token-on-a-host.md) | The first host kept the admin's token |
 | [fork-point-of-a-rebased-branch](fork-point-of-a-rebased-branch.md) | A rebased branch's fork point showed the replaced branch, and then expired |
@@ -33,6 +35,9 @@
 | [purge-leaves-copies-of-a-rebased-branch](purge-leaves-copies-of-a-rebased-branch.md) | A purge left copies of a rebased branch |
 | [purge-of-a-rebased-branch](purge-of-a-rebased-branch.md) | Purge and undelete took a replaced branch for a deleted one |
 | [purged-fork-reads-as-parent](purged-fork-reads-as-parent.md) | An open transaction on a purged fork read its parent |
+| [quota-counts-others-content](quota-counts-others-content.md) | A quota charged a user for others' content |
+| [quota-counts-pruned-records](quota-counts-pruned-records.md) | A user who deleted her entities stayed over her quota |
+| [quota-forgets-tags-at-a-rebase](quota-forgets-tags-at-a-rebase.md) | What tags kept stopped counting at a rebase |
 | [resumed-machine-keeps-a-token](resumed-machine-keeps-a-token.md) | A machine that resumes with its memory accepts a revoked token |
 | [retired-nodes-key](retired-nodes-key.md) | A retired node's key stays that of a member |
 | [short-time-to-live](short-time-to-live.md) | A pause during a fork shortened its time to live |

@@ -24,6 +24,7 @@
 | [moved-during-refill](moved-during-refill.md) | A cluster that was moved during a refill never started |
 | [old-folder-without-replicas](old-folder-without-replicas.md) | An old folder of a node without replicas accepted a revoked token |
 | [pruning-on-full-disk](pruning-on-full-disk.md) | Deleted entities never left a full disk |
+| [purge-frees-no-large-content](purge-frees-no-large-content.md) | A purge of large contents freed nothing on a full disk |
 | [refill-beside-set-aside](refill-beside-set-aside.md) | A node over half full cannot refill beside its set-aside data |
 | [repair-without-room](repair-without-room.md) | A repair on a half-full disk never ended |
 | [replaced-witness-erases](replaced-witness-erases.md) | A witness that had been replaced erased the commits that a rollback had lost |

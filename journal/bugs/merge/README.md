@@ -9,6 +9,7 @@
 | [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |
 | [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch cannot show or revert a commit that the rebase brought |
 | [copy-hides-markers-in-its-parent](copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
+| [copy-takes-a-reset-for-a-sweep](copy-takes-a-reset-for-a-sweep.md) | A copy took a reset for a sweep, and a merge lost one of its bases |
 | [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
 | [deleted-or-collected](deleted-or-collected.md) | A merge cannot always tell an old deletion from a collection |
 | [deleted-remains-pass-for-pruned](deleted-remains-pass-for-pruned.md) | The deletion of a collected entity passed for the pruning of its remains |
@@ -34,11 +35,14 @@
 | [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
 | [partial-merge-passes-for-deletion](partial-merge-passes-for-deletion.md) | What a revival lost of a merge passed for deleted |
+| [pick-keeps-no-remains](pick-keeps-no-remains.md) | Merges did not see what a pick had brought, once it was collected |
 | [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |
 | [props-contradict-the-route](props-contradict-the-route.md) | A settled route left props that contradicted its link |
 | [reach-without-table-or-props](reach-without-table-or-props.md) | An old reach keeps both links if its props name neither |
 | [rebase-and-merge-wait-for-each-other](rebase-and-merge-wait-for-each-other.md) | A rebase and a merge from its branch waited for each other |
+| [rebase-corrects-from-the-wrong-base](rebase-corrects-from-the-wrong-base.md) | A rebase dropped late commits of a branch that had merged with its parent |
 | [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
+| [rebase-holds-writers](rebase-holds-writers.md) | A rebase held the writers of a large branch for a whole merge |
 | [rebase-ignores-newer-remains](rebase-ignores-newer-remains.md) | A rebase missed a conflict with the parent's newer remains |
 | [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |
 | [rebase-merges-twice](rebase-merges-twice.md) | A value that was changed and changed back during a rebase overrode the parent |

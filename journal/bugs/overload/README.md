@@ -34,6 +34,7 @@
 | [many-conditions-freeze-a-lane](many-conditions-freeze-a-lane.md) | Many conditions on one large entity froze a lane |
 | [merge-into-large-entities-exhausts-heap](merge-into-large-entities-exhausts-heap.md) | Merges into entities that were large only in the target ended a node |
 | [merge-of-large-contents-starves](merge-of-large-contents-starves.md) | Merges of large contents starved themselves of memory |
+| [merges-hold-uncounted-memory](merges-hold-uncounted-memory.md) | Merges held memory that the budget did not count |
 | [one-user-keeps-others-out](one-user-keeps-others-out.md) | One reader could keep every other user out of a lane |
 | [owner-numbers-run-out](owner-numbers-run-out.md) | A busy follower would have halted when its row cache ran out of owner numbers |
 | [path-holds-a-page-for-each-step](path-holds-a-page-for-each-step.md) | A long path over parallel links ended a majority |
@@ -44,6 +45,7 @@
 | [request-crowds-itself-out](request-crowds-itself-out.md) | A large request was told to try later on an idle node |
 | [reset-exhausts-heap](reset-exhausts-heap.md) | A reset of many links ended a majority |
 | [resets-of-large-links-end-a-node](resets-of-large-links-end-a-node.md) | Resets of large links ended a node |
+| [straggler-at-the-threshold](straggler-at-the-threshold.md) | A machine that sent late was not relieved while its delay was near the threshold |
 | [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit, and deposed its leader |
 | [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |

@@ -12,6 +12,7 @@
 | [conflict-after-first-rows](conflict-after-first-rows.md) | A query that only read met a conflict after its first rows |
 | [conversions-hold-a-lane](conversions-hold-a-lane.md) | `toFloat` of long texts froze all nodes |
 | [count-of-a-union](count-of-a-union.md) | COUNT of a union without RETURN was at most 1 |
+| [date-compared-with-text](date-compared-with-text.md) | A stored date compared with `date()` dropped every row |
 | [delete-takes-the-successor](delete-takes-the-successor.md) | A deleted node's variable acted on its successor |
 | [empty-batch](empty-batch.md) | A large value cut a query's answer short |
 | [exists-of-a-condition](exists-of-a-condition.md) | exists() of a condition was always true |
@@ -29,6 +30,7 @@
 | [regex-alternatives](regex-alternatives.md) | Alternatives that differ in case matched the wrong rows |
 | [regex-for-a-uuid](regex-for-a-uuid.md) | The usual expression for a UUID was refused |
 | [regex-hyphen](regex-hyphen.md) | With (?i), a hyphen before a Chinese letter was refused |
+| [remove-of-an-absent-prop](remove-of-an-absent-prop.md) | Removing a prop that a link lacks took it from its table |
 | [revoked-token-drops-an-index](revoked-token-drops-an-index.md) | A revoked token dropped an index |
 | [search-after-an-own-add](search-after-an-own-add.md) | With an index, two transactions that add and then search both committed |
 | [shortest-path-beside-another](shortest-path-beside-another.md) | A shortest path could not be compared with another path |
@@ -38,5 +40,6 @@
 | [stars-are-expanded-without-a-limit](stars-are-expanded-without-a-limit.md) | A query of many stars was planned for minutes |
 | [subquery-beside-an-aggregate](subquery-beside-an-aggregate.md) | A subquery beside an aggregate forgot its node |
 | [table-waits-in-a-partition](table-waits-in-a-partition.md) | A weak query that scans hung on a node that was cut off |
+| [time-of-a-transaction](time-of-a-transaction.md) | `datetime.transaction()` changed within a transaction |
 | [variable-read-as-a-keyword](variable-read-as-a-keyword.md) | A variable named inf or all was read as a keyword |
 | [walk-with-a-later-namesake](walk-with-a-later-namesake.md) | A later star or namesake made a walk list all paths |

@@ -32,6 +32,7 @@
 | [gap-hides-newest-backup](gap-hides-newest-backup.md) | A restore silently takes an older backup if an index is missing |
 | [heir-cannot-prune](heir-cannot-prune.md) | A restored cluster does not prune mirrors that only its original has synced |
 | [heir-lacks-unpinned-bases](heir-lacks-unpinned-bases.md) | A restored cluster doubts or refuses merges from bases that only retention kept (open) |
+| [hung-disk-stalls-jobs](hung-disk-stalls-jobs.md) | One hung disk stalled backups and syncs |
 | [keep-erases-chunks-without-an-index](keep-erases-chunks-without-an-index.md) | `--keep` erases a good backup's chunks while its index is away |
 | [keep-trusts-a-damaged-chain](keep-trusts-a-damaged-chain.md) | `--keep` removes the last sound chain when the newer one is damaged |
 | [keep-trusts-a-slow-clock](keep-trusts-a-slow-clock.md) | `--keep` removes a fresh chain that was made under a slow clock |

@@ -67,7 +67,9 @@ public final class Headroom {
         && ((rewrite.getPutsCount() > 0 && rewrite.getFreedBytes() == 0)
             || !rewrite.getPackedPuts().isEmpty()
             || adminCommand.getStaging().getWritesCount() > 0)) {
-      Claim growth = rewrite.getPackedPuts().isEmpty() ? Claim.GROWTH : Claim.CHUNK;
+      // A merge's result is packed too, but is written under no epoch.
+      boolean isChunk = !rewrite.getPackedPuts().isEmpty() && rewrite.getEpoch() != 0;
+      Claim growth = isChunk ? Claim.CHUNK : Claim.GROWTH;
       admit(
           log,
           adminCommand.getSerializedSize(),
