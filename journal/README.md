@@ -176,6 +176,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [fault-harness](design/fault-harness.md) | Judging the histories of real processes |
 | [promise-check](measurements/promise-check.md) | The independent check of the promises, and what it found |
 | [changed-tests](measurements/changed-tests.md) | Every test that was changed, and whether it stayed as strict |
+| [narrowed-promises](measurements/narrowed-promises.md) | Which of the limits in the manual were silent bugs |
 | [revival-tests](measurements/revival-tests.md) | The same for the tests of the second design of `revive` |
 | [libraries](design/libraries.md) | Our code, read against the source of its libraries |
 | [store-in-the-simulation](design/store-in-the-simulation.md) | The real store in the simulation |
