@@ -34,6 +34,7 @@
 | [merge-starves-on-busy-target](merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
 | [merge-waits-for-dead-opposite](merge-waits-for-dead-opposite.md) | A merge waited minutes behind an opposite one whose node had died |
 | [merge-without-room](merge-without-room.md) | A large merge without room held its target for good |
+| [old-backup-of-a-fork-loses-collected](old-backup-of-a-fork-loses-collected.md) | What a fork had collected since an old backup passed for deleted |
 | [partial-merge-passes-for-deletion](partial-merge-passes-for-deletion.md) | What a revival lost of a merge passed for deleted |
 | [pick-keeps-no-remains](pick-keeps-no-remains.md) | Merges did not see what a pick had brought, once it was collected |
 | [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |
@@ -52,6 +53,7 @@
 | [removed-link-that-was-not-there](removed-link-that-was-not-there.md) | `link --remove` claimed to have removed a link that was not there |
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
 | [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |
+| [reset-counts-too-many](reset-counts-too-many.md) | A reset counted entities that it did not change |
 | [reset-ignores-remains](reset-ignores-remains.md) | A merge kept what a reset had undone, if it had been collected in between |
 | [reset-leaves-incoming-links](reset-leaves-incoming-links.md) | A reset after a revival left wrong incoming links |
 | [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
