@@ -10,7 +10,7 @@
 
 **A trap.** Clients fetch a large commit's changes by comparing the branch at two stamps. Here that would compare the replaced branch with itself, and report no changes. So the reply names the two snapshots, and a client that does not ask for them is refused, with the parent's name.
 
-**A way not taken.** `A..B` could mean the parent's commits if `B` is one of them. But a tag of the branch may have the same stamp, and a range that worked would have changed its meaning.
+**A gap.** At first only a range's first commit was looked at. A model that tried to break the fix ended a range with a brought commit, and the revert undid the branch's own commits of that time. That is now refused, also for `A..B`, unless the end is a tag of the branch. Taking `A..B` for the parent's commits would have changed the meaning of a range that worked.
 
 **Cost.** Three new fields in the API. A stamp that is no commit costs one more read of a log for each rebased ancestor.
 

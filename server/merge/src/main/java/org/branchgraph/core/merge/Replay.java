@@ -7,9 +7,13 @@ import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.Snapshot;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.Pins;
+import org.branchgraph.core.catalog.Rebases;
 import org.branchgraph.core.commits.BranchLog;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.runtime.Deadline;
+import org.branchgraph.core.runtime.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +51,7 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
     String message = "";
     Branch shownBy = branch;
     if (range.hasFirst()) {
-      BranchLog.Found found = firstCommit(logs, branch, range, deadline);
+      BranchLog.Found found = logs.commit(branch, range.getFirst(), deadline);
       CommitInfo first = found.commit();
       shownBy = found.shownBy();
       before = first.getStampBefore();
@@ -58,6 +62,12 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
     if (range.getLast() < Math.max(before, range.getFirst())) {
       throw INVALID_ARGUMENT.because(
           "the commits end before they begin; give the earlier stamp first");
+    }
+    if (range.getLast() != range.getFirst()
+        && showsEnd(logs, branch, range.getLast(), deadline).getId() != shownBy.getId()) {
+      throw INVALID_ARGUMENT.because(
+          "one end of the range is a commit that a rebase has brought, but not the other;"
+              + " give the first and the last commit of the branch, or of its parent");
     }
     Snapshot start = snapshots.at(shownBy, before, deadline);
     Snapshot end = snapshots.at(shownBy, range.getLast(), deadline);
@@ -71,18 +81,21 @@ record Replay(Snapshot source, @Nullable Snapshot base, String message) {
             end, start, message.isEmpty() ? "Pick " + branch.getName() + "@" + name : message);
   }
 
-  /** No two snapshots enclose both a commit that a rebase has brought and the branch's own. */
-  private static BranchLog.Found firstCommit(
-      BranchLog.Factory logs, Branch branch, CommitRange range, Deadline deadline) {
-    BranchLog.Found first = logs.commit(branch, range.getFirst(), deadline);
-    int parent = first.shownBy().getId();
-    if (parent != branch.getId()
-        && range.getLast() > range.getFirst()
-        && logs.commit(branch, range.getLast(), deadline).shownBy().getId() != parent) {
-      throw INVALID_ARGUMENT.because(
-          "a rebase has brought the first of these commits from '%s', but not the last; give the commits of each branch by themselves"
-              .formatted(first.shownBy().getName()));
+  /** The parent, if the stamp is that of a commit which a rebase has brought, and is no tag. */
+  private static Branch showsEnd(
+      BranchLog.Factory logs, Branch branch, long stamp, Deadline deadline) {
+    CatalogView catalog = logs.catalog().view();
+    if (Rebases.broughtFrom(catalog, branch, stamp).isEmpty()
+        || Rebases.tagHolders(branch).anyMatch(id -> Pins.named(catalog, id).contains(stamp))) {
+      return branch;
     }
-    return first;
+    try {
+      return logs.commit(branch, stamp, deadline).shownBy();
+    } catch (Failure noCommit) {
+      if (noCommit.kind() != Failure.Kind.NOT_FOUND && noCommit.kind() != Failure.Kind.EXPIRED) {
+        throw noCommit;
+      }
+      return branch;
+    }
   }
 }

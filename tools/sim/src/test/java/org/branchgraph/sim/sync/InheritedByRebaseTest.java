@@ -115,7 +115,17 @@ class InheritedByRebaseTest {
                                   CommitRange.newBuilder().setFirst(first).setLast(end)));
 
           assertThatThrownBy(() -> revertUntil.accept(own))
-              .hasMessageContaining("but not the last");
+              .hasMessageContaining("but not the other");
+          for (var range :
+              List.of(
+                  CommitRange.newBuilder().setFirst(own),
+                  CommitRange.newBuilder().setAfter(first))) {
+            assertThatThrownBy(
+                    () ->
+                        new Commits(site)
+                            .run("wet", "wet", request -> request.setRevert(range.setLast(last))))
+                .hasMessageContaining("but not the other");
+          }
           revertUntil.accept(last);
 
           assertThat(site.graph("wet").entities()).containsOnlyKeys("root", "weir0");
