@@ -181,13 +181,14 @@ class RebaseTwinsTest {
           .returns(before.getExpiresUnixMillis(), BranchInfo::getExpiresUnixMillis);
     }
 
+    /** It takes so long that garbage would otherwise be collected meanwhile. */
     private void exceedQuota() {
+      collect();
       limitBytes(1);
       same(
           "a refusal for the quota",
           name -> ClientError.codeOf(() -> names().setFlow(name, "root", 1)));
       limitBytes(-1);
-      forgetThePast();
     }
 
     private void limitBytes(long bytes) {
@@ -195,11 +196,6 @@ class RebaseTwinsTest {
           SettingsGrpc.getSetQuotaMethod(),
           SetQuotaRequest.newBuilder().setUser("admin").setBytes(bytes).build());
       world.sleep(30_000);
-    }
-
-    private void forgetThePast() {
-      moments.clear();
-      commits.clear();
     }
 
     private void tag() {
@@ -306,7 +302,8 @@ class RebaseTwinsTest {
       String tag = "tag" + serial++;
       stamps.forEach((name, stamp) -> site.tag(name, tag, stamp));
       site.age();
-      forgetThePast();
+      moments.clear();
+      commits.clear();
       before.forEach(
           (suffix, whole) -> {
             both(name -> assertLostOnlyGarbage(site.graph(name + suffix), whole));
