@@ -8,4 +8,4 @@
 
 **What was tried.** [Lasting records of sweeps, and tags](old-backup-doubts-deletions.md), now prove deletions, but only tags are in a backup. I then meant to put the original's horizon into the manifest, since every later sweep still has its remains. That is unsound: pruning goes on while a backup is read, so the copy could take a collected entity for a deleted one. Sending the records of sweeps would be exact, but chunks carry only what counts as a commit; that was not built. The refusals would need every version within retention in each backup.
 
-**Test.** `UnpinnedBasesTest.aRestoredClusterTrustsADeletionAsItsOriginalDoes` is expected to fail. The refusal that the other test shows went when [partners began to keep fork points](../merge/base-of-a-third-branch-is-not-synced.md).
+**Test.** Both of `UnpinnedBasesTest` are expected to fail.

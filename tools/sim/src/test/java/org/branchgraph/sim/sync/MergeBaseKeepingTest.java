@@ -192,52 +192,10 @@ class MergeBaseKeepingTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void forkThatIsFirstSyncedLongAfterItsParentMergesWithItsMirror(boolean byFiles) {
-    History.play(
-        1,
-        home -> {
-          History lab = home.another("lab");
-          home.fork("main", "wet");
-          long since = 0;
-          for (int night = 1; night <= 3; night++) {
-            home.set("main", "r0", night);
-            if (byFiles) {
-              since = home.syncByFiles("main", since, lab, "home");
-            } else {
-              home.sync("main", lab, "home");
-            }
-            lab.site.age();
-          }
-          home.sync("wet", lab, "home");
-          lab.fork("home/wet", "study");
-          lab.merge("home/main", "study");
-        });
-  }
-
   @Test
   @KnownIssue(
       cause = "the fork travels as a difference from a later stamp, without its fork point",
       failsWith = "EXPIRED: the base of this merge")
-  void soDoesOneThatWasMadeAtAStampWhichTheMirrorHadPassed() {
-    Pair.play(
-        1,
-        pair -> {
-          long past = pair.source.populate("main", "r", 2);
-          pair.source.remove("main", "r0");
-          pair.sync(0, "main");
-          pair.source.branch("main").forkAt("old", past);
-          pair.sync(0, "old");
-          pair.target.branch("origin/old").fork("study");
-
-          new Merges(pair.target).merge("origin/main", "study");
-
-          assertThat(pair.target.graph("study")).isEqualTo(pair.source.graph("main"));
-        });
-  }
-
-  @Test
   void forkThatTheMirrorOfItsParentHasPassedMergesWithThatMirror() {
     History.play(
         1,

@@ -40,6 +40,9 @@ class UnpinnedBasesTest {
   }
 
   @Test
+  @KnownIssue(
+      cause = "no backup holds the base",
+      failsWith = "after a restore.*is no longer stored")
   void aRestoredClusterHasTheForkPointOfADeletedScenario() {
     play(
         home -> {

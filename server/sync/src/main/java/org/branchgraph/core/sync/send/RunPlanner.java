@@ -84,12 +84,6 @@ final class RunPlanner {
       this.branch = branch;
       this.origin = origin;
     }
-
-    void listIfSent(long stamp) {
-      if (stops.contains(stamp) || held.contains(stamp)) {
-        listed.add(Snapshots.of(branch.getId(), stamp));
-      }
-    }
   }
 
   private final CatalogView catalog;
@@ -103,9 +97,6 @@ final class RunPlanner {
   private final List<Snapshot> goals;
   private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
   private final SortedMap<Integer, SyncPlan.Wave.Builder> waves = new TreeMap<>();
-
-  /** The partner keeps these unasked, since it has or gets their forks. */
-  private final Set<Long> forkPointsInUse = new HashSet<>();
 
   RunPlanner(
       CatalogView catalog,
@@ -168,7 +159,6 @@ final class RunPlanner {
     addBases(mirrored(holdings));
     for (HeldBranch held : holdings.getBranchesList()) {
       note(held.getBranch(), held.getName(), sent(held));
-      forkPointsInUse.add(held.getBranch().getForkedAt());
     }
     Set<SourceBranch> resumed = new HashSet<>();
     for (UnfinishedRun unfinished : holdings.getUnfinishedList()) {
@@ -177,6 +167,13 @@ final class RunPlanner {
       if (subject != null && isWorthFinishing(subject, run) && resumed.add(run.getBranch())) {
         add(2 * depths.of(subject.branch), unfinished);
         note(run.getBranch(), run.getName(), sent(run));
+      }
+    }
+    for (Subject subject : subjects.values()) {
+      long start = start(subject);
+      if (subject.goal > start) {
+        subject.stops.addAll(retained.forkPoints(subject.branch).subSet(start + 1, subject.goal));
+        subject.stops.removeAll(subject.doubtful);
       }
     }
     return plan(true);
@@ -295,12 +292,10 @@ final class RunPlanner {
   private List<SyncPlan.Wave> plan(boolean direct) {
     List<Subject> forksFirst = new ArrayList<>(subjects.values());
     forksFirst.sort(Comparator.comparingInt(subject -> -depths.of(subject.branch)));
-    forksFirst.forEach(subject -> forkPointsInUse.add(subject.branch.getForkedAt()));
     for (Subject subject : forksFirst) {
       long start = start(subject);
       if (subject.goal > subject.mirrored) {
         subject.stops.add(subject.goal);
-        stopAtForks(subject, start, direct);
         stopAtMerges(subject, start);
       }
       int wave = 2 * depths.of(subject.branch) + 1;
@@ -323,21 +318,6 @@ final class RunPlanner {
     return waves.values().stream().map(SyncPlan.Wave.Builder::build).toList();
   }
 
-  /** Its forks may follow later, and their merges with the mirror start from their fork points. */
-  private void stopAtForks(Subject subject, long start, boolean direct) {
-    int id = subject.branch.getId();
-    for (long stamp : retained.forkPoints(subject.branch).headSet(subject.goal)) {
-      if (stamp > start
-          && !subject.doubtful.contains(stamp)
-          && (direct || !LostCommits.mayBeIn(catalog, id, stamp))) {
-        subject.stops.add(stamp);
-      }
-      if (!forkPointsInUse.contains(stamp)) {
-        subject.listIfSent(stamp);
-      }
-    }
-  }
-
   /** The branches that merged it may follow later, and then the mirror cannot go back for them. */
   private void stopAtMerges(Subject subject, long start) {
     for (Pin pin : catalog.rows(CatalogTable.PINS, subject.branch.getId() + Pins.MERGE).values()) {
@@ -347,7 +327,9 @@ final class RunPlanner {
           && !subject.doubtful.contains(stamp)) {
         subject.stops.add(stamp);
       }
-      subject.listIfSent(stamp);
+      if (subject.stops.contains(stamp) || subject.held.contains(stamp)) {
+        subject.listed.add(Snapshots.of(pin.getBranch(), stamp));
+      }
     }
   }
 
