@@ -124,3 +124,22 @@ All twelve runs passed their checks, with no error.
 | 5, one killed | 9102 | cbc72591 | 2,317 | 9.0, 4.3, 12 | 22, 13, 29 | 344, 277, 332 | 322 | 0.4 |
 | 5, one killed | 9103 | aeae0a4d | 2,142 | 9.0, 4.4, 12 | 35, 15, 49 | 557, 320, 569 | 528 | 0.5 |
 | 5, one killed | 9103 | cbc72591 | 2,001 | 9.1, 4.2, 12 | 25, 13, 34 | 373, 220, 342 | 315 | 2.5 |
+
+## Strong transactions that ask every leader: aeae0a4d and f579ccee
+
+```sh
+./branchgraph bench workloads/main-only.json --json --set seed=$SEED --set graph.entities=50000 --set graph.content_bytes=1000 \
+    --set commits_per_second=5000 --set warmup_seconds=25 --set seconds=20 --nodes 9 --server-cores 0-27 --client-cores 28-31
+```
+
+The two ran in turn on an idle machine of the same kind. Commits for each core-second were 0.93 times those of aeae0a4d in the medians, within the spread, and strong latencies were alike.
+All six runs passed their checks. The questions grow with the number of shards, and hundreds were not tried.
+
+| Seed | Commit | Commits a core-second | Median | p99 | Slowest | Wait, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9201 | aeae0a4d | 646 | 8.7, 4.3, 17 | 27, 18, 72 | 80, 66, 121 | 40 |
+| | f579ccee | 703 | 8.6, 4.2, 18 | 22, 15, 55 | 70, 35, 133 | 6.1 |
+| 9202 | aeae0a4d | 810 | 8.3, 4.0, 16 | 19, 14, 43 | 56, 31, 69 | 6.1 |
+| | f579ccee | 756 | 8.3, 4.4, 14 | 18, 14, 36 | 44, 34, 65 | 3.1 |
+| 9203 | aeae0a4d | 825 | 7.6, 3.7, 15 | 18, 13, 40 | 58, 26, 128 | 1.5 |
+| | f579ccee | 868 | 8.0, 3.9, 16 | 19, 14, 42 | 50, 26, 87 | 1.6 |

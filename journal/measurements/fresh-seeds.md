@@ -130,3 +130,5 @@ The first guess was a pardon that full disks had refused; that fault was in forc
 **9403445, on 9f976b6c.** Shard 1 never had a leader again. That was a [bug in the order of a move](../bugs/replication/two-voters-in-a-move.md).
 
 **9404314, on 9f976b6c.** A weak read at 33.5 s was stale, and said so by its age. All machines had booted at 27 s, and waited for one whose disk was old, until it was declared lost at 38.9 s. That wait counts as a cut. But the campaign had closed the disk's episode when the faults ended, and opened another only a second before the command. It now counts all the time from the loss to the command. With that change the seed passes on the old commit.
+
+**9302874, on 9f976b6c.** The last, calm read met a sweep and got the `Conflict` that the guarantees allow. The campaign now repeats such a read. These three are all that failed of 10,500 seeds on that commit: 4,500 from 9300000, and 6,000 from 9400000.

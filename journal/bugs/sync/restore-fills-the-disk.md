@@ -13,3 +13,5 @@
 **Cost.** A sync or restore needs that quarter more, which is 128 MiB beside a small store. The request has a new field, which nodes of 0.4.0 ignore.
 
 **Test.** `RestoreWithoutRoomTest`.
+
+**A first form of the margin** applied to every packed write, and so also to a large merge's result. On a nearly full disk the merge was then retried without end, which `LargeMergeTest` showed. The margin now applies only to writes under a delivery's epoch.
