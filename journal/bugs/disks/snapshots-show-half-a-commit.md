@@ -21,3 +21,5 @@ At first the shards served before they were compared, so reads of the first seco
 **Cost.** A shard that was only idle between the snapshots is quarantined too. Syncs, backups and the rescue of lost commits then wait for `revive --accept-branch`. A commit on several shards writes one more small row on each, from version 2 on. That was not timed.
 
 **Test.** `OlderShardsTest`. Also `UnseenRollbacksTest.snapshotsOfDifferentMomentsShowNoPartOfACommit`. `norDoTheyInTheirFirstSeconds` reads at once. What is open is in `norWhileAnotherShardIsStillDown`, marked as expected to fail. Three tests of `RunningCopiesTest` and one of `MirrorChecksTest` used such branches at once; they now meet the quarantine, accept, and make their former checks.
+
+**What a model found that tested this fix.** On real processes the wait held nothing back, in 7 of 7 restarts. It counts from the stamp of the era's first entry, which was the old ceiling, so the downtime used it up. My test had no downtime. That entry now takes the clock's time, and `norAfterALongStop` shows it.

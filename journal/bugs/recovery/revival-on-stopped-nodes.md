@@ -23,3 +23,5 @@ I first meant to record the doubt in the former catalog. But one lost node can g
 **Cost.** One flush for each consent. After a failed `revive`, the lost nodes cannot serve until every node that was to get it is back or declared lost, even if none did get it. It needs version 2. A lost node that no consenting node has reached yet serves as [any lost majority does](lost-nodes-run-on.md). A node that was declared lost must not be started on its folder again.
 
 **Test.** `InterruptedRevivalTest`. It replaces a marked test, which demanded that a fork made in that state survive. The fork is now refused.
+
+**What a model found that tested this fix.** `retire --lost` ended the doubt without a flush, so a crash brought it back, and all nodes refused again. It now flushes (`andStillDoesAfterACrash`). A node that was down during the command needs it once more.

@@ -13,3 +13,5 @@
 **Cost.** A move whose leaver has just died passes through four voters, and needs the joiner for that moment.
 
 **Test.** `MissedChangesTest.aMoveOutlastsALostDiskThoughItsLeaverWasSilentForAMoment`. The next is marked as expected to fail.
+
+**The open case in the campaign.** Seed 24 failed once, on a tree that had this fix. By its log, a repair of shard 3 replaced an absent node, the leader's disk was wiped half a second after the joiner had caught up, and the shard never had a leader again. Its voters were not looked at.

@@ -32,3 +32,5 @@ That turns one ordinary fault into a stop of the whole branch, to mend a stamp t
 **Still open, with no fix.** The round goes on without a silent shard. That shard may be committing behind a cut, on a clock that has jumped, and the reader sees the same as if it were dead. So the reader must either refuse in both cases, which stops the branch for one lost shard, or risk a low stamp. Asking for `snapshot` chooses the refusal.
 
 **Tests.** `StrongStampTest`, whose last test is marked as expected to fail, the Java client's `TrailingSnapshotTest`, and `test_a_snapshot_that_may_trail_is_asked_for_once`.
+
+**What a model found that tested this fix.** By reading: a leader of 0.4.0 counted as having answered though it gave no proof. Later reads then skipped their own, so a deposed one could have served a stale read. Only an answer with a proof counts now. That has no test, since the simulation runs no old code.

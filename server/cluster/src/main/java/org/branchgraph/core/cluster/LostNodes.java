@@ -63,7 +63,7 @@ final class LostNodes {
         DECLARE,
         (slot, lost) -> {
           replication.declareLost(lost.getNode(), group -> true);
-          revivals.stopWaitingFor(lost.getNode());
+          revivals.declareLost(lost.getNode());
           return Empty.getDefaultInstance();
         });
     rpc.serve(

@@ -89,6 +89,23 @@ class InterruptedRevivalTest {
         });
   }
 
+  @Test
+  void andStillDoesAfterACrash() {
+    Seeds.run(
+        2,
+        world -> {
+          Scene scene = interrupt(world, true);
+          scene.startTheLost();
+          List<SimNode> running = scene.cluster().nodes().stream().filter(SimNode::isUp).toList();
+          scene.stopped().forEach(scene.cluster()::declareLost);
+          running.forEach(SimNode::crash);
+          running.forEach(SimNode::start);
+          world.sleep(10_000);
+
+          assertThat(scene.forkThrough(running.getFirst())).as("the fork's error").isNull();
+        });
+  }
+
   private static Scene interrupt(World world, boolean adopted) {
     SimCluster cluster = Outages.filled(world, 6);
     List<SimNode> members = Outages.onTheCatalog(cluster);

@@ -100,6 +100,21 @@ class UnseenRollbacksTest {
         });
   }
 
+  @Test
+  void norAfterALongStop() {
+    Seeds.run(
+        4,
+        world -> {
+          SimCluster cluster = putBackUnequally(world, 1);
+          world.sleep(60_000);
+          cluster.nodes().forEach(SimNode::start);
+          SimBranch main = cluster.client().branch("main");
+
+          codeOf(
+              () -> assertThat(Checks.entities(main)).as("all of the commit or none").isIn(1, 41));
+        });
+  }
+
   private static SimCluster putBackUnequally(World world, int older) {
     SimSpec spec =
         SimSpec.of(4).withShards(4, 1).withRules(rules -> rules.setReplicas(1).setBalance(false));

@@ -89,8 +89,15 @@ public final class InterruptedRevivals {
     }
   }
 
-  /** The node does not have the revival, or an operator has said that its data is gone. */
-  public void stopWaitingFor(String node) {
+  /** An operator has said that its data is gone. Waits until that is on the disk. */
+  public void declareLost(String node) {
+    if (isOpen()) {
+      stopWaitingFor(node);
+      Hosting.flush(lane, store);
+    }
+  }
+
+  private void stopWaitingFor(String node) {
     List<String> unheard = new ArrayList<>(doubt.getUnheardList());
     if (unheard.remove(node)) {
       set(doubt.toBuilder().clearUnheard().addAllUnheard(unheard));
@@ -109,6 +116,9 @@ public final class InterruptedRevivals {
       }
       doubt.getLostList().forEach(node -> lane.start(() -> pauseWith(node)));
       lane.sleep(ROUND_MILLIS);
+    }
+    if (doubt.getUnheardCount() == 0) {
+      Hosting.flush(lane, store);
     }
   }
 

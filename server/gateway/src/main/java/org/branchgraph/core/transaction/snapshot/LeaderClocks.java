@@ -80,7 +80,8 @@ public final class LeaderClocks {
         stamp =
             Math.max(
                 stamp, status.hasAcknowledged() ? status.getAcknowledged() : status.getClock());
-        told++;
+        // A leader of 0.4.0 has not proved that it leads.
+        told += status.hasAcknowledged() ? 1 : 0;
       }
     }
     return new Reading(stamp, told == shards.size());

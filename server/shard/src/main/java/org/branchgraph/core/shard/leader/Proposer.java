@@ -455,6 +455,10 @@ public final class Proposer {
     }
     long current = wall.era();
     if (current != 0 && current != era) {
+      if (era != 0) {
+        // The wait for the comparison of the shards counts from this entry's stamp.
+        witness(wall.now());
+      }
       era = current;
       open.setEra(era);
       spreads = true;
