@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import org.branchgraph.sim.Seeds;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +62,14 @@ class StoriesTest {
           }
           story.site().assertSound();
         });
+  }
+
+  @Test
+  @KnownIssue(cause = "not traced", failsWith = "prop.b.p")
+  void entityThatIsMadeAfterSuchADeletionConflictsAsWithoutCollection() {
+    collectedLinkGoesAndComesWithItsFarEnd(
+        "d: k edit delete b; p: s pick d source; s edit create b T p=1 x, link c b;"
+            + " s revert p target");
   }
 
   @ParameterizedTest
