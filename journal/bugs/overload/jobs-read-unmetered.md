@@ -6,6 +6,6 @@
 
 **Cause.** These jobs read on `Account.UNMETERED`, so only their number bounds [what they hold](../../design/outside-the-budget.md).
 
-**No fix was tried yet.** Each would need an account, and a way to wait for memory without holding up commits.
+**Partly fixed.** Collection counts the pages that it holds, in `SpanReading`, and merges count their spools and later steps. The staging of a large delete and parts of a sync were not looked at again. Each would need an account, and a way to wait for memory without holding up commits.
 
-**Test.** None. No input is known that makes a node overrun its heap this way.
+**Test.** `ExtremeJobsTest.garbageOfEachShapeGoes` sweeps on a small heap, but was not run without the change. None shows what is left. No input is known that makes a node overrun its heap this way.
