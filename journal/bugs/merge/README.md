@@ -20,6 +20,7 @@
 | [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | A merge missed the deletion of an entity that a reset had brought back |
 | [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | After a reset, a merge can miss the deletion of an unreachable entity |
 | [hub-keeps-both-routes](hub-keeps-both-routes.md) | A merge kept both routes of an entity with 1,000 links |
+| [id-collected-deleted-and-reused](id-collected-deleted-and-reused.md) | A conflict is missed over an id that was collected, deleted and used again (open) |
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
 | [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |

@@ -19,7 +19,9 @@ From there on they are ordinary changes, for merges, picks, reverts and rebases 
 - A large merge missed the mark where a page ended inside its entity.
 - Links of an earlier entity of the same id got the conflict too, until the four fates were told apart.
 
-**Cost.** A merge looks up the far end and its mark for each collected link that it reads. Reverting the deletion of a hub with 12,000 collected links took 87 s on a loaded machine, where 0.4.0 ignored them and took 0.06 s. A model that tested the fix found that. Each read of a link's source asked anew whether its remains count, so a merge now remembers 20,000 such verdicts. The revert then took 12 to 23 s.
+**Cost.** A merge looks up the far end and its mark for each collected link that it reads. Reverting the deletion of a hub with 12,000 collected links took 87 s on a loaded machine, where 0.4.0 ignored them and took 0.06 s. One stack sample was in the search for route conflicts.
 A deletion from before cluster version 2 has no mark, so undoing it still gives back nothing.
 
 **Test.** `StoriesTest.collectedLinkGoesAndComesWithItsFarEnd`, and `ReplaysOverRemainsTest.soItDoesWhereTheUndoComesByAnotherRoute`.
+
+**Tried against the cost at a hub, and taken back.** A merge remembered which remains it ignores. A restored cluster's merge then counted other changes than its original's, in seed 8 of `RoundTripTest`.

@@ -438,7 +438,7 @@ final class Merge {
   }
 
   private Sides sides(View source, List<View> views, StoredSides stored, Bygones bygones) {
-    uncollected.ignore(new IgnoredRemains(new Namesakes(kind(), stored, bygones))::among);
+    uncollected.ignore(new Namesakes(kind(), stored, bygones)::among);
 
     MissingRecords inSource = absences(side(() -> source), () -> source, views);
     MissingRecords inTarget = absences(checked.apply(side(targetRead)), targetRead, views);

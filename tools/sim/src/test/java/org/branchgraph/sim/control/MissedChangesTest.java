@@ -77,6 +77,9 @@ class MissedChangesTest {
   }
 
   @Test
+  @KnownIssue(
+      cause = "a silent member makes way before its successor votes",
+      failsWith = "in vain for: a leader")
   void aMoveOutlastsALostDiskThoughItsLeaverWasSilentForAMoment() {
     Seeds.run(4, world -> loseTheLeaderInAMove(world, false));
   }

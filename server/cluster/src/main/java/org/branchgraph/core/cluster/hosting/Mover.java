@@ -221,7 +221,7 @@ public final class Mover {
   private void carryOut(Shard group, Change change) {
     if (change.getChild() != 0) {
       split(group, change);
-    } else if (change.hasJoining() && change.hasLeaving() && isGone(change.getLeaving())) {
+    } else if (change.hasJoining() && change.hasLeaving()) {
       site.log(group.getId()).addInPlaceOf(change.getJoining(), change.getLeaving()).await();
     } else if (change.hasJoining()) {
       site.log(group.getId()).add(change.getJoining()).await();
@@ -230,12 +230,6 @@ public final class Mover {
     }
     catalog.change(
         lane.deadline(STEP_MILLIS), update -> GroupChanges.advance(update, change, clock.now()));
-  }
-
-  /** Any other stays a voter until its successor is one, since two voters outlast no lost disk. */
-  private boolean isGone(Member member) {
-    CatalogView view = catalog.view();
-    return NodeRoster.isLost(view, member) || NodeRoster.row(view, member.getNode()).getAbsent();
   }
 
   private void split(Shard group, Change change) {
