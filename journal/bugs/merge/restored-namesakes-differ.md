@@ -14,3 +14,6 @@ In the two cases that I traced it was the original that went wrong: it took an o
 **Cost.** None.
 
 **Test.** `StoriesTest.restoredClusterMergesAsItsOriginal`, which has all three histories.
+
+**Pruning swayed such a merge too,** as a seed of `RoundTripTest` showed. A side had created an id again and pruned the old props' remains, which the base still had. The merge then ignored them in the base, and took the other side's old prop for an addition.
+A side that has replaced the body shows none of those remains, so its lack of them no longer counts. No staged test has this case.
