@@ -224,13 +224,11 @@ public final class Inspector {
       Function<P, Range> restOf,
       BiConsumer<PageRequest, P> pages) {
     List<PageRequest> slices = Collections.synchronizedList(new ArrayList<>());
-    Object oneAtATime = new Object();
+    OneAtATime turns = new OneAtATime();
     Function<PageRequest, Range> read =
         request -> {
           P page = fetch.apply(request);
-          synchronized (oneAtATime) {
-            pages.accept(request, page);
-          }
+          turns.run(() -> pages.accept(request, page));
           return restOf.apply(page);
         };
     workers.forEach(

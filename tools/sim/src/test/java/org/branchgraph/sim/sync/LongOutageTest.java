@@ -1,5 +1,8 @@
 package org.branchgraph.sim.sync;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.pump.Moved;
@@ -20,6 +23,7 @@ class LongOutageTest {
           Consumer<Moved> outage =
               moved -> {
                 if (moved.chunks() == 2) {
+                  assertNoMonitorIsHeld();
                   nodes.forEach(SimNode::crash);
                   var _ =
                       pair.world
@@ -34,5 +38,12 @@ class LongOutageTest {
           pair.pump.sync(pair.partner, List.of("main"), 1, outage);
           pair.assertMirrored("main");
         });
+  }
+
+  /** A fiber's first wait takes its starter's monitors along, and their release crashes the JVM. */
+  private static void assertNoMonitorIsHeld() {
+    long[] thread = {Thread.currentThread().threadId()};
+    var info = ManagementFactory.getThreadMXBean().getThreadInfo(thread, true, false)[0];
+    assertThat(info.getLockedMonitors()).isEmpty();
   }
 }
