@@ -26,7 +26,7 @@
 | [late-copies](late-copies.md) | A late copy of a request undid a later call |
 | [late-plan](late-plan.md) | A late copy of a sync's plan brought back a forgotten partner |
 | [late-retention](late-retention.md) | A late change of retention undid a later one |
-| [long-reads-need-the-catalog](long-reads-need-the-catalog.md) | Digests, logs and rows need the catalog |
+| [long-reads-need-the-catalog](long-reads-need-the-catalog.md) | Digests, logs and rows needed the catalog |
 | [moving-replica-vouches-for-deleted-branch](moving-replica-vouches-for-deleted-branch.md) | A replica on the move vouched for a deleted branch |
 | [old-folder-serves-revoked-token](old-folder-serves-revoked-token.md) | A node on an old folder served reads to a revoked token |
 | [open-transaction-at-deleted-tag](open-transaction-at-deleted-tag.md) | Deleting a tag ended the transactions that were open at it |

@@ -54,7 +54,7 @@
 | [javascript-driver-commits-twice](javascript-driver-commits-twice.md) | Neo4j's JavaScript driver can commit twice (open) |
 | [joining-threads-hangs](joining-threads-hangs.md) | A program that joined all its threads hung after `commit_async` |
 | [kept-reads-outlive-revival](kept-reads-outlive-revival.md) | What a client had kept showed lost commits after a revival |
-| [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS took seconds beside a thread that computes |
+| [large-read-beside-busy-thread](large-read-beside-busy-thread.md) | A large read under TLS crawled beside a thread that computes |
 | [many-branches-read-in-a-callback](many-branches-read-in-a-callback.md) | Reading a query of many branches in a callback hung the Java client |
 | [naive-pandas-timestamp](naive-pandas-timestamp.md) | A `pandas.Timestamp` without a zone raised `TypeError` |
 | [new-client-waits-for-frozen-node](new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |

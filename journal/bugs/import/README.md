@@ -12,7 +12,7 @@
 | [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [correction-under-a-first-name](correction-under-a-first-name.md) | A correction under a table's first name forked the river |
-| [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name kept the old link beside the new one |
+| [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name forked a river |
 | [corrections-remove-each-others-link](corrections-remove-each-others-link.md) | Two corrections at once could each remove the link that the other listed |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
 | [declared-double-guesses-the-mark](declared-double-guesses-the-mark.md) | A declared double is read with a point in a file that has decimal commas |

@@ -3,11 +3,11 @@
 | Entry | Bug |
 | --- | --- |
 | [additions-that-share-a-key](additions-that-share-a-key.md) | A preference dropped an addition that only shared a key |
-| [adopted-link-resists-removal](adopted-link-resists-removal.md) | A link that an import had only adopted was in conflict with its removal |
+| [adopted-link-resists-removal](adopted-link-resists-removal.md) | An adopted link resisted its removal in a merge |
 | [base-of-a-third-branch-is-not-synced](base-of-a-third-branch-is-not-synced.md) | Merges on a partner were refused for want of a third branch's snapshot |
 | [busy-record-stops-merge-and-check](busy-record-stops-merge-and-check.md) | One often-written prop stopped merges and `check` |
 | [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |
-| [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch cannot show or revert a commit that the rebase brought |
+| [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch could not show or revert a commit that the rebase brought |
 | [copy-hides-markers-in-its-parent](copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
 | [copy-takes-a-reset-for-a-sweep](copy-takes-a-reset-for-a-sweep.md) | A copy took a reset for a sweep, and a merge lost one of its bases |
 | [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
@@ -18,7 +18,6 @@
 | [dry-run-lists-what-is-gone](dry-run-lists-what-is-gone.md) | A dry run listed an entity that was gone |
 | [from-fork-point-drops-change](from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
 | [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | A merge missed the deletion of an entity that a reset had brought back |
-| [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | After a reset, a merge can miss the deletion of an unreachable entity |
 | [hub-keeps-both-routes](hub-keeps-both-routes.md) | A merge kept both routes of an entity with 1,000 links |
 | [id-collected-deleted-and-reused](id-collected-deleted-and-reused.md) | A conflict is missed over an id that was collected, deleted and used again (open) |
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
@@ -29,7 +28,7 @@
 | [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |
 | [limited-merge-forks-the-river](limited-merge-forks-the-river.md) | A limited merge took half of a reroute |
 | [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
-| [merge-keeps-a-link-too-many](merge-keeps-a-link-too-many.md) | Merges kept a link too many where tables share links, or a reach lies between junctions |
+| [merge-keeps-a-link-too-many](merge-keeps-a-link-too-many.md) | Merges kept a link too many |
 | [merge-loads-all-neighbours](merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |
 | [merge-of-large-entity-refused](merge-of-large-entity-refused.md) | On a small heap, the merge of one large entity is refused |
 | [merge-starves-on-busy-target](merge-starves-on-busy-target.md) | A small merge into a busy branch never ended |
@@ -40,10 +39,10 @@
 | [pick-keeps-no-remains](pick-keeps-no-remains.md) | Merges did not see what a pick had brought, once it was collected |
 | [preference-removes-link-and-replacement](preference-removes-link-and-replacement.md) | A preference removed a link together with its replacement |
 | [props-contradict-the-route](props-contradict-the-route.md) | A settled route left props that contradicted its link |
-| [reach-without-table-or-props](reach-without-table-or-props.md) | An old reach keeps both links if its props name neither |
+| [reach-without-table-or-props](reach-without-table-or-props.md) | An old reach kept both links if its props named neither |
 | [rebase-and-merge-wait-for-each-other](rebase-and-merge-wait-for-each-other.md) | A rebase and a merge from its branch waited for each other |
 | [rebase-corrects-from-the-wrong-base](rebase-corrects-from-the-wrong-base.md) | A rebase dropped late commits of a branch that had merged with its parent |
-| [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion is reported as `deleted or collected`. Open in part |
+| [rebase-forgets-a-partners-base](rebase-forgets-a-partners-base.md) | After a rebase, a deletion was reported as "deleted or collected" |
 | [rebase-holds-writers](rebase-holds-writers.md) | A rebase held the writers of a large branch for a whole merge |
 | [rebase-ignores-newer-remains](rebase-ignores-newer-remains.md) | A rebase missed a conflict with the parent's newer remains |
 | [rebase-made-but-unavailable](rebase-made-but-unavailable.md) | A rebase that was made raised `Unavailable` |
@@ -55,11 +54,11 @@
 | [reroutes-misjudged](reroutes-misjudged.md) | Merges misjudged which links were led elsewhere |
 | [rescue-read-an-open-target](rescue-read-an-open-target.md) | A rescue was refused as if a clock were wrong |
 | [reset-counts-too-many](reset-counts-too-many.md) | A reset counted entities that it did not change |
-| [reset-ignores-remains](reset-ignores-remains.md) | A merge kept what a reset had undone, if it had been collected in between |
+| [reset-ignores-remains](reset-ignores-remains.md) | A merge kept what a reset had undone |
 | [reset-leaves-incoming-links](reset-leaves-incoming-links.md) | A reset after a revival left wrong incoming links |
 | [restored-merge-trusts-lost-remains](restored-merge-trusts-lost-remains.md) | A restored cluster took collected entities for deleted, if a partner's copy was the base |
 | [restored-merges-differ](restored-merges-differ.md) | Two kinds of merge differ after a restore |
-| [restored-namesakes-differ](restored-namesakes-differ.md) | Three histories merged otherwise after a restore (open) |
+| [restored-namesakes-differ](restored-namesakes-differ.md) | A restored cluster merged reused ids otherwise |
 | [restored-partner-doubts-a-deletion](restored-partner-doubts-a-deletion.md) | A restored partner doubted a deletion that passed through a study |
 | [retyped-entity-loses-its-remains](retyped-entity-loses-its-remains.md) | The remains of a retyped entity were pruned too early |
 | [reused-id-blocks-merges](reused-id-blocks-merges.md) | A fork of an old tag that drew an erased branch's id could not be merged |
@@ -69,7 +68,7 @@
 | [scenario-seems-to-delete-a-reused-id](scenario-seems-to-delete-a-reused-id.md) | A scenario seemed to have deleted an entity that it never had |
 | [severed-link-comes-back](severed-link-comes-back.md) | A collected link came back, and led to a new entity |
 | [snapshot-during-handover](snapshot-during-handover.md) | A snapshot from the last moment of a rebase showed the wrong branch |
-| [stamp-before-rebase-reads-the-parent](stamp-before-rebase-reads-the-parent.md) | A reset to a stamp from before a rebase dropped the branch's changes |
+| [stamp-before-rebase-reads-the-parent](stamp-before-rebase-reads-the-parent.md) | A stamp from before a rebase read as the parent |
 | [stopped-merge-lands-later](stopped-merge-lands-later.md) | A merge that conflicts had stopped landed later |
 | [studies-after-restore](studies-after-restore.md) | Partners' studies no longer merged home after a restore |
 | [study-meets-pruned-remains](study-meets-pruned-remains.md) | A partner's study met a deletion that nobody made |
@@ -78,5 +77,5 @@
 | [twins-find-other-bases](twins-find-other-bases.md) | Merges with several bases depended on their order, and on pruning |
 | [undone-deletion-loses-collected-links](undone-deletion-loses-collected-links.md) | An undone deletion did not give back the collected links to its entity |
 | [undone-deletion-of-garbage](undone-deletion-of-garbage.md) | A merge did not pass on that the deletion of garbage was undone |
-| [undone-deletion-on-two-routes](undone-deletion-on-two-routes.md) | An undone deletion still loses a collected link on two routes (open) |
+| [undone-deletion-on-two-routes](undone-deletion-on-two-routes.md) | An undone deletion still lost a collected link on other routes |
 | [undone-edits-over-remains](undone-edits-over-remains.md) | What was undone under a collected id swayed later merges |

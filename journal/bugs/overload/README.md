@@ -46,7 +46,7 @@
 | [reset-exhausts-heap](reset-exhausts-heap.md) | A reset of many links ended a majority |
 | [resets-of-large-links-end-a-node](resets-of-large-links-end-a-node.md) | Resets of large links ended a node |
 | [straggler-at-the-threshold](straggler-at-the-threshold.md) | A machine that sent late was not relieved while its delay was near the threshold |
-| [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit, and deposed its leader |
+| [strong-frame-cannot-commit](strong-frame-cannot-commit.md) | A strong transaction that had read a large frame could not commit |
 | [stuck-shard-locks-the-others](stuck-shard-locks-the-others.md) | A stuck shard kept records of other shards locked |
 | [table-crowds-itself-out](table-crowds-itself-out.md) | A table of large entities was refused on an idle node |
 | [tiny-values-exhaust-heap](tiny-values-exhaust-heap.md) | A list of millions of empty maps ended every node |

@@ -3,7 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [a-deleted-neighbour](a-deleted-neighbour.md) | A walk still saw the links of an entity that its transaction had deleted |
-| [a-duration-joined-to-a-text](a-duration-joined-to-a-text.md) | A stored date plus a duration gave two joined texts, and a leap day moved to the 28th |
+| [a-duration-joined-to-a-text](a-duration-joined-to-a-text.md) | A stored date plus a duration gave two joined texts |
 | [bolt-repeats-an-index-command](bolt-repeats-an-index-command.md) | An index command that a Bolt driver repeated reported an error |
 | [call-sees-what-it-did-not-import](call-sees-what-it-did-not-import.md) | A subquery inside CALL saw variables that were not imported |
 | [calls-of-rand-share-a-value](calls-of-rand-share-a-value.md) | Two calls of rand() gave one number |

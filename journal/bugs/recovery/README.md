@@ -7,14 +7,14 @@
 | [dropped-entry-returns](dropped-entry-returns.md) | A revival brings back an entry that never committed |
 | [fork-gets-a-lost-id](fork-gets-a-lost-id.md) | After `revive`, a new fork showed the records of a lost one |
 | [fork-rebased-onto-a-lost-rebase](fork-rebased-onto-a-lost-rebase.md) | A revival left a rebased fork without its parent's work |
-| [half-a-commit](half-a-commit.md) | `revive` left half a commit, and readers saw it |
+| [half-a-commit](half-a-commit.md) | `revive` left half a commit |
 | [id-of-a-lost-fork](id-of-a-lost-fork.md) | A new fork passed for the lost one whose id it had |
 | [late-acceptance](late-acceptance.md) | A late `--accept-branch` ended a later quarantine |
 | [late-revival-names-an-expired-stamp](late-revival-names-an-expired-stamp.md) | A late revival named a kept stamp that could not be read |
-| [late-revival](late-revival.md) | A node that had stopped in the middle of `revive` returned, and undid what the cluster had done since |
+| [late-revival](late-revival.md) | A revival took effect long after its command had failed |
 | [lost-majority-returns](lost-majority-returns.md) | Lost nodes that return together serve the state from before a revival |
 | [lost-nodes-run-on](lost-nodes-run-on.md) | Lost nodes that run on acknowledge commits that are set aside |
-| [merge-across-a-revival](merge-across-a-revival.md) | A large merge whose spool had lost records in a revival reported success, and wrote only the rest |
+| [merge-across-a-revival](merge-across-a-revival.md) | A large merge went on across a revival |
 | [quarantined-base-blocks-a-backup](quarantined-base-blocks-a-backup.md) | A quarantined branch held up the backup of a whole one |
 | [revival-after-a-rebase](revival-after-a-rebase.md) | A revival whose survivor had missed a rebase lost all of the branch's commits |
 | [revival-brings-back-pruned](revival-brings-back-pruned.md) | After `revive`, a deleted tag or branch comes back and is read wrongly |
@@ -29,6 +29,6 @@
 | [rival-revivals](rival-revivals.md) | A second revival that missed the first mixes two histories |
 | [split-at-an-unlisted-child](split-at-an-unlisted-child.md) | After `revive`, a split at the start of an unlisted child makes a shard without data |
 | [split-missed-by-revival](split-missed-by-revival.md) | The child of a split that a revival missed kept its parent from coming back |
-| [stray-hold](stray-hold.md) | After `revive`, a branch stayed held for a large merge that had ended, or deleted after its undeletion |
+| [stray-hold](stray-hold.md) | A branch took no commits after a revival, although it was accepted |
 | [undeleted-branch-loses-its-kept-stamp](undeleted-branch-loses-its-kept-stamp.md) | A branch that was undeleted after a revival lost its kept stamp |
 | [up-fails-in-quarantine](up-fails-in-quarantine.md) | `up` failed while `main` was quarantined |

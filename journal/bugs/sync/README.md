@@ -41,6 +41,7 @@
 | [leftovers-keep-the-repository-full](leftovers-keep-the-repository-full.md) | Once a failed backup has filled the repository, all later ones fail |
 | [linked-folder-hides-backups](linked-folder-hides-backups.md) | A repository whose `indexes` is a symbolic link lists no backups |
 | [listed-backup-lacks-chunks](listed-backup-lacks-chunks.md) | A backup was listed while its chunks lay elsewhere |
+| [listener-under-a-monitor-crashes-the-jvm](listener-under-a-monitor-crashes-the-jvm.md) | A sync's listener ran under a monitor, and could crash the simulation's JVM |
 | [long-backup-loses-its-pins](long-backup-loses-its-pins.md) | A backup that takes over a day loses its snapshots |
 | [long-chain-outgrows-the-heap](long-chain-outgrows-the-heap.md) | Hourly backups of thousands of forks run the command out of memory |
 | [long-name-stops-other-mirrors](long-name-stops-other-mirrors.md) | One name with no room for the origin fails the sync of other branches |
