@@ -10,14 +10,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Entity;
-import org.branchgraph.core.runtime.Done;
-import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Nemesis;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
@@ -140,7 +135,7 @@ class WritesTest {
 
   @Test
   void writesAgreeWithAModel() {
-    Seeds.run(6, world -> play(world, SimCluster.start(world, SimSpec.of(3)), Runnable::run));
+    Seeds.run(6, world -> play(world, SimCluster.start(world, SimSpec.of(3))));
   }
 
   @Test
@@ -149,30 +144,15 @@ class WritesTest {
         6,
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3));
-          Supplier<Nemesis> faults =
-              () ->
-                  Nemesis.start(
-                      cluster, EnumSet.of(Nemesis.Fault.CRASH, Nemesis.Fault.PARTITION), 1500);
-          AtomicReference<Nemesis> nemesis = new AtomicReference<>(faults.get());
-          play(
-              world,
-              cluster,
-              step -> {
-                Promise<Done> running = world.start(step);
-                // Boots and cuts can overlap so that there is no majority for as long as a client
-                // tries.
-                if (!running.endsBy(world.lane().deadline(45_000))) {
-                  nemesis.get().stop();
-                  running.await();
-                  nemesis.set(faults.get());
-                }
-                running.await();
-              });
-          nemesis.get().stop();
+          Nemesis nemesis =
+              Nemesis.start(
+                  cluster, EnumSet.of(Nemesis.Fault.CRASH, Nemesis.Fault.PARTITION), 1500);
+          play(world, cluster);
+          nemesis.stop();
         });
   }
 
-  private static void play(World world, SimCluster cluster, Executor steps) {
+  private static void play(World world, SimCluster cluster) {
     SimBranch main = cluster.client().branch("main");
     Model model = new Model();
     for (int i = 0; i < 100; i++) {
@@ -183,30 +163,23 @@ class WritesTest {
                   .mapToObj(_ -> "CALL () { " + after.change(world) + " }\n")
                   .collect(Collectors.joining())
               + FACTS;
-      steps.execute(
-          () ->
-              main.write(
-                  tx -> {
-                    try {
-                      assertThat(
-                              new ArrayList<Object>(
-                                  (List<?>) tx.query(query).getFirst().getFirst()))
-                          .as("%s on %s", query, before.facts())
-                          .containsExactlyInAnyOrderElementsOf(after.facts());
-                      assertThat(after.refused).as(query).isFalse();
-                    } catch (ClientError error) {
-                      if (!after.refused || error.code() != INVALID_ARGUMENT) {
-                        throw error;
-                      }
-                    }
-                  }));
+      main.write(
+          tx -> {
+            try {
+              assertThat(new ArrayList<Object>((List<?>) tx.query(query).getFirst().getFirst()))
+                  .as("%s on %s", query, before.facts())
+                  .containsExactlyInAnyOrderElementsOf(after.facts());
+              assertThat(after.refused).as(query).isFalse();
+            } catch (ClientError error) {
+              if (!after.refused || error.code() != INVALID_ARGUMENT) {
+                throw error;
+              }
+            }
+          });
       model = after.refused ? before : after;
-      List<Object> expected = model.facts();
-      steps.execute(
-          () ->
-              assertThat(main.read(Model::read).facts())
-                  .as("after %s on %s", query, before.facts())
-                  .isEqualTo(expected));
+      assertThat(main.read(Model::read).facts())
+          .as("after %s on %s", query, before.facts())
+          .isEqualTo(model.facts());
       world.sleep(200);
     }
   }
