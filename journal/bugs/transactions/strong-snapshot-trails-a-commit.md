@@ -34,3 +34,7 @@ That turns one ordinary fault into a stop of the whole branch, to mend a stamp t
 **Tests.** `StrongStampTest`, whose last test is marked as expected to fail, the Java client's `TrailingSnapshotTest`, and `test_a_snapshot_that_may_trail_is_asked_for_once`.
 
 **What a model found that tested this fix.** By reading: a leader of 0.4.0 counted as having answered though it gave no proof. Later reads then skipped their own, so a deposed one could have served a stale read. Only an answer with a proof counts now. That has no test, since the simulation runs no old code.
+
+**A test that was weakened with the second fix, and restored.** That commit made `WritesTest.writesAgreeWithAModelUnderFaults` pause its faults whenever a step took 45 s. The test is again as it was before, and its six seeds pass.
+Of the seeds 7 to 56, none gave a wrong answer, but on 13 and 49 the client gave up with `Unavailable`. In the last 30 s of each, six machines had booted, and the three nodes were never up and connected for two seconds together.
+That fits the open bug that a shard takes no commits after a boot while another node is down, but the replicas' states were not traced.

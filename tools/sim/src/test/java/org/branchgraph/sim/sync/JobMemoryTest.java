@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.branchgraph.api.ApplyRequest;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergesGrpc;
 import org.branchgraph.api.PageRequest;
+import org.branchgraph.api.SettleRequest;
 import org.branchgraph.api.Snapshot;
+import org.branchgraph.api.SyncTargetGrpc;
 import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Done;
@@ -20,6 +23,7 @@ import org.branchgraph.core.runtime.HeapBudget;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.sync.ChunkReceipt;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Long jobs draw on the same memory as clients do. */
@@ -47,6 +51,28 @@ class JobMemoryTest {
           pair.source.populate("main", "r", 500);
           waitsForMemory(pair.target, () -> pair.sync(0, "main"));
           assertThat(pair.target.digest("origin/main")).isEqualTo(pair.source.digest("main"));
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "publishing reads the entities that span chunks on no account",
+      failsWith = "the job has ended without memory")
+  void publishingWaitsForMemory() {
+    Pair.play(
+        1,
+        SPEC,
+        pair -> {
+          String text = "x".repeat(1 << 20);
+          pair.source
+              .branch("main")
+              .write(tx -> tx.create("a", "T", Map.of("u", text, "v", text, "w", text)));
+          var chunks = ApplyRequest.newBuilder().addAllChunks(pair.export(0, 2, "main").chunks());
+          Site site = pair.target;
+          site.client.call(SyncTargetGrpc.getApplyChunksMethod(), chunks.build());
+          SettleRequest settle = SettleRequest.getDefaultInstance();
+          waitsForMemory(site, () -> site.client.call(SyncTargetGrpc.getSettleMethod(), settle));
+          pair.assertMirrored("main");
         });
   }
 
@@ -177,7 +203,7 @@ class JobMemoryTest {
     others.add(heap.heapBytes());
     Promise<Done> running = site.world.start(job);
     site.world.sleep(2000);
-    assertThat(running.isDone()).isFalse();
+    assertThat(running.isDone()).as("the job has ended without memory").isFalse();
     others.close();
     running.await();
     site.world.sleep(1000);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Pages;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.shard.AdminCommand;
@@ -14,6 +15,7 @@ import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.core.shard.Split;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.Frames;
+import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Staged commits that meet each other, or their own earlier attempts. */
@@ -90,6 +92,31 @@ class LargeDeletesTest {
 
           assertThat(Promise.awaitAll(deletes)).doesNotContain(0L);
           assertThat(stage.main.<Integer>read(tx -> tx.linksTo(stage.right).size())).isZero();
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "staging pays a fixed sum, whatever it reads",
+      failsWith = "what the budget counted")
+  void stagingCountsALargeRecordThatItReads() {
+    Stage.playOnce(
+        stage -> {
+          int bytes = 8 << 20;
+          createHub(stage, "hub", stage.right);
+          // Beyond the first links, which the transaction itself reads and pays for.
+          stage.main.write(
+              tx -> tx.link("hub", "feeds-later", stage.left, "", Map.of("v", "x".repeat(bytes))));
+          // Until the replicas have it, that commit is counted too.
+          stage.world.sleep(5000);
+          Promise<Long> deleted = stage.world.lane().spawn(deleting(stage, 2, "hub")::commit);
+          long most = 0;
+          for (; !deleted.isDone(); stage.world.sleep(1)) {
+            most = Math.max(most, stage.node(2).gateway().heap().heldBytes());
+          }
+
+          assertThat(deleted.await()).isPositive();
+          assertThat(most).as("what the budget counted").isGreaterThan((long) Pages.COPIES * bytes);
         });
   }
 
