@@ -15,11 +15,14 @@ import com.google.protobuf.UInt32Value;
  * @param newest the highest
  */
 public record ClusterVersion(String release, int oldest, int newest) {
-  public static final String RELEASE = "0.4.1";
-  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 2);
+  public static final String RELEASE = "0.5.0";
+  public static final ClusterVersion SPOKEN = new ClusterVersion(RELEASE, 1, 3);
 
   /** The version that release 0.4.1 brought. */
   public static final int SINCE_0_4_1 = 2;
+
+  /** The version that release 0.5.0 brought. */
+  public static final int SINCE_0_5_0 = 3;
 
   /** One row. */
   public static final CatalogTable<UInt32Value> TABLE =
