@@ -54,6 +54,8 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- `mvn validate -Dformat=apply` reformats instead of checking. -->
     <format>check</format>
+    <!-- A bare name is looked up in the toolchain. -->
+    <java25>java</java25>
     <argLine/>
   </properties>
 
@@ -436,7 +438,6 @@
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
           <configuration>
-            <fork>true</fork>
             <compilerArgs>
               <arg>-J-XX:TieredStopAtLevel=1</arg>
               <arg>-J-XX:+UseSerialGC</arg>
@@ -551,13 +552,13 @@
           </execution>
         </executions>
       </plugin>
-      <!-- Maven itself may run on Java 17; compilers and tests get Java 25. -->
+      <!-- Maven itself may run on Java 17; compilers and tests get Java 25.
+           If it runs on 25, one warm compiler serves all modules, which is much faster. -->
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>
         <configuration>
-          <!-- Also when Maven itself runs on 25: otherwise `java` below is the one on PATH. -->
-          <useJdk>Never</useJdk>
+          <useJdk>IfMatch</useJdk>
           <version>[25,26)</version>
         </configuration>
         <executions>
@@ -572,6 +573,15 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>no-toolchain</id>
+      <activation>
+        <jdk>[25,26)</jdk>
+      </activation>
+      <properties>
+        <java25>${java.home}/bin/java</java25>
+      </properties>
+    </profile>
     <!-- Formatter, linter and null checker. `-Dquick` skips them. -->
     <profile>
       <id>checks</id>
@@ -596,7 +606,7 @@
                   <goal>exec</goal>
                 </goals>
                 <configuration>
-                  <executable>java</executable>
+                  <executable>${java25}</executable>
                   <arguments>
                     <argument>-XX:TieredStopAtLevel=1</argument>
                     <argument>-XX:+UseSerialGC</argument>
