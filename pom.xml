@@ -56,7 +56,8 @@
     <format>check</format>
     <!-- A bare name is looked up in the toolchain. -->
     <java25>java</java25>
-    <argLine/>
+    <!-- With full inlining, the optimizing compiler takes as long as the tests themselves. -->
+    <test.jvm>-XX:FreqInlineSize=50 -XX:InlineSmallCode=500</test.jvm>
   </properties>
 
   <dependencyManagement>
@@ -451,7 +452,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>
-              @{argLine} -Xmx2g
+              -Xmx2g ${test.jvm}
               --add-opens java.base/jdk.internal.vm=ALL-UNNAMED
               --enable-native-access=ALL-UNNAMED
               --sun-misc-unsafe-memory-access=allow

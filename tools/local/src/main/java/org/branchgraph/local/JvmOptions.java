@@ -65,11 +65,19 @@ final class JvmOptions {
     // Unlike -Xms, a percentage gives way to a smaller -Xmx among the caller's options.
     double firstHeapPercent = 100.0 * (crowded ? 32 : heapMib / 2.0) / memoryMib();
     options.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", firstHeapPercent));
-    if (spec.jvmOptions().stream().anyMatch(JvmOptions::choosesCollector)) {
+    List<String> chosen = new ArrayList<>(fromEnvironment());
+    chosen.addAll(spec.jvmOptions());
+    if (chosen.stream().anyMatch(JvmOptions::choosesCollector)) {
       options.removeIf(JvmOptions::choosesCollector);
     }
-    options.addAll(spec.jvmOptions());
+    options.addAll(chosen);
     return options;
+  }
+
+  /** For all local clusters, as those of the tests. A cluster's own options win over these. */
+  private static List<String> fromEnvironment() {
+    String options = System.getenv().getOrDefault("BRANCHGRAPH_NODE_JAVA_OPTS", "");
+    return Splitter.on(' ').omitEmptyStrings().splitToList(options);
   }
 
   /** In a virtual machine, a look-up in the page tables is a large part of what cold code costs. */
