@@ -17,11 +17,14 @@ from stub_node import StubServer
 
 from branchgraph import (
     Branch,
+    Database,
     InvalidArgument,
     OutcomeUnknown,
     Transaction,
     Unavailable,
     _branch,
+    _changes,
+    _config,
     _conversation,
     connect,
 )
@@ -236,6 +239,51 @@ def test_an_unknown_outcome_can_be_resolved_in_another_process(nodes: list[Scrip
         main_of(nodes[0]).run(add)
     nodes[0].script = lambda request: committed(5)
     assert pickle.loads(pickle.dumps(unknown.value)).resolve() == 5
+
+
+SECRET = "a-secret-token"
+
+
+def pickled_unknown_outcome(node: Scripted, db: Database) -> bytes:
+    node.script = loses_commits
+    with db, pytest.raises(OutcomeUnknown) as unknown:
+        db._branch(branches_pb2.BranchInfo(id=1, name="main")).run(add)
+    node.script = lambda request: committed(5)
+    # A second pickling passes it on, as from a worker's worker.
+    pickled = pickle.dumps(pickle.loads(pickle.dumps(unknown.value)))
+    assert SECRET.encode() not in pickled
+    assert SECRET not in repr([unknown.value, vars(unknown.value), db, db._nodes.config])
+    return pickled
+
+
+def test_a_pickled_error_takes_its_token_from_the_receivers_connection(
+    nodes: list[Scripted], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    addresses = [nodes[0].address]
+    pickled = pickled_unknown_outcome(nodes[0], connect(nodes=addresses, token=SECRET))
+    monkeypatch.setattr(_config, "_used_tokens", {})  # As in another process.
+    unknown = pickle.loads(pickled)
+    connect(nodes=addresses, token="another-users")
+    with pytest.raises(InvalidArgument, match="holds no token"):
+        unknown.resolve()
+    connect(nodes=addresses, token=SECRET)
+    assert unknown.resolve() == 5
+
+
+def test_or_else_from_the_file_that_it_came_from(
+    nodes: list[Scripted], monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    config = tmp_path / "client.json"
+    config.write_text(json.dumps({"nodes": [nodes[0].address], "token": SECRET}))
+    pickled = pickled_unknown_outcome(nodes[0], connect(config))
+    monkeypatch.setattr(_config, "_used_tokens", {})
+    assert pickle.loads(pickled).resolve() == 5
+    assert SECRET in _config._used_tokens.values()
+
+
+def test_a_pickled_error_of_a_change_holds_no_token() -> None:
+    change = _changes.Change(connect(nodes=["127.0.0.1:1"], token=SECRET)._nodes, 1, 1)
+    assert SECRET.encode() not in pickle.dumps(change.unknown(Unavailable("no answer")))
 
 
 def test_run_repeats_a_transaction_that_a_sweep_has_outrun(nodes: list[Scripted]) -> None:

@@ -1,10 +1,11 @@
 """How to reach a cluster."""
 
+import hashlib
 import json
 import os
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,39 @@ class Config:
     ca: str
     pinned: bool
     timeout: float
+    token_file: str = field(default="", compare=False)
+    """The client.json that the token came from, if any."""
+    withheld: bytes = b""
+    """In place of the token, its digest."""
+
+    def without_token(self) -> "Config":
+        return replace(self, token="", withheld=self.withheld or _digest(self.token))
+
+    def with_token(self) -> "Config":
+        """Takes a withheld token from this process's connections, or else from its file."""
+        if not self.withheld:
+            return self
+        token = _used_tokens.get(self.withheld)
+        if token is None and not self.token_file:
+            raise InvalidArgument(
+                "a pickled error holds no token; connect() with the token of the process that"
+                " raised it, and call resolve() again"
+            )
+        if token is None:
+            token = load(self.token_file, self.nodes, None, self.timeout).token
+        return replace(self, token=token, withheld=b"")
+
+    def note_token(self) -> None:
+        """Lets `with_token` find it."""
+        _used_tokens[_digest(self.token)] = self.token
+
+
+_used_tokens: dict[bytes, str] = {}
+
+
+def _digest(token: str) -> bytes:
+    """Not the hash that the cluster keeps."""
+    return hashlib.sha256(b"withheld\n" + token.encode()).digest()
 
 
 def load(
@@ -51,6 +85,7 @@ def load(
         ca=_values.text("ca", saved.get("ca") or ""),
         pinned=nodes is not None,
         timeout=min(_values.seconds("timeout", timeout), TIMEOUT_MAX),
+        token_file=os.path.abspath(path) if path and token is None else "",
     )
 
 

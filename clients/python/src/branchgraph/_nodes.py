@@ -144,6 +144,7 @@ class Node:
 
 class Nodes:
     def __init__(self, config: Config) -> None:
+        config.note_token()
         self.config = config
         self.pipeline = Pipeline()
         self.closed = False
@@ -159,8 +160,12 @@ class Nodes:
         return len(self._by_address)
 
     def __reduce__(self) -> tuple[object, ...]:
-        """A closed copy, with which an OutcomeUnknown can be resolved in another process."""
-        return Nodes, (replace(self.config, nodes=tuple(self._by_address)),), {"closed": True}
+        """A closed copy, with which an OutcomeUnknown can be resolved in another process.
+
+        Errors end up in logs and job queues, so it lacks the token.
+        """
+        config = replace(self.config.without_token(), nodes=tuple(self._by_address))
+        return Nodes, (config,), {"closed": True}
 
     def require_own_process(self) -> None:
         if self._process != os.getpid():  # Its commits' ids would also be the parent's.
@@ -236,7 +241,7 @@ class Nodes:
         if not self.closed:
             yield self
             return
-        stand_in = Nodes(replace(self.config, nodes=tuple(self._by_address)))
+        stand_in = Nodes(replace(self.config.with_token(), nodes=tuple(self._by_address)))
         try:
             yield stand_in
         finally:
