@@ -1,5 +1,8 @@
 package org.branchgraph.server;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.file.FileSystemException;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import org.branchgraph.raft.DamagedLogException;
@@ -27,6 +30,18 @@ final class Emergencies implements RaftReplication.Alarms {
   static boolean isDamage(Throwable error) {
     return Throwables.getCausalChain(error).stream()
         .anyMatch(cause -> cause instanceof DamagedLogException || Damage.is(cause));
+  }
+
+  /** A file that could not be created is missing too, and that is no damage. */
+  boolean isUnreadableLogFile(Throwable error) {
+    if (!(Throwables.getRootCause(error) instanceof FileSystemException e) || e.getFile() == null) {
+      return false;
+    }
+    Path file = Path.of(e.getFile());
+    return file.startsWith(folder.log())
+        && !Files.notExists(file)
+        && !Files.isDirectory(file)
+        && Damage.isUnreadable(file);
   }
 
   @Override
@@ -64,7 +79,7 @@ final class Emergencies implements RaftReplication.Alarms {
   public void failed(Throwable cause) {
     if (Throwables.getCausalChain(cause).stream().anyMatch(Damage::is)) {
       storeDamaged(String.valueOf(Throwables.getRootCause(cause).getMessage()));
-    } else if (isDamage(cause)) {
+    } else if (isDamage(cause) || isUnreadableLogFile(cause)) {
       outdated(Throwables.getRootCause(cause).toString());
     }
     halt("Halting after a disk error or a broken invariant; mend the cause and start again", cause);

@@ -72,7 +72,7 @@ public final class NodeProcess {
       if (e instanceof DamagedLogException && notes.wasCopied(folder)) {
         folder.noteOnlyCopy(false);
       }
-      if (Emergencies.isDamage(e)) {
+      if (Emergencies.isDamage(e) || emergencies.isUnreadableLogFile(e)) {
         emergencies.failed(e);
       }
       throw e;

@@ -1,5 +1,12 @@
 package org.branchgraph.storage;
 
+import java.util.regex.Matcher;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.file.AccessDeniedException;
+import java.nio.channels.FileChannel;
+import java.io.InputStream;
+import java.io.IOException;
 import com.google.common.base.Strings;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
@@ -11,16 +18,11 @@ import org.rocksdb.Status;
  */
 public final class Damage {
   // RocksDB tells its I/O errors apart only by their texts: see its env/fs_posix.cc and
-  // io_posix.cc.
+  // io_posix.cc. The part after the file's name is the C library's, in the machine's language.
   private static final Pattern READING = Pattern.compile("^While (pread|reading)");
   private static final Pattern OPENING =
       Pattern.compile(
-          "^(While open(ing)? a file for (random read|sequentially reading)|while stat a file)");
-
-  /** Those that blame the file. A lack of descriptors, memory or rights is no reason to repair. */
-  private static final Pattern BAD_FILE =
-      Pattern.compile(
-          "(No such file or directory|Input/output error|Structure needs cleaning|Bad message)$");
+          "(?:While open(?:ing)? a file for (?:random read|sequentially reading)|while stat a file)[^:]*: (.+): [^:]*");
 
   private Damage() {}
 
@@ -36,10 +38,44 @@ public final class Damage {
 
   private static boolean isCorruptOrUnreadable(Status status) {
     String text = Strings.nullToEmpty(status.getState());
-    boolean unreadable =
-        READING.matcher(text).find()
-            || (OPENING.matcher(text).find() && BAD_FILE.matcher(text).find());
-    return status.getCode() == Status.Code.Corruption
-        || (status.getCode() == Status.Code.IOError && unreadable);
+    if (status.getCode() != Status.Code.IOError) {
+      return status.getCode() == Status.Code.Corruption;
+    }
+    Matcher opening = OPENING.matcher(text);
+    return READING.matcher(text).find()
+        || (opening.matches() && isUnreadable(Path.of(opening.group(1))));
+  }
+
+  /** What to throw for an error that came of opening or reading a file which has to be there. */
+  static IOException blame(Path file, IOException error) {
+    return isUnreadable(file) ? new DamagedTableException(file, "no access: " + error) : error;
+  }
+
+  /**
+   * Whether the file itself is missing or bad. A lack of descriptors, memory or rights is no reason
+   * to repair. Java names only some errors, so the rest are told apart by trying: what the process
+   * lacks keeps it from opening the file's folder too.
+   */
+  public static boolean isUnreadable(Path file) {
+    // The second try keeps a shortage that has just ended from being blamed on the file.
+    return failsToRead(file) && opens(file.resolveSibling(".")) && failsToRead(file);
+  }
+
+  private static boolean failsToRead(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.readNBytes(1);
+      return false;
+    } catch (IOException e) {
+      return !(e instanceof AccessDeniedException);
+    }
+  }
+
+  private static boolean opens(Path folder) {
+    try {
+      FileChannel.open(folder).close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 }

@@ -34,7 +34,11 @@ record LocalTableFolder(Path dir) implements TableFolder {
 
   @Override
   public TableFolder.Input open(Path file) throws IOException {
-    return new MappedFile(file);
+    try {
+      return new MappedFile(file);
+    } catch (IOException e) {
+      throw Damage.blame(file, e);
+    }
   }
 
   @Override

@@ -27,8 +27,8 @@ final class Manifest {
 
   static void requireWhole(Path dir) throws IOException {
     Matcher name = NAME.matcher(read(dir.resolve("CURRENT")).strip());
-    if (!name.matches() || !Files.exists(dir.resolve(name.group()))) {
-      throw new DamagedTableException(dir, "no CURRENT, or no manifest that it names,");
+    if (!name.matches() || Damage.isUnreadable(dir.resolve(name.group()))) {
+      throw new DamagedTableException(dir, "no readable CURRENT, or no manifest that it names,");
     }
     Path manifest = dir.resolve(name.group());
     Matcher noted = NOTED.matcher(read(dir.resolve(NOTE)));
@@ -48,7 +48,8 @@ final class Manifest {
     Files.move(partial, partial.resolveSibling(NOTE), ATOMIC_MOVE);
   }
 
+  /** Empty if the file is missing or bad. */
   private static String read(Path file) throws IOException {
-    return Files.exists(file) ? new String(Files.readAllBytes(file), US_ASCII) : "";
+    return Damage.isUnreadable(file) ? "" : new String(Files.readAllBytes(file), US_ASCII);
   }
 }

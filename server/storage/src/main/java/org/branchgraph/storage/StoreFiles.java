@@ -43,7 +43,10 @@ record StoreFiles(RocksDB db, TieredRecords records) {
       db.disableFileDeletions();
       try {
         for (String name : db.getLiveFiles(false).files) {
-          Files.size(Path.of(db.getName(), name));
+          Path file = Path.of(db.getName(), name);
+          if (Damage.isUnreadable(file)) {
+            throw new DamagedTableException(file, "no access");
+          }
         }
       } finally {
         db.enableFileDeletions();

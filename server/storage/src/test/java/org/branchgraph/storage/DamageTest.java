@@ -1,5 +1,6 @@
 package org.branchgraph.storage;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,20 +36,43 @@ class DamageTest {
   }
 
   @Test
-  void soIsOneThatTheDiskCannotOpen() {
+  void soIsOneThatTheDiskCannotOpenInAnyLanguage(@TempDir Path dir) throws IOException {
+    Path file = unopenable(dir.resolve("000012.blob"));
     assertThat(
             List.of(
-                ioError("While open a file for random read: 000012.blob: Input/output error"),
-                ioError("While opening a file for sequentially reading: CURRENT: Bad message"),
-                ioError("while stat a file for size: 000012.sst: Structure needs cleaning")))
+                "While open a file for random read: %s: Eingabe-/Ausgabefehler",
+                "While opening a file for sequentially reading: %s: Bad message",
+                "while stat a file for size: %s: La structure a besoin d'un nettoyage"))
+        .map(text -> ioError(text.formatted(file)))
         .allMatch(Damage::is);
   }
 
   @Test
-  void aWholeFileThatTheProcessMayNotOpenIsNot() {
-    assertThat(List.of("Too many open files", "Permission denied", "Cannot allocate memory"))
-        .map(cause -> ioError("While open a file for random read: 000012.blob: " + cause))
+  void soIsSuchATableOfRecordsOrSuchAPointerToTheManifest(@TempDir Path dir) throws IOException {
+    Path table = unopenable(dir.resolve("records-1.sst"));
+    unopenable(dir.resolve("CURRENT"));
+
+    assertThatThrownBy(() -> new SortedTable(1, new LocalTableFolder(dir), table))
+        .matches(Damage::is);
+    assertThatThrownBy(() -> Manifest.requireWhole(dir)).matches(Damage::is);
+  }
+
+  /** Java has no exception of its own for the error that this gives, as for a bad sector's. */
+  private static Path unopenable(Path file) throws IOException {
+    return Files.createSymbolicLink(file, file);
+  }
+
+  @Test
+  void aWholeFileThatTheProcessCouldNotOpenIsNot(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("000012.blob"), "content");
+    assertThat(List.of("Too many open files", "Keine Berechtigung", "Cannot allocate memory"))
+        .map(cause -> ioError("While open a file for random read: " + file + ": " + cause))
         .noneMatch(Damage::is);
+  }
+
+  @Test
+  void norIsOneWhoseFolderDoesNotOpenEither(@TempDir Path dir) {
+    assertThat(Damage.isUnreadable(dir.resolve("unmounted/000012.blob"))).isFalse();
   }
 
   @Test
