@@ -1,5 +1,6 @@
 package org.branchgraph.sim.query;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -281,6 +282,33 @@ class PathsTest {
                       .stream()
                       .map(List::getFirst))
               .containsExactly("Search", "Filter", "Walk", "Distinct");
+        });
+  }
+
+  @Test
+  void aShortestPathSharesNoRelationshipWithItsMatch() {
+    Seeds.run(
+        1,
+        world -> {
+          SimTransaction tx = SimCluster.start(world, SimSpec.of(1)).client().branch("main").weak();
+          tx.query("CREATE (a:A)-[:to]->(b:B), (a)-[:near]->(b)");
+          for (String path :
+              List.of(
+                  "shortestPath((a)-[:to*]-(b))",
+                  "allShortestPaths((a)-[:to*]-(b))",
+                  "ANY SHORTEST (a)-[:to]-+(b)",
+                  "SHORTEST 2 (a)-[:to]-+(b)")) {
+            for (String other : List.of("-[:to]->", "-->", "-[:near|to*]->")) {
+              assertThatThrownBy(
+                      () -> tx.query("MATCH (a:A)%s(b), p = %s RETURN 1".formatted(other, path)))
+                  .hasMessageContaining("a MATCH of its own");
+            }
+            for (String start :
+                List.of("(a:A)-[:to]->(b) MATCH", "(a:A)-[:near]->(b),", "(a:A), (b:B),")) {
+              assertThat(tx.query("MATCH %s p = %s RETURN length(p)".formatted(start, path)))
+                  .containsExactly(List.of(1L));
+            }
+          }
         });
   }
 }

@@ -70,6 +70,9 @@ final class MatchPlanner {
     List<ShortestPaths> searches = new ArrayList<>();
     for (PathPattern path : patterns) {
       List<Stretch> stretches = stretchesOf(path);
+      if (path.selector() != null) {
+        requireOwnLinks(path, stretches, patterns);
+      }
       ShortestPaths search =
           path.selector() == null
               ? null
@@ -97,6 +100,20 @@ final class MatchPlanner {
     bindAll();
     List.copyOf(paths.keySet()).forEach(this::bindPath);
     pipeline.filter(Conditions.allOf(Lists.transform(conditions, Condition::expr)));
+  }
+
+  /** To avoid the links of another pattern, the path would have to be longer than the shortest. */
+  private static void requireOwnLinks(
+      PathPattern shortest, List<Stretch> own, List<PathPattern> patterns) {
+    if (patterns.stream()
+        .filter(other -> !other.equals(shortest))
+        .flatMap(other -> stretchesOf(other).stream())
+        .anyMatch(other -> own.stream().anyMatch(other::mayShareLinks))) {
+      throw shortest
+          .at()
+          .error(
+              "a shortest path could use a relationship that another pattern of its MATCH uses; give it a MATCH of its own");
+    }
   }
 
   private static List<Stretch> stretchesOf(PathPattern path) {
@@ -343,14 +360,9 @@ final class MatchPlanner {
     String from = backwards ? stretch.right() : stretch.left();
     String to = backwards ? stretch.left() : stretch.right();
     Step.Segment segment = stretch.segment(backwards);
-    // A shortest path is chosen by itself, whatever else the clause matches.
     List<String> taken =
-        stretch.shortest() != null
-            ? List.of()
-            : followed.stream().filter(stretch::mayShareLinks).map(Stretch::links).toList();
-    if (stretch.shortest() == null) {
-      followed.add(stretch);
-    }
+        followed.stream().filter(stretch::mayShareLinks).map(Stretch::links).toList();
+    followed.add(stretch);
     if (stretch.repetition() != null) {
       repeat(stretch, stretch.repetition(), from, to, backwards, taken);
       return;
@@ -382,9 +394,7 @@ final class MatchPlanner {
                 .toList());
     boolean needsLinks =
         paths.values().stream().anyMatch(parts -> parts.contains(stretch.links()))
-            || (stretch.shortest() == null
-                && open.stream()
-                    .anyMatch(other -> other.shortest() == null && stretch.mayShareLinks(other)));
+            || open.stream().anyMatch(stretch::mayShareLinks);
     String firstLink = stretch.segment().hops().getFirst().link();
     if (pipeline.binds(firstLink)) {
       sameAs(firstLink, stretch.links());
