@@ -29,6 +29,9 @@ final class HeapGuard {
 
   private static final double FULL_SHARE = 0.8;
 
+  /** Work that held so much beyond its account has filled the heap. */
+  private static final double CULPRIT_SHARE = 0.125;
+
   /** The first alarm stops work that has handled an eighth of the heap. */
   private static final int FIRST_CUTOFF_DIVISOR = 8;
 
@@ -85,12 +88,18 @@ final class HeapGuard {
 
   private void stopWorkUntilThereIsRoom() {
     Runtime jvm = Runtime.getRuntime();
+    long hiddenBefore = 0;
     for (long cutoff = budget.heapBytes() / FIRST_CUTOFF_DIVISOR; ; ) {
       long began = System.nanoTime();
       // Only a full collection tells live objects from old garbage.
       jvm.gc();
       long live = jvm.totalMemory() - jvm.freeMemory();
       suspicions.drainPermits();
+      long hidden = live - budget.heldBytes();
+      if (hiddenBefore - hidden >= CULPRIT_SHARE * budget.heapBytes()) {
+        budget.noteHiddenMemoryFreed();
+      }
+      hiddenBefore = hidden;
       if (live <= FULL_SHARE * budget.heapBytes()) {
         return;
       }

@@ -1,5 +1,8 @@
 package org.branchgraph.server;
 
+import org.branchgraph.server.lane.Lanes;
+import org.branchgraph.core.runtime.Lane;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,13 +41,20 @@ class HeapGuardTest {
 
     private Underpayer() {}
 
-    public static void main(String[] args) throws InterruptedException {
+    public static void main(String[] args) throws InterruptedException, IOException {
       HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
       HeapGuard.start(budget);
-      try (Account account = budget.open()) {
+      Lanes lanes = new Lanes(1, 1);
+      lanes.start();
+      Lane lane = lanes.all().getFirst();
+      Account account = budget.open();
+      try (account) {
         fill(account, budget.heapBytes());
       } catch (Failure failure) {
-        System.out.println(failure.kind() + ": " + failure.getMessage());
+        Failure told = lane.submit(() -> account.verdictOn(failure, lane.deadline(600_000))).join();
+        System.out.println(told.kind() + ": " + told.getMessage());
+      } finally {
+        lanes.close();
       }
       while (!budget.openForExtras().tryCover(PIECE_BYTES)) {
         Thread.sleep(10);

@@ -17,6 +17,7 @@ public final class Account implements AutoCloseable {
 
   private static final long STEP_BYTES = 8 << 10;
   private static final long CLAIM_MILLIS = 30_000;
+  private static final long VERDICT_POLL_MILLIS = 20;
 
   /** So much of a request is paid for by the first step of its transaction. */
   private static final long PREPAID_BYTES = 4 << 10;
@@ -44,6 +45,9 @@ public final class Account implements AutoCloseable {
 
   /** In a transaction's account, all that has passed through it and its requests' accounts. */
   private long handled;
+
+  /** In a transaction's account, the last alarm that stopped it. */
+  private HeapBudget.@Nullable Alarm suspectedBy;
 
   private long kept;
   private long covered;
@@ -95,7 +99,37 @@ public final class Account implements AutoCloseable {
 
   /** Present if an {@linkplain HeapBudget#raiseAlarm alarm} stops work as large as this. */
   public @Nullable Failure reasonToStop() {
-    return budget.reasonToStop(whole().handled, whole().alarmsBefore);
+    HeapBudget.Alarm alarm = budget.alarm();
+    Account whole = whole();
+    if (alarm == null || whole.handled < alarm.cutoffBytes) {
+      return null;
+    }
+    // Work that began after the heap was measured did not fill it.
+    if (alarm.number > whole.alarmsBefore && !alarm.equals(whole.suspectedBy)) {
+      whole.suspectedBy = alarm;
+      alarm.suspects.incrementAndGet();
+    }
+    return budget.shortage();
+  }
+
+  /**
+   * What to tell the client of failed work that has dropped all it held. If an alarm stopped it,
+   * this waits for the heap to be measured again. The error is final only if the work filled the
+   * heap: it was stopped alone, and that freed much which no account had.
+   */
+  public Failure verdictOn(Failure failure, Deadline deadline) {
+    HeapBudget.Alarm alarm = whole().suspectedBy;
+    if (alarm == null || failure.kind() != UNAVAILABLE) {
+      return failure;
+    }
+    for (Deadline patience = patience(deadline);
+        alarm.equals(budget.alarm()) && !patience.passed(); ) {
+      deadline.lane().sleep(VERDICT_POLL_MILLIS);
+    }
+    return alarm.hasFreedHiddenMemory && alarm.suspects.get() == 1
+        ? INVALID_ARGUMENT.because(
+            "the node's heap was nearly full because of this request; split or narrow it, or give the nodes larger heaps")
+        : failure;
   }
 
   /** Call it before allocating. Waits for room, and throws if there is none in time. */

@@ -1,5 +1,6 @@
 package org.branchgraph.core.runtime;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +30,20 @@ public final class HeapBudget {
   record Draw(Account account, long bytes, long holding, Lane lane, Promise<Boolean> granted) {}
 
   /** While it lasts, work that has handled so many bytes is stopped. */
-  private record Alarm(long number, long cutoffBytes) {}
+  static final class Alarm {
+    final long number;
+    final long cutoffBytes;
+
+    /** The pieces of work that it has stopped, and that had begun before it. */
+    final AtomicInteger suspects = new AtomicInteger();
+
+    volatile boolean hasFreedHiddenMemory;
+
+    Alarm(long number, long cutoffBytes) {
+      this.number = number;
+      this.cutoffBytes = cutoffBytes;
+    }
+  }
 
   /** For reads of ranges, of content or of many entities. */
   public final ReplyRoom largeReads;
@@ -121,6 +135,13 @@ public final class HeapBudget {
     reclaimers.forEach(Runnable::run);
   }
 
+  /** Says that much memory which no account had has come free since the alarm was raised. */
+  public void noteHiddenMemoryFreed() {
+    if (alarm instanceof Alarm current) {
+      current.hasFreedHiddenMemory = true;
+    }
+  }
+
   public void endAlarm() {
     alarm = null;
   }
@@ -133,16 +154,8 @@ public final class HeapBudget {
     return alarms.get();
   }
 
-  /** Work that began after the heap was measured did not fill it, and may be tried again. */
-  @Nullable Failure reasonToStop(long handledBytes, long alarmsBefore) {
-    Alarm current = alarm;
-    if (current == null || handledBytes < current.cutoffBytes()) {
-      return null;
-    }
-    return current.number() <= alarmsBefore
-        ? shortage()
-        : Failure.Kind.INVALID_ARGUMENT.because(
-            "the node's heap was nearly full, so it stopped its largest requests; split or narrow this one, or give the nodes larger heaps");
+  @Nullable Alarm alarm() {
+    return alarm;
   }
 
   /** Each of these is given the size that the account would have with the bytes. */

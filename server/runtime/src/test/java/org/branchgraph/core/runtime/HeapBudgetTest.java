@@ -59,7 +59,7 @@ class HeapBudgetTest {
   }
 
   @Test
-  void anAlarmStopsTheLargeWorkThatPrecededItForGoodAndSparesSmallWork() {
+  void anAlarmStopsLargeWorkAndSparesSmallWork() {
     Account large = budget.open();
     Account small = budget.open();
     for (int page = 0; page < 100; page++) {
@@ -72,7 +72,7 @@ class HeapBudgetTest {
 
     small.keep(MIB);
     assertThat(large.forRequest().tryCover(1)).isFalse();
-    assertThatThrownBy(() -> large.keep(1)).hasMessageContaining("nearly full");
+    assertThatThrownBy(() -> large.keep(1)).hasMessageContaining("try again");
     assertThatThrownBy(() -> budget.open().keep(64 * MIB)).hasMessageContaining("try again");
     assertThat(budget.openForExtras().tryTake(1)).isFalse();
     budget.endAlarm();

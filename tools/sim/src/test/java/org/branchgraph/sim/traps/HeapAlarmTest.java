@@ -1,7 +1,15 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.runtime.Done;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.branchgraph.api.ErrorCode;
+import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
+import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
+import static org.branchgraph.sim.client.ClientError.codeOf;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.branchgraph.core.runtime.HeapBudget;
@@ -34,10 +42,54 @@ class HeapAlarmTest {
           heap.endAlarm();
 
           assertThat(held - heap.heldBytes()).as("bytes freed").isGreaterThan(LARGE_BYTES / 2);
-          assertThatThrownBy(large::commit).hasMessageContaining("heap was nearly full");
+          assertThat(codeOf(large::commit)).isEqualTo(UNAVAILABLE);
           small.commit();
           assertThat(main.strong().get("small")).isNotNull();
           assertThat(main.strong().get("large")).isNull();
+        });
+  }
+
+  @Test
+  void aQueryWhoseEndFreesNothingMayBeTriedAgain() {
+    assertEndings(1, false, UNAVAILABLE);
+  }
+
+  @Test
+  void soMayEachOfSeveralWhoseEndsFreeTheHeap() {
+    assertEndings(2, true, UNAVAILABLE);
+  }
+
+  @Test
+  void oneThatAloneFilledTheHeapGetsAFinalError() {
+    assertEndings(1, true, INVALID_ARGUMENT);
+  }
+
+  private static void assertEndings(int queries, boolean freesHeap, ErrorCode expected) {
+    Seeds.run(
+        3,
+        world -> {
+          SimCluster cluster = SimCluster.start(world, SimSpec.of(1));
+          SimBranch main = cluster.client().branch("main");
+          HeapBudget heap = cluster.node(0).gateway().heap();
+          List<SimTransaction> open =
+              IntStream.range(0, queries)
+                  .mapToObj(i -> idleWith(main, "large" + i, LARGE_BYTES))
+                  .toList();
+          List<ErrorCode> endings = new ArrayList<>();
+
+          heap.raiseAlarm(LARGE_BYTES / 2);
+          List<Promise<Done>> running =
+              open.stream()
+                  .map(tx -> world.start(() -> endings.add(codeOf(() -> tx.query("RETURN 1")))))
+                  .toList();
+          world.sleep(500);
+          if (freesHeap) {
+            heap.noteHiddenMemoryFreed();
+          }
+          heap.endAlarm();
+          running.forEach(Promise::await);
+
+          assertThat(endings).hasSize(queries).containsOnly(expected);
         });
   }
 

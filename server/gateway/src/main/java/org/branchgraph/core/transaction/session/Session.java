@@ -234,7 +234,11 @@ public final class Session {
       tab.stopwatch()
           .spawn(
               () -> {
-                transaction.serve(request, late, deadline, reply);
+                try {
+                  transaction.serve(request, late, deadline, reply);
+                } catch (Failure failure) {
+                  throw transaction.verdictOn(failure, deadline);
+                }
                 return Done.DONE;
               })
           .onDone(done -> served(transaction, done.failure()));
