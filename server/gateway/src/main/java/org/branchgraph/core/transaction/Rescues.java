@@ -108,9 +108,11 @@ public final class Rescues {
 
   static Stream<String> namedBy(WritePlan.Step step) {
     return switch (step) {
-      case WritePlan.UserEdit(Edit edit) ->
-          Stream.of(Anchors.of(edit), edit.getLink().getTarget(), edit.getUnlink().getTarget())
-              .filter(id -> !id.isEmpty());
+      case WritePlan.EditStep made -> {
+        Edit edit = made.edit();
+        yield Stream.of(Anchors.of(edit), edit.getLink().getTarget(), edit.getUnlink().getTarget())
+            .filter(id -> !id.isEmpty());
+      }
       case WritePlan.PackedRow row -> Stream.of(Anchors.of(row.edit()));
       case WritePlan.RawWrite(Version record) -> Stream.of(Keys.entity(record.getKey()));
     };

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query;
 
+import org.branchgraph.core.transaction.plan.WritePlan;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.time.Instant;
@@ -16,7 +17,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.branchgraph.api.Anchors;
-import org.branchgraph.api.Edit;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.core.query.check.QueryChecker;
 import org.branchgraph.core.query.error.QueryError;
@@ -254,13 +254,13 @@ final class OpenQuery {
     do {
       ready.add(fill(transaction.deadline()));
     } while (!exhausted);
-    List<Edit> edits = graph.edits();
+    List<WritePlan.EditStep> edits = graph.edits(transaction.isStrong());
     Map<String, Long> counts = graph.counts(countsDetached ? host.reader()::countLinksOf : _ -> 0);
     QueryError.checking(() -> host.edits().accept(edits));
     return next()
         .setEdits(edits.size())
         .putAllCounts(counts)
-        .setAnchor(edits.isEmpty() ? "" : Anchors.of(edits.getFirst()));
+        .setAnchor(edits.isEmpty() ? "" : Anchors.of(edits.getFirst().edit()));
   }
 
   /** Whether its text has been found sound. */

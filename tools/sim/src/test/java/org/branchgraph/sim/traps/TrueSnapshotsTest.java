@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.api.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.EXPIRED;
 import static org.branchgraph.sim.client.ClientError.codeOf;
@@ -174,7 +175,14 @@ class TrueSnapshotsTest {
     Stage.play(stage -> readAfterSuspension(stage, Client.SUSPENDED));
   }
 
+  @Test
+  void aBoltDriverThatWasConnectedBeforeTheSuspensionIsToldThatItsSnapshotIsOld() {
+    Stage.play(stage -> readAfterSuspension(stage, Client.BOLT));
+  }
+
   private enum Client {
+    /** It has only its node's clock. */
+    BOLT,
     NEW,
     AWAKE,
     SUSPENDED
@@ -192,7 +200,7 @@ class TrueSnapshotsTest {
     if (client != Client.NEW) {
       reader.weak().get(stage.left);
     }
-    if (client == Client.SUSPENDED) {
+    if (client == Client.SUSPENDED || client == Client.BOLT) {
       reader.weak().heardLate(20_000);
     }
     stage.cluster.isolate(List.of(node));
@@ -212,6 +220,9 @@ class TrueSnapshotsTest {
       SimTransaction read = reader.weak();
       codeOf(
           () -> {
+            if (client == Client.BOLT) {
+              read.query(Query.newBuilder().setText("RETURN 1").setOverBolt(true));
+            }
             assertThat(read.number(stage.left, "level")).isZero();
             // With all clocks stopped, it is as in a cut that began on waking, 3 s before the
             // write.

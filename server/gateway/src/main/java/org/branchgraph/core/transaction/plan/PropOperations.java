@@ -47,7 +47,7 @@ public final class PropOperations {
     for (WritePlan.Step step : steps) {
       work.step(0);
       switch (step) {
-        case WritePlan.UserEdit(Edit edit) -> noteReplaced(edit);
+        case WritePlan.EditStep made -> noteReplaced(made.edit());
         case WritePlan.PackedRow row -> noteReplaced(row.edit());
         case WritePlan.RawWrite(Version version) ->
             replacedEntities.add(Keys.entity(version.getKey()));

@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.plan;
 
+import org.branchgraph.core.graph.Part;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -19,11 +20,12 @@ import org.branchgraph.core.graph.Version;
 final class Rebirths {
   private final Map<String, List<Version>> records = new HashMap<>(0);
 
-  /** Takes spans of single entities, and the pages of those that have been read. */
+  /** Takes spans of single entities or links, and the pages of those that have been read. */
   void find(RecordSource source, Collection<Span> spans, Map<Span, Page> fetched) {
     List<String> ids =
         spans.stream()
             .filter(span -> fetched.get(span) instanceof Page page && page.getCount() == 0)
+            .filter(span -> Keys.part(span.getFrom()) == Part.HEADER)
             .map(span -> Keys.entity(span.getFrom()))
             .toList();
     Iterator<Version> headers = source.stored(Lists.transform(ids, Keys::header)).iterator();

@@ -1,5 +1,7 @@
 package org.branchgraph.core.transaction.plan;
 
+import org.branchgraph.core.graph.Limits;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.NEAR_LIMIT;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 import static org.branchgraph.core.runtime.Invariants.present;
@@ -43,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns edits into the records to write and the entities that must, or must not, exist. Most edits
- * are blind. A delete and a put depend on what is there, and read it from the source, as does an
+ * are blind. A delete, a put and a link's update depend on what is there, and read it from the source, as does an
  * add that is not left to the leader. Every edit but a condition writes some record of its entity,
  * even if it changes nothing, since that is how the collector knows the entity to be in use.
  */
@@ -51,7 +53,23 @@ public final class WritePlan {
   /** Something that a transaction was asked to do. */
   public sealed interface Step {}
 
-  public record UserEdit(Edit edit) implements Step {}
+  /** One that counts as an edit of its client. */
+  public sealed interface EditStep extends Step {
+    Edit edit();
+  }
+
+  public record UserEdit(Edit edit) implements EditStep {}
+
+  /**
+   * Sets some props of the edit's link, which keeps the others that it has at the commit.
+   *
+   * @param mayCreate whether the link may be missing
+   */
+  public record LinkUpdate(Edit edit, boolean mayCreate) implements EditStep {
+    Span span() {
+      return Spans.of(Keys.out(edit.getLink()));
+    }
+  }
 
   /**
    * A frame's row: an edit that sets some props, and so needs no read. It is kept as bytes, which
@@ -178,6 +196,7 @@ public final class WritePlan {
             }
           }
         }
+        case LinkUpdate update -> update(update, steps.subList(i, steps.size()));
         case PackedRow row -> apply(row.edit(), List.of());
         case RawWrite(Version version) -> writeRaw(version);
       }
@@ -263,6 +282,8 @@ public final class WritePlan {
         if (edit.hasDelete()) {
           toDelete.add(edit.getDelete());
         }
+      } else if (steps.get(i) instanceof LinkUpdate update) {
+        wanted.add(update.span());
       }
     }
     fetched = new HashMap<>();
@@ -339,6 +360,24 @@ public final class WritePlan {
       }
       case SET_FRAME, KIND_NOT_SET -> throw new IllegalArgumentException("not a single edit");
     }
+  }
+
+  private void update(LinkUpdate update, List<Step> ahead) {
+    Link given = update.edit().getLink();
+    PageCursor stored = PageCursor.of(writes.over(update.span(), fetch(update.span(), ahead)));
+    List<Prop> props = new ArrayList<>();
+    if (stored.valid()) {
+      props.addAll(Records.packedLinkProps(stored.value()));
+    } else if (binding && !update.mayCreate()) {
+      throw NOT_FOUND.because(
+          "the '%s' link from '%s' to '%s' has been removed"
+              .formatted(given.getType(), given.getSource(), given.getTarget()));
+    }
+    props.addAll(given.getPropsList());
+    Link.Builder whole = given.toBuilder().clearProps().addAllProps(Records.tidy(props));
+    Edit link = Edit.newBuilder().setLink(whole).build();
+    Limits.check(link);
+    blind.apply(link);
   }
 
   /** A plan that fails is never checked by a leader, so it must not fail over an assumption. */

@@ -170,6 +170,11 @@ final class ClientTransaction implements Task {
     }
   }
 
+  /** See {@link Account#verdictOn}. */
+  Failure verdictOn(Failure failure, Deadline deadline) {
+    return account.verdictOn(failure, deadline);
+  }
+
   /** A request in flight runs to its end first. */
   void end() {
     if (!over) {
@@ -252,6 +257,9 @@ final class ClientTransaction implements Task {
     Transaction.Kind kind = reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
     Begin begin = request.getBegin();
     if (!begin.getStrong() && begin.getAt() == 0 && !request.hasCommit()) {
+      if (request.getQuery().getOverBolt()) {
+        timeCheck.repeat();
+      }
       ageUnknown = !timeCheck.passes(begin.getFreshOnly(), deadline);
     }
     transaction = transactions.begin(begin, kind, deadline);
@@ -411,10 +419,11 @@ final class ClientTransaction implements Task {
                   account,
                   () -> views.requireWriter(caller, BranchRef.of(open.branch()), open.deadline()),
                   made -> {
-                    long weight = Weights.ofEdits(made);
-                    Checked checked = admit(open, made, weight);
+                    List<Edit> more = made.stream().map(WritePlan.EditStep::edit).toList();
+                    long weight = Weights.ofEdits(more);
+                    Checked checked = admit(open, more, weight);
                     account.keep(weight);
-                    add(open, checked);
+                    add(open, new Checked(List.copyOf(made), checked.bytes()));
                   }));
     }
     return queries.serve(request, request.hasEditsSeen() ? request.getEditsSeen() : edits);

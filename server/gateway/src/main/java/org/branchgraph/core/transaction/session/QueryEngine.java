@@ -1,8 +1,8 @@
 package org.branchgraph.core.transaction.session;
 
+import org.branchgraph.core.transaction.plan.WritePlan;
 import java.util.List;
 import java.util.function.Consumer;
-import org.branchgraph.api.Edit;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
@@ -30,7 +30,7 @@ public interface QueryEngine {
       BatchReader reader,
       Account account,
       Runnable requireWriter,
-      Consumer<List<Edit>> edits) {}
+      Consumer<List<WritePlan.EditStep>> edits) {}
 
   /**
    * Answers a request whose operation is a query.

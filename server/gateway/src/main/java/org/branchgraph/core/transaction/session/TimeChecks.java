@@ -28,7 +28,7 @@ import org.branchgraph.core.runtime.Stamps;
 /**
  * Compares this node's clock with another's for each new client. A machine may have been suspended
  * together with its clocks. A client that was connected before tells it so, but a new one has the
- * time only from here.
+ * time only from here, and a Bolt driver sends none.
  */
 public final class TimeChecks {
   private static final Method<Empty, Int64Value> NOW =
@@ -66,6 +66,12 @@ public final class TimeChecks {
   final class Check {
     private Promise<Verdict> verdict = rounds.submit(Done.DONE);
     private boolean passed;
+
+    /** For a client that has no clock, and so cannot tell of a suspension since the last check. */
+    void repeat() {
+      passed = false;
+      verdict = rounds.submit(Done.DONE);
+    }
 
     /**
      * Waits until the clock is known to be right. False if this node is cut off, so that the age of

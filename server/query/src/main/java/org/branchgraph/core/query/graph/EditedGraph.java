@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.graph;
 
+import org.branchgraph.core.transaction.plan.WritePlan;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
-import org.branchgraph.api.Edit;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Span;
@@ -339,6 +339,7 @@ public final class EditedGraph implements Graph, Elements {
     }
     LinkChange change = change(link);
     change.created = true;
+    change.keyed = key != null;
     change.props = new TreeMap<>();
     newLinks.put(source, link);
     newLinks.put(target, link);
@@ -435,10 +436,14 @@ public final class EditedGraph implements Graph, Elements {
     change.at = at;
   }
 
-  /** The net effect of all writes, as edits of a transaction. */
-  public List<Edit> edits() {
+  /**
+   * The net effect of all writes, as edits of a transaction.
+   *
+   * @param checksReads whether its commit fails if what the query read has changed
+   */
+  public List<WritePlan.EditStep> edits(boolean checksReads) {
     requireNoDanglingLinks();
-    return new NetEdits(this, meter).of(nodes, links);
+    return new NetEdits(this, meter, checksReads).of(nodes, links);
   }
 
   /**

@@ -11,6 +11,9 @@ final class LinkChange {
 
   boolean created;
 
+  /** It was created under a key of the user's, which another writer may choose too. */
+  boolean keyed;
+
   /** All of them; absent once it is deleted. */
   @Nullable Map<String, Object> props;
 

@@ -1,5 +1,6 @@
 package org.branchgraph.core.query.graph;
 
+import org.branchgraph.core.transaction.plan.WritePlan;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Maps;
@@ -18,14 +19,16 @@ import org.branchgraph.core.query.value.Relationship;
 final class NetEdits {
   private final EditedGraph graph;
   private final Meter meter;
-  private final List<Edit> edits = new ArrayList<>();
+  private final boolean checksReads;
+  private final List<WritePlan.EditStep> edits = new ArrayList<>();
 
-  NetEdits(EditedGraph graph, Meter meter) {
+  NetEdits(EditedGraph graph, Meter meter, boolean checksReads) {
+    this.checksReads = checksReads;
     this.graph = graph;
     this.meter = meter;
   }
 
-  List<Edit> of(Map<NodeValue, NodeChange> nodes, Map<Relationship, LinkChange> links) {
+  List<WritePlan.EditStep> of(Map<NodeValue, NodeChange> nodes, Map<Relationship, LinkChange> links) {
     links.forEach(
         (link, change) -> {
           if (change.deletesStored) {
@@ -45,12 +48,28 @@ final class NetEdits {
     links.forEach(
         (link, change) -> {
           if (change.props != null && !graph.isDeleted(link)) {
-            add(
-                Edit.newBuilder()
-                    .setLink(link.name().addAllProps(Props.encode(change.props, meter))));
+            write(link, change, change.props);
           }
         });
     return edits;
+  }
+
+  /** A link is one record, so one that is written from a stale read would undo others' props. */
+  private void write(Relationship link, LinkChange change, Map<String, Object> props) {
+    if (checksReads || (change.created && !change.keyed)) {
+      add(linking(link, props));
+      return;
+    }
+    Map<String, Object> given =
+        change.created
+            ? props
+            : Maps.asMap(change.assigned.keySet(), name -> props.getOrDefault(name, NULL));
+    meter.allocateItems(8);
+    edits.add(new WritePlan.LinkUpdate(linking(link, given).build(), change.created));
+  }
+
+  private Edit.Builder linking(Relationship link, Map<String, Object> props) {
+    return Edit.newBuilder().setLink(link.name().addAllProps(Props.encode(props, meter)));
   }
 
   private void write(NodeValue node, NodeChange change) {
@@ -77,6 +96,6 @@ final class NetEdits {
 
   private void add(Edit.Builder edit) {
     meter.allocateItems(8);
-    edits.add(edit.build());
+    edits.add(new WritePlan.UserEdit(edit.build()));
   }
 }
