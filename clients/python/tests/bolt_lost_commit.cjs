@@ -23,7 +23,16 @@ const proxy = net.createServer((client) => {
 proxy.listen(0, "127.0.0.1", async () => {
   const driver = neo4j.driver(`bolt://127.0.0.1:${proxy.address().port}`, neo4j.auth.bearer(token));
   const raise = "MATCH (r:Reach) SET r.flow = r.flow + 1";
-  await driver.executeQuery(raise, {}, { database }).catch(console.error);
+  const calls = {
+    executeQuery: () => driver.executeQuery(raise, {}, { database }),
+    beginTransaction: async () => {
+      const transaction = await driver.session({ database }).beginTransaction();
+      await transaction.run(raise);
+      await transaction.commit();
+    },
+  };
+  await calls[process.argv[2]]().catch(() => console.log("failed"));
+  console.log(`${commits} sent`);
   await driver.close();
   proxy.close();
 });

@@ -82,15 +82,19 @@ needs_javascript = pytest.mark.skipif(
 
 
 @needs_javascript
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it repeats a commit in doubt")
-def test_the_javascript_driver_commits_once_if_the_reply_is_lost(
-    cluster: Cluster, branch: Branch
+@pytest.mark.parametrize(
+    ("call", "printed"),
+    [("executeQuery", "2 sent\n"), ("beginTransaction", "failed\n1 sent\n")],
+)
+def test_each_commit_that_the_javascript_driver_sends_acts_once_though_a_reply_is_lost(
+    cluster: Cluster, branch: Branch, call: str, printed: str
 ) -> None:
+    """`executeQuery` sends its work again as a new transaction, as the manual warns."""
     host, port = address(cluster)
     given = {"host": host, "port": port, "token": config(cluster)["token"], "database": branch.name}
-    program = Path(__file__).with_name("bolt_lost_commit.cjs")
-    subprocess.run(["node", program], input=json.dumps(given), text=True, check=True)
-    assert flow(branch) == 2
+    program = ["node", str(Path(__file__).with_name("bolt_lost_commit.cjs")), call]
+    assert subprocess.check_output(program, input=json.dumps(given), text=True) == printed
+    assert flow(branch) == 1 + int(printed.split()[-2])
 
 
 @needs_javascript
@@ -114,6 +118,55 @@ def test_a_token_signs_in_as_bearer_or_password(cluster: Cluster, driver: neo4j.
         assert direct.execute_query("RETURN 1").summary.database == "main"
     with connect(cluster, ("anyone", "wrong")) as stranger, pytest.raises(exceptions.AuthError):
         stranger.verify_connectivity()
+
+
+def test_a_routing_driver_verifies_a_token(cluster: Cluster, driver: neo4j.Driver) -> None:
+    assert driver.verify_authentication()
+    assert not driver.verify_authentication(neo4j.bearer_auth("wrong"))
+    with pytest.raises(exceptions.ClientError, match="no branch 'system'"):
+        driver.execute_query("RETURN 1", database_="system")
+
+
+def test_a_transaction_leaves_many_long_results_unread(session: neo4j.Session) -> None:
+    with session.begin_transaction() as tx:
+        results = [tx.run("UNWIND range(0, 1000) AS i RETURN i + $n", n=n) for n in range(150)]
+        assert [result.value()[-1] for result in results] == list(range(1000, 1150))
+
+
+def test_work_that_a_rebase_interrupts_is_repeated(session: neo4j.Session, branch: Branch) -> None:
+    rebases = [branch.rebase]
+
+    def raise_flow(tx: neo4j.ManagedTransaction) -> None:
+        tx.run("MATCH (r:Reach) SET r.flow = r.flow + 1").consume()
+        if rebases:
+            rebases.pop()()
+
+    move_parent(branch)
+    session.execute_write(raise_flow)
+    assert value(session, "MATCH (r:Reach) RETURN r.flow") == 2
+
+
+def test_lone_queries_beside_rebases_act_once(session: neo4j.Session, branch: Branch) -> None:
+    def rebase_often() -> None:
+        current = branch
+        for _ in range(10):
+            move_parent(current)
+            current = current.rebase()
+
+    expected = 1
+    with ThreadPoolExecutor(1) as pool:
+        rebasing = pool.submit(rebase_often)
+        while not rebasing.done():
+            expected += 1
+            text = "MATCH (r {`~id`: 'a'}) SET r.flow = r.flow + 1 RETURN r.flow"
+            assert value(session, text) == expected
+        rebasing.result()
+
+
+def move_parent(branch: Branch) -> None:
+    """Without changing it, since other tests fork it too."""
+    assert branch.parent
+    branch._database.branch(branch.parent).run(lambda tx: tx.set("root", {"rebased": None}))
 
 
 def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -16,6 +16,7 @@ final class BoltFailure extends RuntimeException {
   static final String TIMED_OUT = "Neo.ClientError.Transaction.TransactionTimedOut";
   static final String CONFLICT = "Neo.TransientError.Transaction.Outdated";
   static final String OUTRUN = "Neo.TransientError.Transaction.LeaseExpired";
+  static final String REPLACED = "Neo.TransientError.Transaction.ConstraintsChanged";
   static final String UNAVAILABLE = "Neo.TransientError.Database.DatabaseUnavailable";
   static final String CUT_OFF = "Neo.TransientError.Network.CommunicationError";
 

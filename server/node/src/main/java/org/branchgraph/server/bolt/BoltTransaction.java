@@ -250,6 +250,10 @@ final class BoltTransaction {
       return routing.interrupt(terms, firstQueryHash);
     } else if (problem.getCode() == ErrorCode.EXPIRED && begin.getAt() == 0) {
       return new BoltFailure(BoltFailure.OUTRUN, problem.getMessage());
+    } else if (problem.getCode() == ErrorCode.NOT_FOUND && terms.isBranchReplaced(session)) {
+      return new BoltFailure(
+          BoltFailure.REPLACED,
+          "the name has passed to another branch, as after a rebase; try again");
     }
     return BoltFailure.of(problem);
   }

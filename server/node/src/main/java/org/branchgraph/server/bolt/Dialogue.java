@@ -18,7 +18,10 @@ final class Dialogue implements AutoCloseable {
   private static final int SUCCESS = 0x70;
   private static final int IGNORED = 0x7e;
   private static final int FAILURE = 0x7f;
-  private static final int RESULTS_MAX = 100;
+  private static final int REPLACEMENTS_MAX = 3;
+
+  /** Drivers ask for its routes to verify a token, since every Neo4j has it. */
+  private static final String SYSTEM_DATABASE = "system";
 
   private static final long ALL = -1;
   private static final long LATEST = -1;
@@ -182,8 +185,17 @@ final class Dialogue implements AutoCloseable {
   }
 
   private Map<String, ?> routes(Map<?, ?> extra) {
-    Terms terms = Terms.of(extra, session());
     List<String> answering = session().answering();
+    Terms terms;
+    try {
+      terms = Terms.of(extra, session());
+    } catch (BoltFailure refusal) {
+      if (refusal.code.equals(BoltFailure.NO_DATABASE)
+          && Terms.database(extra).filter(SYSTEM_DATABASE::equals).isPresent()) {
+        return Map.of("rt", routing.tableOfAll(SYSTEM_DATABASE, answering));
+      }
+      throw refusal;
+    }
     Surroundings around = session().surroundings(terms.branch().getId());
     return Map.of(
         "rt",
@@ -224,10 +236,7 @@ final class Dialogue implements AutoCloseable {
   }
 
   private Map<String, ?> run(BoltRequest request, Account memory) throws IOException {
-    if (results.size() >= RESULTS_MAX) {
-      throw BoltFailure.malformed(
-          "a transaction may have %s unfinished results".formatted(RESULTS_MAX));
-    } else if (!explicit) {
+    if (!explicit) {
       open(request.map(2));
     }
     Query.Builder query = Query.newBuilder().setText(request.text(0)).setOverBolt(true);
@@ -236,10 +245,25 @@ final class Dialogue implements AutoCloseable {
     request.map(1).clear();
     memory.close();
     Stopwatch watch = Stopwatch.createStarted();
-    Result result = explicit ? transaction().run(query) : transaction().runAlone(query);
+    Result result = explicit ? transaction().run(query) : runAlone(query, request.map(2));
     results.put(++lastQuery, result);
     return Map.of(
         "fields", result.columns, "qid", lastQuery, "t_first", watch.elapsed().toMillis());
+  }
+
+  /** Drivers repeat no query outside a transaction. */
+  private Result runAlone(Query.Builder query, Map<?, ?> extra) throws IOException {
+    for (int replacements = 0; ; replacements++) {
+      try {
+        return transaction().runAlone(query);
+      } catch (BoltFailure refusal) {
+        if (!refusal.code.equals(BoltFailure.REPLACED) || replacements == REPLACEMENTS_MAX) {
+          throw refusal;
+        }
+      }
+      endTransaction();
+      open(extra);
+    }
   }
 
   private Map<String, ?> pull(Map<?, ?> extra, boolean wanted) throws IOException {

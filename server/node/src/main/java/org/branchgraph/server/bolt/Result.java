@@ -22,6 +22,9 @@ final class Result implements AutoCloseable {
   /** A decoded entity takes several times its encoding. */
   private static final int GROWTH = 4;
 
+  /** What even an empty result is charged, so that the budget bounds how many are left unread. */
+  private static final int OWN_BYTES = 8 << 10;
+
   /** Continues or closes a query. */
   interface Source {
     QueryPage ask(Query.Builder query) throws IOException;
@@ -55,7 +58,7 @@ final class Result implements AutoCloseable {
 
   private void take(QueryPage page) {
     memory.keep(
-        (long) GROWTH * page.getSerializedSize() + (long) DATUM_BYTES * page.getValuesCount());
+        OWN_BYTES + (long) GROWTH * page.getSerializedSize() + (long) DATUM_BYTES * page.getValuesCount());
     data.addAll(page.getValuesList());
     cursor = page.getCursor();
   }

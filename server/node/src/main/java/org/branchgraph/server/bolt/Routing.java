@@ -85,6 +85,12 @@ final class Routing {
     return table(terms, around, answering, wholeSide ? answering : List.of());
   }
 
+  /** For a database that is no branch, so that one node is as good as another. */
+  Map<String, ?> tableOfAll(String database, List<String> answering) {
+    List<String> nodes = joined(answering, List.of(self));
+    return table(database, USUAL_TABLE, nodes, nodes, nodes);
+  }
+
   /** A driver asks for this one for each session, whatever table it has. */
   Map<String, ?> tableOfDefault(Terms terms, Surroundings around, List<String> answering) {
     searches.remove(terms.database());

@@ -33,17 +33,38 @@ record Terms(
     return !begin.getStrong() && begin.getAt() == 0;
   }
 
+  /** Looks the name up again, and throws if no branch has it any more. */
+  boolean isBranchReplaced(LaneSession session) {
+    try {
+      return !lookUp(partsOf(database).getFirst(), session).getRef().equals(branch.getRef());
+    } catch (Failure failure) {
+      throw refusal(failure);
+    }
+  }
+
+  private static List<String> partsOf(String database) {
+    return Splitter.on('@').limit(2).splitToList(database);
+  }
+
+  private static BranchInfo lookUp(String name, LaneSession session) {
+    return session.call(
+        BranchesGrpc.getGetBranchMethod(), BranchName.newBuilder().setName(name).build());
+  }
+
+  private static RuntimeException refusal(Failure failure) {
+    return failure.kind() == Failure.Kind.NOT_FOUND
+        ? new BoltFailure(BoltFailure.NO_DATABASE, failure.getMessage())
+        : failure;
+  }
+
   static Terms of(Map<?, ?> extra, LaneSession session) {
     if (BoltRequest.option(extra, "imp_user", String.class).isPresent()) {
       throw BoltFailure.malformed("impersonation is not supported; sign in with that user's token");
     }
     String database = database(extra).orElse("main");
-    List<String> parts = Splitter.on('@').limit(2).splitToList(database);
+    List<String> parts = partsOf(database);
     try {
-      BranchInfo branch =
-          session.call(
-              BranchesGrpc.getGetBranchMethod(),
-              BranchName.newBuilder().setName(parts.getFirst()).build());
+      BranchInfo branch = lookUp(parts.getFirst(), session);
       Begin.Builder begin =
           Begin.newBuilder()
               .setBranch(branch.getId())
@@ -66,9 +87,7 @@ record Terms(
           BoltRequest.option(extra, "mode", String.class).orElse("w").equals("r"),
           BoltRequest.option(extra, "tx_timeout", Long.class));
     } catch (Failure failure) {
-      throw failure.kind() == Failure.Kind.NOT_FOUND
-          ? new BoltFailure(BoltFailure.NO_DATABASE, failure.getMessage())
-          : failure;
+      throw refusal(failure);
     }
   }
 
