@@ -41,7 +41,6 @@ public final class Transport implements AutoCloseable {
   private final Certificates certificates;
   private final HeapBudget budget;
   private final long queuedBytesMax;
-  private final int silenceMillisMax;
   private final IoEventLoop handshakes =
       new SingleThreadIoEventLoop(
           null, new DefaultThreadFactory("handshake", true), EpollIoHandler.newFactory());
@@ -63,7 +62,7 @@ public final class Transport implements AutoCloseable {
    */
   public Transport(String self, Certificates certificates, List<EventLoop> loops, HeapBudget budget)
       throws IOException {
-    this(self, certificates, loops, budget, Descriptors.FOR_LOBBY, Sockets.SILENCE_MILLIS_MAX);
+    this(self, certificates, loops, budget, Descriptors.FOR_LOBBY);
   }
 
   /** Open at once, for a process that has no cluster and no other use for a budget. */
@@ -78,13 +77,11 @@ public final class Transport implements AutoCloseable {
       Certificates certificates,
       List<EventLoop> loops,
       HeapBudget budget,
-      int handshakesMax,
-      int silenceMillisMax)
+      int handshakesMax)
       throws IOException {
     this.self = self;
     this.certificates = certificates;
     this.budget = budget;
-    this.silenceMillisMax = silenceMillisMax;
     address = resolve(self);
     for (Traffic traffic : Traffic.values()) {
       networks.put(traffic, new PeerNetwork(this, traffic, loops));
@@ -93,7 +90,7 @@ public final class Transport implements AutoCloseable {
     queuedBytesMax = Math.min(QUEUED_BYTES_MAX, budget.heapBytes() / 8 / dataLanes);
     List<Socket> listeners;
     try {
-      listeners = Sockets.listening(address, silenceMillisMax);
+      listeners = Sockets.listening(address);
     } catch (IOException e) {
       close();
       throw new IOException("cannot listen for peers on " + self + ": " + e.getMessage(), e);
@@ -188,7 +185,7 @@ public final class Transport implements AutoCloseable {
     if (remote == null) {
       throw new UnknownHostException();
     }
-    Socket socket = Sockets.connecting(address, remote, silenceMillisMax);
+    Socket socket = Sockets.connecting(address, remote);
     return new TlsSocket(socket, certificates.newClientEngine(), remote.toString(), dial);
   }
 

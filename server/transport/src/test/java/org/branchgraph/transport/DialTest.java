@@ -70,7 +70,7 @@ class DialTest {
             tries.countDown();
             var remote = (InetSocketAddress) full.getLocalSocketAddress();
             return new TlsSocket(
-                Sockets.connecting(self, remote, Sockets.SILENCE_MILLIS_MAX),
+                Sockets.connecting(self, remote),
                 certificates.newClientEngine(),
                 PEER,
                 dial);

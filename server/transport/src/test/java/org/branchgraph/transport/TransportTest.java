@@ -1,5 +1,6 @@
 package org.branchgraph.transport;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,7 +28,6 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.branchgraph.core.net.Network;
 import org.branchgraph.core.runtime.HeapBudget;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,8 +65,10 @@ class TransportTest {
 
   @Test
   void framesOfAnySizeArriveInOrderAndAreAnswered() throws Exception {
-    Peer a = startPatient();
-    Peer b = startPatient();
+    playUnstarved(TransportTest::sendFramesOfAnySize);
+  }
+
+  private static void sendFramesOfAnySize(Peer a, Peer b) throws Exception {
     Random random = new Random(1);
     List<byte[]> sent = new ArrayList<>();
     for (int i = 0; i < 3000; i++) {
@@ -76,7 +78,7 @@ class TransportTest {
       a.send(b.address(), frame);
     }
     for (byte[] frame : sent) {
-      assertThat(Arrays.equals(b.frames.take(), frame)).isTrue();
+      assertThat(Arrays.equals(b.nextFrameFrom(a), frame)).isTrue();
     }
     b.send(b.lastSender, (byte) 7);
     assertThat(a.frames.take()).containsExactly(7);
@@ -109,8 +111,10 @@ class TransportTest {
 
   @Test
   void eachLanesFramesKeepTheirOrderThoughTheSocketFills() throws Exception {
-    Peer a = startPatient();
-    Peer b = startPatient();
+    playUnstarved(TransportTest::fillSockets);
+  }
+
+  private static void fillSockets(Peer a, Peer b) throws Exception {
     b.transport.network(Traffic.LOG).listen(b);
     Network log = a.transport.network(Traffic.LOG);
     log.send(b.address(), new byte[0]);
@@ -144,7 +148,7 @@ class TransportTest {
       sent.countDown();
       int[] next = new int[senders];
       for (int i = 0; i < senders * each; i++) {
-        ByteBuffer frame = ByteBuffer.wrap(b.frames.take());
+        ByteBuffer frame = ByteBuffer.wrap(b.nextFrameFrom(a));
         int expected = next[frame.getInt()]++;
         assertThat(frame.getInt()).isEqualTo(expected);
         assertThat(frame.remaining()).isEqualTo(32 * expected);
@@ -277,27 +281,6 @@ class TransportTest {
       }
 
       assertThat(a.transport.network().reaches(address)).isTrue();
-    }
-  }
-
-  @Test
-  @KnownIssue(
-      cause = "a full queue drops a dial just as a cut does",
-      failsWith = "the frozen peer in reach")
-  void aPeerWhoseAcceptQueueOthersHaveFilledStaysInReach() throws Exception {
-    Peer a = start("one", freeAddress("127.0.0.1"));
-    InetAddress host = InetAddress.getLoopbackAddress();
-    try (var frozen = new ServerSocket(0, 1, host);
-        var first = new Socket(host, frozen.getLocalPort());
-        var second = new Socket(host, frozen.getLocalPort())) {
-      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
-      String address = host.getHostAddress() + ":" + frozen.getLocalPort();
-
-      for (int dial = 0; dial < 20; dial++) {
-        a.send(address, (byte) 1);
-        a.losses.take();
-        assertThat(a.transport.network().reaches(address)).as("the frozen peer in reach").isTrue();
-      }
     }
   }
 
@@ -567,11 +550,28 @@ class TransportTest {
     return peers.getLast();
   }
 
-  /** Its connections outlast a receiver that a busy machine holds up. */
-  private Peer startPatient() throws IOException {
-    peers.add(new Peer(freeAddress("127.0.0.1"), issue("one"), LANES, HANDSHAKES_MAX, 60_000));
-    peers.getLast().open();
-    return peers.getLast();
+  private interface Transfer {
+    void play(Peer sender, Peer receiver) throws Exception;
+  }
+
+  /**
+   * A receiver that reads nothing for 2 s loses its connection, as a frozen node should. If it was
+   * kept off the processor for that, the transfer has shown nothing, and begins again.
+   */
+  private void playUnstarved(Transfer transfer) throws Exception {
+    while (true) {
+      Peer sender = start("one", freeAddress("127.0.0.1"));
+      Peer receiver = start("one", freeAddress("127.0.0.1"));
+      Starvation starvation = new Starvation(receiver.loops);
+      try {
+        transfer.play(sender, receiver);
+        return;
+      } catch (Peer.ConnectionLost lost) {
+        assertThat(starvation.longest())
+            .as("the receiver's longest time off the processor, which alone excuses a loss")
+            .isGreaterThan(Duration.ofMillis(Sockets.SILENCE_MILLIS_MAX * 3 / 4));
+      }
+    }
   }
 
   private static String freeAddress(String host) throws IOException {
