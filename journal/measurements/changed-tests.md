@@ -539,3 +539,19 @@ That easing has since been taken back, and `RebaseTwinsTest` and `SyncThroughCra
 Three of these have been answered. The drill compares the restored data again, before and after the take-over. The crashed sync goes through the command, so the nodes carry its chunks. `ArchiveIT` repeats nothing, and gives its calls a minute, since [its failure](../bugs/commands/start-up-counts-against-the-first-call.md) came of a starved client.
 
 `Campaign` now lets its last, calm read be repeated if it met a sweep of the campaign's own garbage, as the guarantees allow. Seed 9302874 had failed on that.
+
+## Limits that were marked as bugs, and three tests made strict again
+
+A model other than their author has yet to check these.
+
+| Test | Change |
+| --- | --- |
+| `RoutingTest.aRefusalOfStrongWorkDoesNotEnd…`, marked | Now `aDriverThatTheOtherSideHasTurnedAwayIsServedHere`, with the same steps. Weak reads may lag in a partition, and the summary has the age |
+| `TransportTest.aPeerWhoseAcceptQueueOthersHaveFilledStaysInReach`, marked | Deleted. It asked a dialler to tell dropped packets from dropped packets. The test before it has the stated behaviour |
+| `test_the_javascript_driver_commits_once_if_the_reply_is_lost`, marked | Now counts the commits that the driver sends, and demands that each acts once: two for `executeQuery`, and one and an error for `beginTransaction` |
+| `LateFaultsTest.aSecondHeaderThatLooksLikeTheRowsIsRefused`, marked | Now demands that this valid table is loaded as written |
+| `FatalCallTest.aFatalCallLeavesAMajorityOfThree`, marked | Deleted: a client that never sent a call to a second node would not outlast one death. Its neighbour now demands exactly two nodes, where it allowed three of four |
+| `TransportTest`: large frames, full sockets | Back to the nodes' 2 s of silence, and the setting is gone from `Transport`. They had failed when the machine kept a receiver off the processor, for which the kernel rightly drops the connection. Now that time is measured. A loss fails the test, unless the receiver was off the processor for over 1.5 s on end, and then the transfer begins again |
+| `ArchiveIT`, `ExtremeShapesTest` | Back to 10 s and 15 s, now for a whole command or query. The clock is the processor time that a spinning thread gets meanwhile (`FairTime`), which counts waits but not other programs' load |
+| `HeapAlarmTest`, `HeapBudgetTest`, `HeapGuardTest` | [Work that is stopped](../bugs/overload/heap-guard-blames-the-harmless.md) expects `Unavailable`. The culprit's final error comes from `verdictOn` |
+| `DamageTest` | Its errors name real files, since [the file is tried](../bugs/disks/damage-told-by-its-text.md) |

@@ -3,6 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [backlog-outlives-its-deadline](backlog-outlives-its-deadline.md) | Calls that waited in the Java client outlived their timeout |
+| [bolt-after-a-suspension](bolt-after-a-suspension.md) | A connected Bolt driver read an old snapshot as fresh after its node was suspended |
 | [bolt-batch-crowds-itself-out](bolt-batch-crowds-itself-out.md) | An idle node refused a Bolt batch of 2 MB |
 | [bolt-bookmark-falls](bolt-bookmark-falls.md) | A strong Bolt read handed on an older bookmark |
 | [bolt-bookmarks-of-two-branches](bolt-bookmarks-of-two-branches.md) | A Bolt query on one branch erased another's bookmark |
@@ -11,6 +12,7 @@
 | [bolt-cut-in-a-transaction](bolt-cut-in-a-transaction.md) | A Bolt transaction whose node was cut off was not repeated |
 | [bolt-driver-is-stranded-too-soon](bolt-driver-is-stranded-too-soon.md) | A Bolt driver sometimes settled for an old snapshot |
 | [bolt-expired-is-final](bolt-expired-is-final.md) | Drivers did not repeat a transaction whose snapshot had expired |
+| [bolt-final-error-in-a-rebase](bolt-final-error-in-a-rebase.md) | A rebase gave Bolt's transactions a final `EntityNotFound` |
 | [bolt-frozen-node](bolt-frozen-node.md) | A driver waited for ever at a frozen node |
 | [bolt-large-query-after-sign-in](bolt-large-query-after-sign-in.md) | Bolt refused a query over 16 KiB after a change of user |
 | [bolt-long-query](bolt-long-query.md) | Over Bolt a query was stopped after a minute |
@@ -22,6 +24,8 @@
 | [bolt-steady-reader](bolt-steady-reader.md) | Bolt ended a steady reader after a minute |
 | [bolt-strong-work-ends-a-search](bolt-strong-work-ends-a-search.md) | A driver's strong work can end its search for a fresh snapshot |
 | [bolt-table-lists-a-frozen-node](bolt-table-lists-a-frozen-node.md) | Routing tables went on listing a frozen node |
+| [bolt-unread-results](bolt-unread-results.md) | A Bolt transaction failed at its 101st result of over 1,000 rows |
+| [bolt-verify-authentication](bolt-verify-authentication.md) | `verify_authentication` raised with `neo4j://` and a good token |
 | [bolt-writers-sent-beyond-a-cut](bolt-writers-sent-beyond-a-cut.md) | A strong write over Bolt could wait a minute in a split |
 | [branch-of-another-cluster](branch-of-another-cluster.md) | A `Branch` of another cluster stood for one of this cluster's |
 | [busy-interpreter](busy-interpreter.md) | A transaction expired while Python ran compiled code |
@@ -60,6 +64,7 @@
 | [new-client-waits-for-frozen-node](new-client-waits-for-frozen-node.md) | A new client got no weak read beside a frozen node |
 | [outcome-from-a-worker](outcome-from-a-worker.md) | A worker's OutcomeUnknown could never be resolved |
 | [pickled-branch-grows](pickled-branch-grows.md) | Handing N scenarios to workers cost N squared |
+| [pickled-error-holds-the-token](pickled-error-holds-the-token.md) | A pickled `OutcomeUnknown` held the token |
 | [pipelined-commits-refused-early](pipelined-commits-refused-early.md) | Pipelined commits were refused with most of their time left |
 | [python-and-old-nodes](python-and-old-nodes.md) | Python reported a healthy cluster of 0.3.2 as down |
 | [python-stops-renewing](python-stops-renewing.md) | Python stopped renewing after one failed call |

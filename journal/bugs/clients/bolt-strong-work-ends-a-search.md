@@ -10,4 +10,6 @@
 
 **What else was weighed.** A short table first and a long one later doubles the wait when machines are simply off, which is the common case. Believing only the work that was refused fails with two threads, since either may be the one that comes back.
 
-**Test.** `RoutingTest.aRefusalOfStrongWorkDoesNotEndTheSearchForAFreshSnapshot`, marked as expected to fail. The test plays the driver's part.
+**Verdict.** It is a limit and no fault: weak reads may lag in a partition, and the summary has the true age. To refuse this driver too would leave it no node.
+
+**Test.** `RoutingTest.aDriverThatTheOtherSideHasTurnedAwayIsServedHere`, which plays the driver's part.

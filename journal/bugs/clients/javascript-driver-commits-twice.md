@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `test_bolt.py`, `test_the_javascript_driver_commits_once_if_the_reply_is_lost`, marked as expected to fail.
+**Verdict.** It is the driver's fault: the node gets two transactions, and commits each once.
+
+**Test.** `test_each_commit_that_the_javascript_driver_sends_acts_once_though_a_reply_is_lost`.

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the question and the config, and `resolve()` connects for as long as it asks, as it does after `close()`.
 
-**Cost.** The pickled error contains the token.
+**Cost.** The pickled error contained the token, [until that was withheld](pickled-error-holds-the-token.md).
 
 **Test.** `test_outcomes.py`, `test_an_unknown_outcome_can_be_resolved_in_another_process`.

@@ -21,4 +21,4 @@ The rest is mostly code that only a real connection loads. A machine can always 
 
 **Cost.** `connect` takes the time that the first call took, and starts the client's thread.
 
-**Test.** `ArchiveIT` runs each command once again, with a minute for each call. No test fails without the fix, since one could do so only by the machine's speed.
+**Test.** `ArchiveIT` runs each command once again, and allows it 10 s of `FairTime`, which leaves out what a busy machine withholds.

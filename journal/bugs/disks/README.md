@@ -12,6 +12,7 @@
 | [compressible-shard-without-room](compressible-shard-without-room.md) | A shard of compressible props never refills a disk that would hold it |
 | [copies-without-room](copies-without-room.md) | Copies without room filled the disk, or repeated for ever |
 | [damage-at-opening](damage-at-opening.md) | Damage that the store met as it opened cost the whole node |
+| [damage-told-by-its-text](damage-told-by-its-text.md) | A file that did not open halted its node at every start |
 | [drain-fills-the-disk](drain-fills-the-disk.md) | Draining a stage could fill the disks to the last byte |
 | [drained-stage-keeps-room](drained-stage-keeps-room.md) | A drained stage kept its room |
 | [flush-returns-early](flush-returns-early.md) | A flush that overlapped another could return before its data was on disk |

@@ -14,4 +14,4 @@
 
 **Cost.** A true row such as `sea,unknown` between `r1,Mill` and `r2,Weir` needs `--one-header`.
 
-**Test.** `LateFaultsTest.aSecondHeaderThatRepeatsNoTitleIsRefused` and `aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows`. `aSecondHeaderThatLooksLikeTheRowsIsRefused` is expected to fail.
+**Test.** `LateFaultsTest.aSecondHeaderThatRepeatsNoTitleIsRefused` and `aRowOfWordsIsNoHeaderIfOtherRowsAreLikeItOrNoneFollows`. `aTableThatASecondHeaderLeavesValidIsLoadedAsWritten` has the limit, which is no fault: that file is a valid table.

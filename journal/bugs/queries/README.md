@@ -35,6 +35,7 @@
 | [search-after-an-own-add](search-after-an-own-add.md) | With an index, two transactions that add and then search both committed |
 | [shortest-path-beside-another](shortest-path-beside-another.md) | A shortest path could not be compared with another path |
 | [shortest-path-over-a-bound-list](shortest-path-over-a-bound-list.md) | shortestPath over a bound list gave no row |
+| [shortest-path-reuses-a-relationship](shortest-path-reuses-a-relationship.md) | A shortest path used a relationship that its `MATCH` had used already |
 | [sigma-between-pieces](sigma-between-pieces.md) | toLower gave a sigma the wrong form in long text |
 | [star-at-the-end-of-a-call](star-at-the-end-of-a-call.md) | RETURN * was refused in a CALL with imports |
 | [stars-are-expanded-without-a-limit](stars-are-expanded-without-a-limit.md) | A query of many stars was planned for minutes |
@@ -43,3 +44,4 @@
 | [time-of-a-transaction](time-of-a-transaction.md) | `datetime.transaction()` changed within a transaction |
 | [variable-read-as-a-keyword](variable-read-as-a-keyword.md) | A variable named inf or all was read as a keyword |
 | [walk-with-a-later-namesake](walk-with-a-later-namesake.md) | A later star or namesake made a walk list all paths |
+| [weak-query-loses-a-links-prop](weak-query-loses-a-links-prop.md) | Of two weak queries that set different props of one link, one was lost |

@@ -11,7 +11,7 @@
 A client that first connected after the suspension still got a false age. Nothing that it or its node can see tells such a run from one without a suspension, but one round trip for each connection does:
 the node asks the catalog's members for the time, or else those that share its shards (`TimeChecks`). If it is cut off from all, it serves the read and reports the greatest age.
 
-What remains is a client that was suspended together with its node, or one that stays connected and does not set `Requests.now`, and a node that asks one which was suspended with it.
+What remains is a client that was suspended together with its node, or one that stays connected and does not set `Requests.now` ([Bolt is checked anew](../clients/bolt-after-a-suspension.md)), and a node that asks one which was suspended with it.
 
 Take two runs in which the machine is cut off at some moment. In one it goes on at once; in the other it first stands still for an hour, with client, node and all clocks, while the others commit.
 Both programs see the same messages and the same clocks in both, so they give the same age, which is an hour too low in the second. If the machine is not cut off, the runs are the same until a peer's next message.
