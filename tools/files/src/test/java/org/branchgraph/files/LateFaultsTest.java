@@ -109,7 +109,7 @@ class LateFaultsTest extends RiverTables {
   @Test
   void aTableThatASecondHeaderLeavesValidIsLoadedAsWritten() throws IOException {
     options.entities = files("id,name\nmill,old\ndam,county\nweir,kent\n");
-    assertThat(graph.load(options, 0)).isEqualTo(3);
+    assertThat(graph.load(options, Long.MAX_VALUE)).isEqualTo(3);
     assertThat(graph.entities.get("dam").props()).containsEntry("name", "county");
   }
 
