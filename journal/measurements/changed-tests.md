@@ -555,3 +555,4 @@ A model other than their author has yet to check these.
 | `ArchiveIT`, `ExtremeShapesTest` | Back to 10 s and 15 s, now for a whole command or query. The clock is the processor time that a spinning thread gets meanwhile (`FairTime`), which counts waits but not other programs' load |
 | `HeapAlarmTest`, `HeapBudgetTest`, `HeapGuardTest` | [Work that is stopped](../bugs/overload/heap-guard-blames-the-harmless.md) expects `Unavailable`. The culprit's final error comes from `verdictOn` |
 | `DamageTest` | Its errors name real files, since [the file is tried](../bugs/disks/damage-told-by-its-text.md) |
+| `test_tls_and_the_loss_of_a_node` | Its drivers [no longer forget their tables](../bugs/clients/tls-error-spreads.md) by the wall clock. Two new assertions cover drivers that have |

@@ -20,6 +20,7 @@ import neo4j
 import pytest
 from cluster import Cluster, eventually
 from neo4j import exceptions
+from neo4j._conf import RoutingConfig
 
 from branchgraph import Branch
 from branchgraph._socket import forget_tls_errors
@@ -173,7 +174,10 @@ def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPa
     """Python's `ssl` can report one connection's error on the thread's others, as the manual says.
 
     One driver has the manual's setting against that, and the other an `ssl` that is mended.
+    A third has been idle for so long that it has forgotten its table, and needs its resolver.
     """
+    # Otherwise a slow machine would make all three forget theirs.
+    monkeypatch.setattr(RoutingConfig, "routing_table_purge_delay", math.inf)
     close = ssl.SSLSocket.close
 
     def close_without_trace(broken: ssl.SSLSocket) -> None:
@@ -188,10 +192,12 @@ def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPa
         Cluster(tmp_path / "secure", "--node-option=--tls") as secure,
         connect(secure, liveness_check_timeout=0) as checking,
         connect(secure) as plain,
+        connect(secure, resolver=lambda to: nodes if to == nodes[0] else [to]) as idle,
     ):
+        nodes = [address(secure, node) for node in range(3)]
         assert tls(secure)
         plain.execute_query("CREATE (:Dam)", database_="main")
-        for driver in (checking, plain):
+        for driver in (idle, checking, plain):
             use_every_node(secure, driver)
         secure.signal(signal.SIGKILL, 0)
         secure.await_exit(0)
@@ -199,6 +205,13 @@ def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPa
             mended.setattr(ssl.SSLSocket, "close", close_without_trace)
             assert count_dams(plain) == [1] * 5
         assert count_dams(checking) == [1] * 5
+        monkeypatch.setattr(RoutingConfig, "routing_table_purge_delay", -math.inf)
+        assert count_dams(idle) == [1] * 5
+        with (
+            pytest.raises(exceptions.ServiceUnavailable),
+            checking.session(database="main") as lost,
+        ):
+            lost.run("RETURN 1")
 
 
 def test_tls_keeps_a_dead_nodes_error_from_a_default_drivers_other_connections(

@@ -13,3 +13,9 @@
 **Cost.** None while no connection fails.
 
 **Test.** `test_tls.py`, `test_a_connection_that_breaks_takes_no_other_with_it`. `test_tls_and_the_loss_of_a_node` now connects to every node first, which made it fail at once. It has one driver with that setting, and one with defaults whose queue is cleared when it closes a socket. Nothing else changed between its failing and its passing. The test after it shows the bug with a default driver, and is expected to fail on a Python that has it.
+
+**A second cause, on a slow machine.** A review asked whether that explained every failure under load, and it does not. At a load of over 200, 42 drivers each used all nodes in turn, and then the first node was killed. Three of the 14 with `liveness_check_timeout=0` failed for good with "Unable to retrieve routing information". They were of the group that had been idle longest, and logged no error of a live node.
+The driver drops a table 30 s after its expiry, which is 35 s after its last use here, and is left with its first address: the dead node. The test's first driver waits for the second one's work, so a slow enough machine fails it.
+The wrong guess was that a liveness check whose reply is already there leaves the stale error for the next read. Fourteen drivers that were made to wait for each such reply all passed.
+So did 14 with default settings and a resolver that names all nodes, two of them after losing all their connections to the bug in `ssl`. The manual now gives that resolver. A longer life for tables would only put the moment off, and would keep drivers on nodes that have left.
+The test now decides when tables are forgotten. It checks that a driver without the resolver is then stranded, and that one with it goes on.
