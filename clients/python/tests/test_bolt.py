@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -192,9 +193,8 @@ def test_tls_and_the_loss_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPa
         Cluster(tmp_path / "secure", "--node-option=--tls") as secure,
         connect(secure, liveness_check_timeout=0) as checking,
         connect(secure) as plain,
-        connect(secure, resolver=lambda to: nodes if to == nodes[0] else [to]) as idle,
+        connect(secure, resolver=partial(resolve_to_all, secure)) as idle,
     ):
-        nodes = [address(secure, node) for node in range(3)]
         assert tls(secure)
         plain.execute_query("CREATE (:Dam)", database_="main")
         for driver in (idle, checking, plain):
@@ -235,6 +235,11 @@ def test_tls_keeps_a_dead_nodes_error_from_a_default_drivers_other_connections(
         # Only a read that has to wait meets the error.
         with pytest.raises(exceptions.Neo4jError):
             value(live, neo4j.Query(ENDLESS, timeout=3))
+
+
+def resolve_to_all(cluster: Cluster, wanted: tuple[str, int]) -> list[tuple[str, int]]:
+    nodes = [address(cluster, node) for node in range(len(cluster.nodes))]
+    return nodes if wanted == nodes[0] else [wanted]
 
 
 def tls_socket(cluster: Cluster, node: int) -> socket.socket:

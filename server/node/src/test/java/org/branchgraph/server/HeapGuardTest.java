@@ -23,6 +23,7 @@ class HeapGuardTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx128m",
+                "--add-opens=java.base/jdk.internal.vm=ALL-UNNAMED",
                 collector,
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
