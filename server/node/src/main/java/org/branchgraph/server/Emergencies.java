@@ -1,10 +1,10 @@
 package org.branchgraph.server;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.file.FileSystemException;
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.branchgraph.raft.DamagedLogException;
 import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.storage.Damage;

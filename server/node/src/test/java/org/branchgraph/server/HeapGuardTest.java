@@ -1,17 +1,17 @@
 package org.branchgraph.server;
 
-import org.branchgraph.server.lane.Lanes;
-import org.branchgraph.core.runtime.Lane;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Lane;
+import org.branchgraph.server.lane.Lanes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,13 +1,13 @@
 package org.branchgraph.storage;
 
-import java.util.regex.Matcher;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.file.AccessDeniedException;
-import java.nio.channels.FileChannel;
-import java.io.InputStream;
-import java.io.IOException;
 import com.google.common.base.Strings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;

@@ -55,8 +55,7 @@ public final class Sockets {
   private Sockets() {}
 
   /** Several on one address. The sockets that they accept inherit their options. */
-  static List<Socket> listening(InetSocketAddress address)
-      throws IOException {
+  static List<Socket> listening(InetSocketAddress address) throws IOException {
     List<Socket> listeners = new ArrayList<>();
     try {
       while (listeners.size() < LISTENERS) {
@@ -93,8 +92,7 @@ public final class Sockets {
     return code | (long) operand << Integer.SIZE;
   }
 
-  private static Socket listener(InetSocketAddress address, boolean first)
-      throws IOException {
+  private static Socket listener(InetSocketAddress address, boolean first) throws IOException {
     return open(
         socket -> {
           socket.setReuseAddress(true);
@@ -111,8 +109,7 @@ public final class Sockets {
    * From the node's own address, so that a firewall can tell the nodes of one host apart. While it
    * is idle, the peer's kernel is probed every second, until {@link #probeSeldom}.
    */
-  static Socket connecting(InetSocketAddress self, InetSocketAddress remote)
-      throws IOException {
+  static Socket connecting(InetSocketAddress self, InetSocketAddress remote) throws IOException {
     return open(
         socket -> {
           socket.setIntOpt(IPPROTO_TCP, TCP_KEEPIDLE, 1);

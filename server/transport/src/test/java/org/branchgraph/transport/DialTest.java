@@ -70,10 +70,7 @@ class DialTest {
             tries.countDown();
             var remote = (InetSocketAddress) full.getLocalSocketAddress();
             return new TlsSocket(
-                Sockets.connecting(self, remote),
-                certificates.newClientEngine(),
-                PEER,
-                dial);
+                Sockets.connecting(self, remote), certificates.newClientEngine(), PEER, dial);
           });
       tries.await();
       assertThat(reachedAtEach).containsExactly(true, true);

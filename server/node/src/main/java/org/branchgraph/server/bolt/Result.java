@@ -58,7 +58,9 @@ final class Result implements AutoCloseable {
 
   private void take(QueryPage page) {
     memory.keep(
-        OWN_BYTES + (long) GROWTH * page.getSerializedSize() + (long) DATUM_BYTES * page.getValuesCount());
+        OWN_BYTES
+            + (long) GROWTH * page.getSerializedSize()
+            + (long) DATUM_BYTES * page.getValuesCount());
     data.addAll(page.getValuesList());
     cursor = page.getCursor();
   }

@@ -1,8 +1,8 @@
 package org.branchgraph.server.bolt;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.base.Ticker;

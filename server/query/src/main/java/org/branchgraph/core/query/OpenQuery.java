@@ -1,6 +1,5 @@
 package org.branchgraph.core.query;
 
-import org.branchgraph.core.transaction.plan.WritePlan;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.time.Instant;
@@ -47,6 +46,7 @@ import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.core.shard.route.Router;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.session.QueryEngine;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package org.branchgraph.sim.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.NOT_FOUND;
+import static org.branchgraph.sim.client.ClientError.codeOf;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;
-import static org.branchgraph.sim.client.ClientError.codeOf;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;

@@ -1,18 +1,18 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.runtime.Done;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
-import org.branchgraph.api.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.INVALID_ARGUMENT;
 import static org.branchgraph.api.ErrorCode.UNAVAILABLE;
 import static org.branchgraph.sim.client.ClientError.codeOf;
-import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.branchgraph.api.ErrorCode;
+import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.HeapBudget;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimSpec;

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.api.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.api.ErrorCode.EXPIRED;
 import static org.branchgraph.sim.client.ClientError.codeOf;
@@ -16,6 +15,7 @@ import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.CompareGrpc;
 import org.branchgraph.api.FindStampRequest;
 import org.branchgraph.api.HistoryRequest;
+import org.branchgraph.api.Query;
 import org.branchgraph.api.Revision;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Promise;

@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction.plan;
 
-import org.branchgraph.core.graph.Part;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
+import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Remains;
 import org.branchgraph.core.graph.Span;

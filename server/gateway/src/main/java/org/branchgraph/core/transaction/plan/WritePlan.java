@@ -1,8 +1,7 @@
 package org.branchgraph.core.transaction.plan;
 
-import org.branchgraph.core.graph.Limits;
-import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.NEAR_LIMIT;
+import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.STILL_LINKED;
 import static org.branchgraph.core.runtime.Invariants.present;
 
@@ -26,6 +25,7 @@ import org.branchgraph.api.Prop;
 import org.branchgraph.api.SetProps;
 import org.branchgraph.api.Value;
 import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.graph.Limits;
 import org.branchgraph.core.graph.Messages;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.PageCursor;
@@ -45,9 +45,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns edits into the records to write and the entities that must, or must not, exist. Most edits
- * are blind. A delete, a put and a link's update depend on what is there, and read it from the source, as does an
- * add that is not left to the leader. Every edit but a condition writes some record of its entity,
- * even if it changes nothing, since that is how the collector knows the entity to be in use.
+ * are blind. A delete, a put and a link's update depend on what is there, and read it from the
+ * source, as does an add that is not left to the leader. Every edit but a condition writes some
+ * record of its entity, even if it changes nothing, since that is how the collector knows the
+ * entity to be in use.
  */
 public final class WritePlan {
   /** Something that a transaction was asked to do. */

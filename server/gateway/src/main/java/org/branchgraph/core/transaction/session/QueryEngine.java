@@ -1,6 +1,5 @@
 package org.branchgraph.core.transaction.session;
 
-import org.branchgraph.core.transaction.plan.WritePlan;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.QueryPage;
@@ -8,6 +7,7 @@ import org.branchgraph.api.Request;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.runtime.Account;
 import org.branchgraph.core.transaction.Transaction;
+import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.read.BatchReader;
 
 /** Answers the queries of one client's transaction. A module above this one supplies it. */

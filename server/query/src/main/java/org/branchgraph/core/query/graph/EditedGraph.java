@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.graph;
 
-import org.branchgraph.core.transaction.plan.WritePlan;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Iterables;
@@ -37,6 +36,7 @@ import org.branchgraph.core.query.value.NodeBody;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.QueryMemory;
 import org.branchgraph.core.query.value.Relationship;
+import org.branchgraph.core.transaction.plan.WritePlan;
 import org.branchgraph.core.transaction.read.BatchReader;
 import org.jspecify.annotations.Nullable;
 

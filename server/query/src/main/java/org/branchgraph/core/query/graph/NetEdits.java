@@ -1,6 +1,5 @@
 package org.branchgraph.core.query.graph;
 
-import org.branchgraph.core.transaction.plan.WritePlan;
 import static org.branchgraph.core.query.value.Null.NULL;
 
 import com.google.common.collect.Maps;
@@ -14,6 +13,7 @@ import org.branchgraph.api.SetProps;
 import org.branchgraph.core.query.value.Meter;
 import org.branchgraph.core.query.value.NodeValue;
 import org.branchgraph.core.query.value.Relationship;
+import org.branchgraph.core.transaction.plan.WritePlan;
 
 /** Turns a query's changes into edits, in an order in which each finds what it needs. */
 final class NetEdits {
@@ -28,7 +28,8 @@ final class NetEdits {
     this.meter = meter;
   }
 
-  List<WritePlan.EditStep> of(Map<NodeValue, NodeChange> nodes, Map<Relationship, LinkChange> links) {
+  List<WritePlan.EditStep> of(
+      Map<NodeValue, NodeChange> nodes, Map<Relationship, LinkChange> links) {
     links.forEach(
         (link, change) -> {
           if (change.deletesStored) {
