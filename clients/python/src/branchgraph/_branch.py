@@ -128,7 +128,9 @@ class Branch:
             with transaction:
                 return work(transaction)
 
-        return self._retrying(self._begin(isolation, message), committing)
+        begin = self._begin(isolation, message)
+        begin.stamp_on_demand = begin.strong
+        return self._retrying(begin, committing)
 
     def query(
         self,
@@ -216,6 +218,7 @@ class Branch:
         """Each row is at least as new as this call. They need not be of one moment."""
         begin = self._begin("strong", None)
         begin.skips_queues = True  # Or it would wait for the transaction that it serves.
+        begin.stamp_on_demand = True
 
         def attempt(transaction: Transaction) -> list[Frame]:
             # A steady stamp meets no conflict, but needs shards that hold none of the rows.

@@ -209,6 +209,30 @@ class Conversation:
         """Whether the node would move the snapshot past earlier commits, if asked for it."""
         return self._snapshot_may_trail and self._session is not None
 
+    def gives_stamp_on_demand(self) -> bool:
+        return self._begin.stamp_on_demand
+
+    def confirmed(self, stamp: int) -> int:
+        """Raises in place of showing a snapshot's stamp that may lie below an earlier commit."""
+        if not self._snapshot_may_trail or stamp != self.snapshot:
+            return stamp
+        if self._begin.stamp_on_demand:
+            raise InvalidArgument(
+                "in run, a strong snapshot has a stamp only if the function asks for tx.snapshot"
+            )
+        raise Unavailable(
+            "a shard did not answer, so the snapshot's stamp is unknown; the reads were right"
+        )
+
+    def commit_showing_stamp(self) -> int:
+        """For a program that sees the result, which without edits is the snapshot's stamp."""
+        unconfirmed = (
+            self.can_advance_snapshot() if self._observed else self._begin.stamp_on_demand
+        )
+        if unconfirmed and self.stamp is None and self._anchor is None and not self.unsent:
+            self.read(Request(get=Get()))
+        return self.confirmed(self.commit())
+
     def start_commit(self, edit_bytes: int) -> None:
         """Sends the commit now, if that takes no waiting. All else is left to `commit`."""
         small = 0 < len(self.unsent) < _SMALL_EDITS and edit_bytes < _SMALL_BYTES
@@ -266,8 +290,8 @@ class Conversation:
 
     def _observe(self, reply: Reply) -> None:
         self._observed = True
-        self.snapshot = reply.snapshot or self.snapshot
-        self._snapshot_may_trail = reply.snapshot_may_trail
+        if snapshot := reply.snapshot:
+            self.snapshot, self._snapshot_may_trail = snapshot, reply.snapshot_may_trail
         if age := reply.snapshot_age_millis:
             self.snapshot_age = max(self.snapshot_age, age / 1000)
 

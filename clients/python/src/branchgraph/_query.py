@@ -80,8 +80,13 @@ class Result:
         transaction = self._transaction
         if transaction is None:
             return None
-        # Not `snapshot`, which may move the stamp, and so end in a conflict.
-        return transaction.stamp or transaction._with_snapshot().snapshot
+        if stamp := transaction.stamp:
+            return stamp
+        conversation = transaction._with_snapshot()
+        if conversation.gives_stamp_on_demand():
+            return transaction.snapshot
+        # Asking would wait for a silent shard, and end the transaction.
+        return conversation.confirmed(conversation.snapshot)
 
     def frame(self) -> Any:
         """All rows as a pandas DataFrame, with the dtypes of any other frame."""

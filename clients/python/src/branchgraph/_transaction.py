@@ -79,23 +79,25 @@ class Transaction:
         if kind is not None:
             self.rollback()
         elif self._state == "open":
-            self.commit()
+            self._commit(self._conversation.commit)
 
     @property
     def stamp(self) -> int | None:
-        """The commit's stamp, or None if it has not committed."""
-        return self._conversation.stamp
+        """The commit's stamp, or None if it has not committed. Without edits it is `snapshot`."""
+        stamp = self._conversation.stamp
+        return None if stamp is None else self._conversation.confirmed(stamp)
 
     @property
     def snapshot(self) -> int:
         """The stamp that the transaction reads at. Asking before the first read fixes it.
 
         While a strong transaction is open, asking moves it past all commits that were acknowledged
-        before it began, and can raise as a read does.
+        before it began, and can raise as a read does. After the end, it raises unless all shards
+        have confirmed the stamp, which in `run` they do only when asked.
         """
         if self._state == "open" and self._conversation.can_advance_snapshot():
             self._ask(Request(get=Get()))
-        return self._with_snapshot().snapshot
+        return self._conversation.confirmed(self._with_snapshot().snapshot)
 
     @property
     def snapshot_age(self) -> float:
@@ -405,12 +407,15 @@ class Transaction:
         After any error but OutcomeUnknown, nothing was committed. Calling it again gives the same
         outcome, and sends nothing.
         """
+        return self._commit(self._conversation.commit_showing_stamp)
+
+    def _commit(self, commit: Callable[[], int]) -> int:
         with self._lock:
             if self._state == "rolled back":
                 raise _over()
             self._state = "committing"
             if self._outcome is None:
-                return self._conversation.commit()
+                return commit()
         return self._outcome.result()
 
     def commit_async(self) -> "Future[int]":
@@ -432,7 +437,7 @@ class Transaction:
         if self._state != "committing":
             return False
         try:
-            self.commit()
+            self._commit(self._conversation.commit)
         except Error as error:
             return isinstance(error, OutcomeUnknown)
         return True
@@ -446,7 +451,7 @@ class Transaction:
 
     def _end_commit(self, outcome: "Future[int]") -> int:
         # An interrupt before the start has left the transaction open, and that future with nobody.
-        return self._conversation.commit() if outcome is self._outcome else 0
+        return self._conversation.commit_showing_stamp() if outcome is self._outcome else 0
 
     def rollback(self) -> None:
         """Drops the edits. Does nothing once the transaction is over."""

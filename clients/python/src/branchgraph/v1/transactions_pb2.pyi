@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "after_cut", "at", "branch", "fresh_only", "generation", "message", "own_last", "retries", "skips_queues", "steady", "stretches", "strong"]
+    __slots__ = ["after", "after_cut", "at", "branch", "fresh_only", "generation", "message", "own_last", "retries", "skips_queues", "stamp_on_demand", "steady", "stretches", "strong"]
     AFTER_CUT_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
@@ -20,6 +20,7 @@ class Begin(_message.Message):
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
     SKIPS_QUEUES_FIELD_NUMBER: _ClassVar[int]
+    STAMP_ON_DEMAND_FIELD_NUMBER: _ClassVar[int]
     STEADY_FIELD_NUMBER: _ClassVar[int]
     STRETCHES_FIELD_NUMBER: _ClassVar[int]
     STRONG_FIELD_NUMBER: _ClassVar[int]
@@ -33,10 +34,11 @@ class Begin(_message.Message):
     own_last: int
     retries: int
     skips_queues: bool
+    stamp_on_demand: bool
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ..., skips_queues: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ..., skips_queues: bool = ..., stamp_on_demand: bool = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id", "id_is_new", "own_last"]

@@ -153,7 +153,7 @@ public final class Branch {
                         .mergeFrom(lessons)
                         .setSteady(lessons.getRetries() == 0),
                     true),
-            database.config().timeout().toNanos())
+            database.config().timeout().toNanos(), false)
         .retrying(transaction -> QueryCursor.alone(transaction, query));
   }
 
@@ -446,7 +446,7 @@ public final class Branch {
   private Runner runner(Isolation isolation) {
     return new Runner(
         lessons -> begin(level(isolation).mergeFrom(lessons), true),
-        database.config().timeout().toNanos());
+        database.config().timeout().toNanos(), isolation == Isolation.STRONG);
   }
 
   private void alter(AlterBranchRequest.Builder change) {

@@ -43,7 +43,7 @@ final class BranchesQuery extends AbstractIterator<List<@Nullable Object>> {
     rows.beginMore();
     List<String> columns = new ArrayList<>(List.of("branch"));
     columns.addAll(rows.begun.getFirst().result().columns());
-    return new QueryResult(columns, 0, rows, rows::close);
+    return new QueryResult(columns, () -> 0, rows, rows::close);
   }
 
   /** A branch whose name looks like a glob is meant alone. */

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.Get;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ final class Conversation {
 
   private @Nullable Session session;
   private @Nullable String anchor;
-  private @Nullable BranchgraphException failure;
+  private volatile @Nullable BranchgraphException failure;
   private long id;
   private boolean observed;
 
@@ -70,9 +71,42 @@ final class Conversation {
     return snapshot;
   }
 
-  /** Whether the node would move the snapshot past earlier commits, if it were asked for it. */
+  /** Whether the snapshot's stamp may lie below an earlier commit of a shard that was not read. */
   boolean snapshotMayTrail() {
-    return snapshotMayTrail && failure == null;
+    return snapshotMayTrail;
+  }
+
+  boolean givesStampOnDemand() {
+    return begin.getStampOnDemand();
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Throws in place of showing a stamp that may trail. */
+  void requireConfirmedStamp() {
+    if (snapshotMayTrail && begin.getStampOnDemand()) {
+      throw new InvalidArgumentException(
+          "in run, a strong snapshot has a stamp only if the function asks for snapshot() itself");
+    } else if (snapshotMayTrail) {
+      throw new UnavailableException(
+          "a shard did not answer, so the snapshot's stamp is unknown; the reads were right");
+    }
+  }
+
+  /** For a program that sees the result, which without edits is the snapshot's stamp. */
+  CompletableFuture<Long> commitShowingStamp(List<Edit> edits) {
+    boolean unconfirmed =
+        observed ? snapshotMayTrail : begin.getStampOnDemand() && begin.getStrong();
+    return unconfirmed && !hasWritten() && edits.isEmpty()
+        ? exchange(edits, Request.newBuilder().setGet(Get.getDefaultInstance()))
+            .thenCompose(confirmed -> commit(edits))
+        : commit(edits);
+  }
+
+  boolean hasWritten() {
+    return anchor != null;
   }
 
   long snapshotAgeMillis() {
@@ -466,9 +500,11 @@ final class Conversation {
           node.committed();
         }
         if (last) {
-          snapshot = answer.snapshot != 0 ? answer.snapshot : snapshot;
+          if (answer.snapshot != 0) {
+            snapshot = answer.snapshot;
+            snapshotMayTrail = answer.snapshotMayTrail;
+          }
           snapshotAgeMillis = Math.max(snapshotAgeMillis, answer.snapshotAgeMillis);
-          snapshotMayTrail = answer.snapshotMayTrail;
           succeed(answer);
         } else {
           proceed();

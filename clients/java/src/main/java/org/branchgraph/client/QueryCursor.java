@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import java.util.function.LongSupplier;
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -38,7 +39,7 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
       throw new InvalidArgumentException(
           "a query in a transaction has that one's isolation and snapshot; give neither");
     }
-    return new QueryCursor(transaction, query, false).result(transaction.snapshotSoFar());
+    return new QueryCursor(transaction, query, false).result(transaction.snapshotOnDemand());
   }
 
   /** Runs the query as all of the transaction. One that writes has committed on return. */
@@ -46,19 +47,20 @@ final class QueryCursor extends AbstractIterator<List<@Nullable Object>> {
     try {
       var rows = new QueryCursor(transaction, query, true);
       if (rows.first.getEdits() == 0) {
-        return rows.result(transaction.snapshotSoFar());
+        return rows.result(transaction.snapshotOnDemand());
       }
       while (rows.cursor != 0) {
         rows.fetch(rows.rest());
       }
-      return rows.result(transaction.commit());
+      long stamp = transaction.commit();
+      return rows.result(() -> stamp);
     } catch (RuntimeException e) {
       transaction.rollback();
       throw e;
     }
   }
 
-  private QueryResult result(long stamp) {
+  private QueryResult result(LongSupplier stamp) {
     return new QueryResult(first.getColumnsList(), stamp, this, this::close);
   }
 

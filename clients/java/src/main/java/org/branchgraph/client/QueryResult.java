@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import java.util.function.LongSupplier;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
@@ -15,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable Object>> {
   private final List<String> columns;
-  private final long stamp;
+  private final LongSupplier stamp;
   private final Iterator<List<@Nullable Object>> rows;
   private final Runnable closing;
   private boolean taken;
 
   QueryResult(
-      List<String> columns, long stamp, Iterator<List<@Nullable Object>> rows, Runnable closing) {
+      List<String> columns, LongSupplier stamp, Iterator<List<@Nullable Object>> rows, Runnable closing) {
     this.columns = List.copyOf(columns);
     this.stamp = stamp;
     this.rows = rows;
@@ -32,9 +33,12 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
     return columns;
   }
 
-  /** Of a lone query's commit, or else of its snapshot. It is 0 if it read many branches. */
+  /**
+   * Of a lone query's commit, or else of its snapshot, which can throw as {@link
+   * Transaction#snapshot} does. It is 0 if it read many branches.
+   */
   public long stamp() {
-    return stamp;
+    return stamp.getAsLong();
   }
 
   @Override

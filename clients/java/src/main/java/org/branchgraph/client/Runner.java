@@ -21,11 +21,13 @@ final class Runner {
   private int lostNodes;
   private int expiries;
   private boolean wasCutOff;
+  private boolean stampOnDemand;
 
   /** None for {@link #runAsync}: its callers do not wait, so nothing else would bound the queue. */
   private int queuingsLeft;
 
-  Runner(Function<Begin, Transaction> begin, long timeoutNanos) {
+  Runner(Function<Begin, Transaction> begin, long timeoutNanos, boolean stampOnDemand) {
+    this.stampOnDemand = stampOnDemand;
     this.begin = begin;
     this.timeoutNanos = timeoutNanos;
   }
@@ -84,7 +86,7 @@ final class Runner {
 
   /** What the next run tells its node of the earlier ones. */
   private Begin lessons() {
-    return Begin.newBuilder().setRetries(retries).setAfterCut(wasCutOff).build();
+    return Begin.newBuilder().setRetries(retries).setAfterCut(wasCutOff).setStampOnDemand(stampOnDemand).build();
   }
 
   /** The error may be another transaction's, after the function has committed this one. */
@@ -96,6 +98,10 @@ final class Runner {
 
   /** A node that died mid-way is worth another run; a cluster that used up the timeout is not. */
   private boolean isPassing(Transaction transaction, Throwable error) {
+    if (stampOnDemand && transaction.missedStamp()) {
+      stampOnDemand = false;
+      return true;
+    }
     if (error instanceof NodeLostException) {
       wasCutOff |= error instanceof CutOffException;
       long waited = System.nanoTime() - transaction.calledAt();

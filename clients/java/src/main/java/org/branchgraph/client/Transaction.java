@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import java.util.function.LongSupplier;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class Transaction implements AutoCloseable {
 
   private @Nullable CompletableFuture<Long> commit;
   private boolean open = true;
+  private volatile boolean missedStamp;
 
   Transaction(Conversation conversation) {
     this.conversation = conversation;
@@ -300,20 +302,47 @@ public final class Transaction implements AutoCloseable {
   /**
    * The stamp that the transaction reads at. Asking before the first read fixes it. While a strong
    * transaction is open, asking moves it past all commits that were acknowledged before it began,
-   * and can throw as a read does. A callback cannot wait, and gets the stamp as it is.
+   * and can throw as a read does. A callback cannot wait for that, so {@link Branch#runAsync} runs
+   * its function again. After the end, it throws unless all shards have confirmed the stamp.
    */
   public long snapshot() {
-    if (isOpen() && conversation.snapshotMayTrail() && !Futures.isInCallback()) {
-      getMany(List.of(), false);
+    if (isOpen() && conversation.snapshotMayTrail() && !conversation.hasFailed()) {
+      if (Futures.isInCallback()) {
+        missedStamp = true;
+      } else {
+        getMany(List.of(), false);
+      }
     }
-    return snapshotSoFar();
+    long stamp = snapshotSoFar();
+    conversation.requireConfirmedStamp();
+    return stamp;
+  }
+
+  /** For a query's result: the stamp as it is now, or as it will be confirmed when it is wanted. */
+  LongSupplier snapshotOnDemand() {
+    long stamp = snapshotSoFar();
+    if (!conversation.snapshotMayTrail()) {
+      return () -> stamp;
+    }
+    return () -> {
+      if (!conversation.givesStampOnDemand()) {
+        // Asking would wait for the silent shard, and end the transaction.
+        conversation.requireConfirmedStamp();
+      }
+      return snapshot();
+    };
+  }
+
+  /** Whether a callback has asked for a stamp that was not confirmed. */
+  boolean missedStamp() {
+    return missedStamp;
   }
 
   private synchronized boolean isOpen() {
     return open;
   }
 
-  long snapshotSoFar() {
+  private long snapshotSoFar() {
     if (conversation.snapshot() == 0) {
       getMany(List.of(), false);
     }
@@ -331,7 +360,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * Commits, and returns the stamp; for a transaction without edits, its snapshot.
+   * Commits, and returns the stamp; for a transaction without edits, its {@link #snapshot}.
    *
    * @throws OutcomeUnknownException if it may have committed; after any other error it has not
    */
@@ -341,14 +370,30 @@ public final class Transaction implements AutoCloseable {
 
   /** Calling it again gives the same outcome, and sends nothing. */
   public synchronized CompletableFuture<Long> commitAsync() {
+    return commitOnce(true)
+        .thenApply(
+            stamp -> {
+              if (!conversation.hasWritten()) {
+                conversation.requireConfirmedStamp();
+              }
+              return stamp;
+            });
+  }
+
+  private CompletableFuture<Long> commitOnce(boolean showsStamp) {
     if (commit == null) {
       if (!open) {
         return CompletableFuture.failedFuture(over());
       }
       open = false;
-      commit = afterEdits(() -> conversation.commit(takeDue()));
+      commit =
+          afterEdits(
+              () ->
+                  showsStamp
+                      ? conversation.commitShowingStamp(takeDue())
+                      : conversation.commit(takeDue()));
     }
-    return commit.copy();
+    return commit;
   }
 
   /** Drops the edits. Does nothing once the transaction is over. */
@@ -383,7 +428,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Commits unless the user's function has already rolled back. */
   synchronized CompletableFuture<Long> finish() {
-    return open || commit != null ? commitAsync() : CompletableFuture.completedFuture(0L);
+    return open || commit != null ? commitOnce(false).copy() : CompletableFuture.completedFuture(0L);
   }
 
   /** One page of a query, within this timeout or else the client's. */

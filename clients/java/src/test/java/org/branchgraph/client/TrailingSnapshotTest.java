@@ -1,5 +1,9 @@
 package org.branchgraph.client;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Map;
+import org.branchgraph.api.QueryPage;
+import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,31 +19,92 @@ class TrailingSnapshotTest {
   private static final long TRAILING = 5;
   private static final long CAUGHT_UP = 9;
 
-  @Test
-  void aSnapshotThatMayTrailIsAskedForOnce() throws IOException {
-    try (var node = new ScriptedNode();
-        var db =
-            Database.connect(
-                Config.of(List.of(node.address()), "t").withTimeout(Duration.ofMinutes(1)))) {
-      node.script = TrailingSnapshotTest::answer;
-      Branch main = db.branch(BranchInfo.newBuilder().setId(1).setBestNode(node.address()).build());
-      Transaction tx = main.transaction(Isolation.STRONG);
-      assertThat(tx.get("gauge")).isEmpty();
+  private final ScriptedNode node = new ScriptedNode();
+  private final Database db =
+      Database.connect(Config.of(List.of(node.address()), "t").withTimeout(Duration.ofMinutes(1)));
+  private final Branch main =
+      db.branch(BranchInfo.newBuilder().setId(1).setBestNode(node.address()).build());
+  private volatile boolean confirmed;
 
-      assertThat(List.of(tx.snapshot(), tx.snapshot())).containsOnly(CAUGHT_UP);
-      assertThat(node.received)
-          .filteredOn(request -> request.hasGet() && request.getGet().getIdsCount() == 0)
-          .hasSize(1);
-    }
+  TrailingSnapshotTest() throws IOException {
+    node.script = this::answer;
   }
 
-  private static Reply.Builder answer(Request request) {
-    var entities = Entities.newBuilder();
-    request.getGet().getIdsList().forEach(id -> entities.addFoundBuilder());
-    boolean trails = entities.getFoundCount() > 0;
-    return Reply.newBuilder()
-        .setEntities(entities)
-        .setSnapshot(trails ? TRAILING : CAUGHT_UP)
-        .setSnapshotMayTrail(trails);
+  @AfterEach
+  void stop() throws IOException {
+    db.close();
+    node.close();
+  }
+
+  @Test
+  void aSnapshotThatMayTrailIsAskedForOnce() {
+    Transaction tx = main.transaction(Isolation.STRONG);
+
+    assertThat(tx.get("gauge")).isEmpty();
+
+    assertThat(List.of(tx.snapshot(), tx.snapshot())).containsOnly(CAUGHT_UP);
+    assertThat(node.received).filteredOn(TrailingSnapshotTest::isDemand).hasSize(1);
+  }
+
+  @Test
+  void aReadersCommitAsksForTheStampThatItReturns() {
+    Transaction tx = main.transaction(Isolation.STRONG);
+    assertThat(tx.get("gauge")).isEmpty();
+
+    assertThat(tx.commit()).isEqualTo(CAUGHT_UP);
+  }
+
+  @Test
+  void runAsksForNoStampAndShowsNoneAfterwards() {
+    Transaction ended =
+        main.run(
+            Isolation.STRONG,
+            tx -> {
+              assertThat(tx.get("gauge")).isEmpty();
+              return tx;
+            });
+
+    assertThat(node.received).noneMatch(TrailingSnapshotTest::isDemand);
+    assertThatThrownBy(ended::snapshot).isInstanceOf(InvalidArgumentException.class);
+    assertThatThrownBy(ended::commit).isInstanceOf(InvalidArgumentException.class);
+  }
+
+  @Test
+  void aCallbackThatWantsTheStampRunsAgainWithIt() {
+    long stamp =
+        main.runAsync(Isolation.STRONG, tx -> tx.getAsync("gauge", false).thenApply(any -> tx.snapshot()))
+            .join();
+
+    assertThat(stamp).isEqualTo(CAUGHT_UP);
+  }
+
+  @Test
+  void aLoneQueryBesideASilentShardHasRowsAndNoStamp() {
+    QueryResult result = main.query("RETURN 1", Map.of());
+
+    assertThat(result.rows()).isEmpty();
+    assertThatThrownBy(result::stamp).isInstanceOf(UnavailableException.class);
+  }
+
+  private static boolean isDemand(Request request) {
+    return request.hasGet() && request.getGet().getIdsCount() == 0;
+  }
+
+  /** Only a run that is repeated with the stamp wanted finds all shards at its first read. */
+  private Reply.Builder answer(Request request) {
+    boolean wanted = request.hasBegin() && !request.getBegin().getStampOnDemand();
+    confirmed |= isDemand(request) || (wanted && !request.getBegin().getSteady());
+    long stamp = confirmed ? CAUGHT_UP : TRAILING;
+    var reply = Reply.newBuilder().setSnapshot(stamp).setSnapshotMayTrail(!confirmed);
+    if (request.hasCommit()) {
+      reply.getCommittedBuilder().setStamp(stamp);
+    } else if (request.hasQuery()) {
+      reply.setQuery(QueryPage.getDefaultInstance());
+    } else {
+      var entities = Entities.newBuilder();
+      request.getGet().getIdsList().forEach(id -> entities.addFoundBuilder());
+      reply.setEntities(entities);
+    }
+    return reply;
   }
 }

@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import org.branchgraph.client.UnavailableException;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Maps;
 import java.util.List;
@@ -22,7 +23,7 @@ final class QueryPrinter {
   private QueryPrinter() {}
 
   static void print(QueryResult result, Output output) {
-    Long stamp = result.stamp() == 0 ? null : result.stamp();
+    Long stamp = stampOf(result);
     if (output.isJson()) {
       List<RawValue> rows = result.rows().map(row -> Props.json(tree(row))).toList();
       output.result(new Document(result.columns(), rows, stamp), "");
@@ -42,6 +43,15 @@ final class QueryPrinter {
     output.out().print(result.columns().isEmpty() ? "" : table.take());
     output.out().flush();
     output.progress(Words.count(count, "row") + (stamp == null ? "" : " at stamp " + stamp) + ".");
+  }
+
+  /** The rows are right also if a silent shard leaves their stamp unknown. */
+  private static @Nullable Long stampOf(QueryResult result) {
+    try {
+      return result.stamp() == 0 ? null : result.stamp();
+    } catch (UnavailableException unknown) {
+      return null;
+    }
   }
 
   private static String cell(@Nullable Object value) {

@@ -119,12 +119,11 @@ public final class Transaction extends Bag.Member {
     if (!begin.getStrong()) {
       return snapshots.weak(layers, begin);
     }
-    StrongSnapshot strong =
-        snapshots
-            .strong(layers, claim(), after(), kind == Kind.SYSTEM)
-            .steady(begin.getSteady())
-            .claiming(!begin.getSkipsQueues());
-    return kind == Kind.SYSTEM ? strong : strong.startingAbove(snapshots.leaderClocks());
+    return snapshots
+        .strong(layers, claim(), after(), kind == Kind.SYSTEM)
+        .steady(begin.getSteady())
+        .claiming(!begin.getSkipsQueues())
+        .showingStamp(kind != Kind.SYSTEM && !begin.getStampOnDemand());
   }
 
   public BranchReader layers() {
@@ -460,9 +459,12 @@ public final class Transaction extends Bag.Member {
 
   /** For a client that asks for the stamp itself, and may read or fork at it. */
   public void fixSnapshotForAllShards() {
-    fixSnapshot();
     if (snapshot instanceof StrongSnapshot strong) {
-      strong.catchUp(deadline());
+      strong.showingStamp(true);
+      fixSnapshot();
+      strong.confirmStamp(deadline());
+    } else {
+      fixSnapshot();
     }
   }
 

@@ -71,7 +71,8 @@ final class BoltTransaction {
     this.terms = terms;
     this.session = session;
     memory = heap.open();
-    begin = terms.begin().toBuilder().setSteady(terms.readOnly());
+    // A bookmark stands only for what its transaction has read and written.
+    begin = terms.begin().toBuilder().setSteady(terms.readOnly()).setStampOnDemand(true);
     number = session.nextTransaction();
   }
 

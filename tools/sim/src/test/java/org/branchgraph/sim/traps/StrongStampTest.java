@@ -1,5 +1,14 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.sim.world.Frames;
+import static org.branchgraph.sim.client.ClientError.codeOf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.branchgraph.api.Begin;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Promise;
+import org.branchgraph.core.shard.ShardCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.branchgraph.api.Get;
@@ -8,7 +17,6 @@ import org.branchgraph.api.Request;
 import org.branchgraph.core.runtime.Stamps;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Users read and fork at a strong snapshot's stamp, so it must hold what they did not read too. */
@@ -57,20 +65,108 @@ class StrongStampTest {
   }
 
   @Test
-  @KnownIssue(cause = "a reader does without a shard that is silent", failsWith = "the stamp")
-  void itHoldsTheCommitThoughThatShardHasJustLostItsMajority() {
-    Stage.playOnce(
+  void theLastReplyWarnsOfTheStampIfThatShardHasJustLostItsMajority() {
+    Stage.play(
+        stage -> {
+          commitAheadOnTheRight(stage);
+          silenceTheRight(stage);
+
+          Reply reply = stage.via(0).strong().send(get(stage.left).setLast(true));
+
+          assertThat(reply.getSnapshotMayTrail()).isTrue();
+        });
+  }
+
+  @Test
+  void aStampOnDemandIsFlaggedUntilItIsAskedFor() {
+    Stage.play(
         stage -> {
           long earlier = commitAheadOnTheRight(stage);
-          stage
-              .cluster
-              .nodes()
-              .forEach(node -> stage.cluster.replication().hold(stage.rightShard, node.address()));
+          SimTransaction reader = onDemand(stage);
+          assertThat(reader.send(get(stage.left)).getSnapshotMayTrail()).isTrue();
 
-          assertThat(stampOfAReader(stage.via(0), stage.left))
-              .as("the stamp")
-              .isGreaterThanOrEqualTo(earlier);
+          Reply asked = reader.send(get());
+
+          assertThat(asked.getSnapshotMayTrail()).isFalse();
+          assertThat(asked.getSnapshot()).isGreaterThanOrEqualTo(earlier);
+          assertThat(onDemand(stage).send(get()).getSnapshot()).isGreaterThanOrEqualTo(earlier);
         });
+  }
+
+  @Test
+  void withoutThatDemandNoUnreadShardIsCalled() {
+    Stage.play(
+        stage -> {
+          List<Integer> called = new ArrayList<>();
+          SimTransaction writer = onDemand(stage);
+          stage
+              .world
+              .network()
+              .tap(
+                  (from, to, frame) -> {
+                    if (Frames.calls(frame, ShardCalls.LEADER_STATUS)
+                        && from.equals(stage.node(2).address())) {
+                      called.add(Frames.slot(frame));
+                    }
+                    return 0;
+                  });
+          silenceTheRight(stage);
+
+          writer.set(stage.left, Map.of("level", writer.number(stage.left, "level") + 1));
+          writer.commit();
+
+          assertThat(called).doesNotContain(stage.rightShard);
+        });
+  }
+
+  @Test
+  void aDemandIsRefusedWhileAShardIsSilent() {
+    Stage.play(
+        stage -> {
+          commitAheadOnTheRight(stage);
+          silenceTheRight(stage);
+          SimTransaction reader = onDemand(stage);
+          reader.get(stage.left);
+
+          assertThat(codeOf(() -> reader.send(get()))).hasToString("UNAVAILABLE");
+        });
+  }
+
+  @Test
+  void aSteadyReaderMeetsNoConflictThoughItsBranchIsSplitUnderItsFirstRead() {
+    Stage.play(
+        stage -> {
+          SimBranch fork = stage.main.fork("fork");
+          int shard = stage.cluster.shardOf(fork, stage.left).getId();
+          int gateway = stage.cluster.leaderOf(shard) == stage.node(2) ? 0 : 2;
+          SimTransaction reader =
+              stage.via(gateway, fork).begin(Begin.newBuilder().setStrong(true).setSteady(true));
+          Runnable arrive = stage.drop(gateway, ShardCalls.GET, shard);
+          Promise<Long> first = stage.world.lane().spawn(() -> reader.number(stage.left, "level"));
+          stage.world.sleep(100);
+          stage.cluster.splitAt(Keys.position(fork.id(), Keys.header(stage.right)));
+          arrive.run();
+          assertThat(first.await()).isZero();
+
+          fork.write(tx -> List.of(stage.left, stage.right).forEach(id -> tx.set(id, Map.of("level", 1))));
+
+          assertThat(reader.number(stage.right, "level")).isZero();
+        });
+  }
+
+  private static SimTransaction onDemand(Stage stage) {
+    return stage.via(2).begin(Begin.newBuilder().setStrong(true).setStampOnDemand(true));
+  }
+
+  private static Request.Builder get(String... ids) {
+    return Request.newBuilder().setGet(Get.newBuilder().addAllIds(List.of(ids)));
+  }
+
+  private static void silenceTheRight(Stage stage) {
+    stage
+        .cluster
+        .nodes()
+        .forEach(node -> stage.cluster.replication().hold(stage.rightShard, node.address()));
   }
 
   private static long stampOfAReader(SimBranch branch, String id) {

@@ -49,14 +49,9 @@ final class Timing {
     }
   }
 
-  /** One that moves forward may lie below a commit that changed nothing that it read. */
+  /** Its stamp must also hold the earlier commits of what it did not read. */
   private void checkStrongSnapshot(Txn txn) {
-    long outdatedAt =
-        txn.snapshotReads()
-            .mapToLong(read -> model.versions(txn.branch(), read.cell()).outdatedAt(txn.snapshot()))
-            .min()
-            .orElse(Long.MAX_VALUE);
-    long lag = lag(txn, outdatedAt);
+    long lag = lag(txn, model.outdatedAt(txn.branch(), txn.snapshot()));
     judge(Promise.FRESHNESS, lag == 0, txn, "missed a commit that was acknowledged for", lag);
   }
 

@@ -221,7 +221,7 @@ final class ClientTransaction implements Task {
       }
       long ageMillis = ageUnknown ? Long.MAX_VALUE : open.snapshotAgeMillis();
       reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
-      if (!over && open.snapshotMayTrail()) {
+      if (open.snapshotMayTrail()) {
         reply.more().setSnapshotMayTrail(true);
       }
     } catch (RuntimeException failure) {

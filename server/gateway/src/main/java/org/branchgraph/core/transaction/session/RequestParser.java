@@ -121,6 +121,7 @@ final class RequestParser {
         case Begin.OWN_LAST_FIELD_NUMBER -> into.setOwnLast(number());
         case Begin.STRETCHES_FIELD_NUMBER -> into.setStretches(flag());
         case Begin.STEADY_FIELD_NUMBER -> into.setSteady(flag());
+        case Begin.STAMP_ON_DEMAND_FIELD_NUMBER -> into.setStampOnDemand(flag());
         case Begin.FRESH_ONLY_FIELD_NUMBER -> into.setFreshOnly(flag());
         case Begin.MESSAGE_FIELD_NUMBER -> into.setMessage(text());
         default -> giveUp();

@@ -42,13 +42,13 @@ public record SnapshotFactory(
   }
 
   public StrongSnapshot strong(BranchReader layers, Claim claim, long after, boolean collector) {
-    return new StrongSnapshot(layers, clock, floor, views, router, habits, claim, after, collector);
+    return new StrongSnapshot(layers, clock, floor, views, router, leaderClocks, habits, claim, after, collector);
   }
 
   /** For what edits depend on, which they write whatever the programs' habits. */
   public StrongSnapshot forEdits(BranchReader layers, Claim claim, long after) {
     return new StrongSnapshot(
-        layers, clock, floor, views, router, new Habits(), claim, after, false);
+        layers, clock, floor, views, router, leaderClocks, new Habits(), claim, after, false);
   }
 
   private View mirrorView(Branch mirror, long after, Deadline deadline) {

@@ -58,13 +58,13 @@ public final class StrongSnapshot implements Snapshot {
   private final SnapshotFloor floor;
   private final Views views;
   private final Router router;
+  private final LeaderClocks leaderClocks;
   private final Claim claim;
   private final Leases leases;
   private final long after;
   private final boolean collector;
   private final ReadSet read = new ReadSet();
   private @Nullable Searches searches;
-  private @Nullable LeaderClocks leaderClocks;
   private LeaderClocks.Reading start = LeaderClocks.Reading.NONE;
   private int rechecks;
   private long stamp;
@@ -74,6 +74,7 @@ public final class StrongSnapshot implements Snapshot {
   private boolean fresh;
 
   private boolean steady;
+  private boolean showsStamp;
   private boolean frozen;
   private boolean queues = true;
   private boolean claims = true;
@@ -84,6 +85,7 @@ public final class StrongSnapshot implements Snapshot {
       SnapshotFloor floor,
       Views views,
       Router router,
+      LeaderClocks leaderClocks,
       Habits habits,
       Claim claim,
       long after,
@@ -96,6 +98,7 @@ public final class StrongSnapshot implements Snapshot {
     this.floor = floor;
     this.views = views;
     this.router = router;
+    this.leaderClocks = leaderClocks;
     leases = new Leases(router, layers.branch().getId(), claim, habits);
   }
 
@@ -106,8 +109,8 @@ public final class StrongSnapshot implements Snapshot {
   }
 
   /** For a stamp that a client sees, which must also hold the commits of shards that go unread. */
-  public StrongSnapshot startingAbove(LeaderClocks clocks) {
-    leaderClocks = clocks;
+  public StrongSnapshot showingStamp(boolean wanted) {
+    showsStamp = wanted;
     return this;
   }
 
@@ -132,10 +135,11 @@ public final class StrongSnapshot implements Snapshot {
     oldest = first ? lowest : oldest;
     boolean many = read.reads() + spans.size() > FEW_SPANS;
     Supplier<LeaderClocks.Reading> asked = null;
-    if (!fresh && layers.isWide() && (steady || isBarrierWorthIt(spans.size(), many))) {
+    boolean wide = layers.isWide();
+    if (!fresh && wide && (steady || isBarrierWorthIt(spans.size(), many))) {
       moveTo(Math.max(lowest, views.latest(layers.branch(), deadline).stamp()), deadline);
       fresh = true;
-    } else if (first && leaderClocks != null && layers.isWide()) {
+    } else if (first && showsStamp && wide) {
       asked = leaderClocks.read(layers.id(), deadline);
     }
     frozen |= fresh && (many || (steady && !first));
@@ -145,6 +149,9 @@ public final class StrongSnapshot implements Snapshot {
     if (asked != null) {
       start = asked.get();
       moveTo(start.stamp(), deadline);
+    } else if (first && !wide && !fresh && (steady || showsStamp) && canFindAllShards()) {
+      // The branch was split under this read. Once that is remembered, moving could conflict.
+      catchUp(deadline);
     }
     if (reply == null || reply.validUntil() < stamp) {
       reply = get(request.setStamp(stamp), spans, deadline);
@@ -157,6 +164,11 @@ public final class StrongSnapshot implements Snapshot {
     remember(spans, pages);
     leases.noteAnswered();
     return pages;
+  }
+
+  /** Only the catalog tells of a shard that was just split off. */
+  private boolean canFindAllShards() {
+    return layers.isWide() || layers.catalog().isInReach();
   }
 
   /** Stops the stamp where it holds for all shards. */
@@ -174,8 +186,20 @@ public final class StrongSnapshot implements Snapshot {
     return fresh || start.complete();
   }
 
+  /** As {@link #catchUp}, but it logs nothing on the shards if all of them answer at once. */
+  public void confirmStamp(Deadline deadline) {
+    if (!holdsForAllShards()) {
+      start = leaderClocks.read(layers.id(), deadline).get();
+    }
+    if (start.complete()) {
+      moveTo(start.stamp(), deadline);
+      fresh = true;
+    }
+    catchUp(deadline);
+  }
+
   /** Moves the stamp past what any shard had acknowledged when the transaction began. */
-  public void catchUp(Deadline deadline) {
+  private void catchUp(Deadline deadline) {
     if (!fresh) {
       moveTo(views.latest(layers.branch(), deadline).stamp(), deadline);
       fresh = true;
