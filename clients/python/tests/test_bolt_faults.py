@@ -141,6 +141,54 @@ def test_nodes_that_hear_the_catalog_send_a_driver_to_a_shards_majority(tmp_path
                 assert level == 2 and age > 5000
 
 
+@needs_nft
+def test_a_forks_old_snapshot_is_read_if_its_majority_lacks_what_it_inherits(tmp_path: Path) -> None:
+    patient: Any = {"max_transaction_retry_time": 300, "retry_delay_multiplier": 1}
+    small = ["--jvm-option=-Xmx384m", "--jvm-option=-XX:ActiveProcessorCount=2"]
+    with Cluster(tmp_path / "five", "--own-addresses", *small, size=5) as five:
+        name, pair, gauge, near = fork_apart_from_a_gauge(five)
+        other = min(set(range(5)) - set(pair))
+        text = "MATCH (g {`~id`: $id}) RETURN g.level"
+        query = neo4j.Query(text, metadata=WEAK)
+        with ExitStack() as stack:
+            db = stack.enter_context(five.connect())
+            fork = db.branch(name)
+            drivers = [stack.enter_context(connect(five, node=n, **patient)) for n in (other, pair[0])]
+            stack.enter_context(cut_off(five, *pair))
+            await_staleness(five, other, name)
+
+            with fork.transaction("weak") as tx:
+                assert list(tx.query(text, {"id": gauge})) == [(1,)]
+                assert tx.snapshot_age > 5
+            assert fork.run(lambda tx: bool(tx.get(near) and tx.get(gauge)), "weak")
+            for driver in drivers:
+                result = driver.execute_query(
+                    query, {"id": gauge}, database_=name, routing_="r", bookmark_manager_=None
+                )
+                assert result.records[0][0] == 1
+
+
+def fork_apart_from_a_gauge(cluster: Cluster) -> tuple[str, list[int], str, str]:
+    """A fork, a majority of its shard, a gauge of which those have no copy, and one that they have."""
+    with cluster.connect() as db:
+        main = db.branch("main")
+        shards = {shard["id"]: shard for shard in cluster.status()["shards"]}
+        holders = {}
+        for gauge in (f"gauge/{i}" for i in range(40)):
+            with main.transaction("weak") as tx:
+                tx.create(gauge, props={"level": 1}, kept=True)
+            holders[gauge] = set(shards[(tx.stamp or 0) % (1 << 14)]["replicas"])
+        forks = main.fork_many([f"fork-{i}" for i in range(500)])
+        for fork, shard in zip(forks, cluster.shards_of(*forks), strict=True):
+            for pair in ({*two} for two in combinations(shard["replicas"], 2)):
+                beyond = [gauge for gauge, nodes in holders.items() if not nodes & pair]
+                near = [gauge for gauge, nodes in holders.items() if nodes & pair]
+                if beyond and near:
+                    cluster.await_replicas(fork.forked_at or 0)
+                    return fork.name, sorted(map(cluster.index_of, pair)), beyond[0], near[0]
+    raise LookupError("no two nodes will do")
+
+
 def fork_apart_from_the_catalog(cluster: Cluster) -> tuple[str, list[int]]:
     """A fork's name, and two nodes that are a majority of its shard and not of the catalog.
 

@@ -407,7 +407,7 @@ class Conversation:
                 self.leave()
                 first = not self._observed
                 if isinstance(error, CutOff):
-                    attempts.cut_off(node, error.unreached)
+                    attempts.cut_off(node, error.unreached, error.lacks_replica)
                     if first:
                         continue
                 overloaded = isinstance(error, Overloaded)
@@ -459,6 +459,7 @@ class Conversation:
             begin.CopyFrom(self._begin)
             begin.own_last, begin.fresh_only = self._route.own_last, attempts.wants_fresh()
             begin.after_cut |= attempts.found_none_fresh()
+            begin.has_other_nodes = attempts.has_other_refusers()
         patience = attempts.patience() if self._rerunnable or not self._observed else STAYS
         for piece in ahead:
             piece.transaction = self._id

@@ -47,8 +47,9 @@ class NodeLost(Unavailable):
 class CutOff(NodeLost):
     """The node cannot reach a replica that is fresh enough. `unreached` names those it misses."""
 
-    def __init__(self, message: str, unreached: Sequence[str] = ()) -> None:
+    def __init__(self, message: str, unreached: Sequence[str] = (), lacks_replica: bool = False) -> None:
         super().__init__(message)
+        self.lacks_replica = lacks_replica
         self.unreached = unreached
 
 
@@ -139,7 +140,7 @@ _BY_STATUS: dict[grpc.StatusCode, type[Error]] = {
 
 def from_problem(problem: graph_pb2.Problem) -> Error:
     if problem.cut_off:
-        return CutOff(problem.message, list(problem.unreached))
+        return CutOff(problem.message, list(problem.unreached), problem.lacks_replica)
     if problem.contended:
         return Contended(problem.message)
     if problem.overloaded:

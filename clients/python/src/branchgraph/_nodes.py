@@ -304,6 +304,9 @@ class Attempts:
         # Once a node has said that it is cut off: that node, and those that may be fresher.
         self._stale_node: Node | None = None
         self._candidates: list[Node] = []
+        # Those that refused a fresh snapshot may have an old one, least likely if they said that
+        # they lack a replica.
+        self._refusers: tuple[tuple[Node, bool], ...] = ()
 
     def send(self, method: str, request: Message, reply: type[M]) -> M:
         """Makes a unary call, again and elsewhere while nodes are unavailable and time is left."""
@@ -365,7 +368,10 @@ class Attempts:
             return self.nodes.choose(hint, self._failed_nodes)
         left = [node for node in self._candidates if not node.is_out_of_reach()]
         self._candidates = left[1:] + left[:1]
-        return left[0] if left else self._stale_node
+        if left:
+            return left[0]
+        self._refusers = tuple(each for each in self._refusers if not each[0].is_out_of_reach())
+        return self._refusers[0][0] if self._refusers else self._stale_node
 
     def wants_fresh(self) -> bool:
         """Whether a node besides the one just chosen might have a fresh snapshot."""
@@ -377,9 +383,17 @@ class Attempts:
         """Whether every node that might have had a fresh snapshot has said that it is cut off."""
         return self._stale_node is not None and not self._candidates
 
-    def cut_off(self, node: Node, unreached: Iterable[str]) -> None:
+    def has_other_refusers(self) -> bool:
+        """Whether another node could be asked for an old snapshot, after the one just chosen."""
+        return not self._candidates and len(self._refusers) > 1
+
+    def cut_off(self, node: Node, unreached: Iterable[str], lacks_replica: bool = False) -> None:
         """Notes that the node is cut off from the replicas with these addresses."""
         node.shunned_until = monotonic() + _SHUN_TIME
+        refusers = [each for each in self._refusers if each[0] is not node]
+        if not self.found_none_fresh():
+            refusers.append((node, lacks_replica))
+        self._refusers = tuple(sorted(refusers, key=lambda each: each[1]))
         if self._stale_node is None:
             self._stale_node = node
             self._candidates = self.nodes.candidates(unreached)

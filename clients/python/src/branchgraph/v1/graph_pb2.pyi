@@ -57,20 +57,22 @@ class LinkOrigin(_message.Message):
     def __init__(self, table: _Optional[str] = ..., row: _Optional[str] = ...) -> None: ...
 
 class Problem(_message.Message):
-    __slots__ = ["code", "contended", "cut_off", "message", "overloaded", "unreached"]
+    __slots__ = ["code", "contended", "cut_off", "lacks_replica", "message", "overloaded", "unreached"]
     CODE_FIELD_NUMBER: _ClassVar[int]
     CONTENDED_FIELD_NUMBER: _ClassVar[int]
     CUT_OFF_FIELD_NUMBER: _ClassVar[int]
+    LACKS_REPLICA_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     UNREACHED_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     contended: bool
     cut_off: bool
+    lacks_replica: bool
     message: str
     overloaded: bool
     unreached: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., overloaded: bool = ..., cut_off: bool = ..., unreached: _Optional[_Iterable[str]] = ..., contended: bool = ...) -> None: ...
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., overloaded: bool = ..., cut_off: bool = ..., unreached: _Optional[_Iterable[str]] = ..., contended: bool = ..., lacks_replica: bool = ...) -> None: ...
 
 class Prop(_message.Message):
     __slots__ = ["name", "value"]

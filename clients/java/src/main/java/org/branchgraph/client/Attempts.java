@@ -139,19 +139,24 @@ final class Attempts {
     return search != null && search.isExhausted();
   }
 
+  /** See {@link FreshSearch#hasOtherRefusers}. */
+  boolean hasOtherRefusers() {
+    return search != null && search.hasOtherRefusers();
+  }
+
   /** Notes that the node is cut off from the replicas with these addresses. */
-  void cutOff(Node node, List<String> unreached) {
+  void cutOff(Node node, List<String> unreached, boolean lacksReplica) {
     node.shun();
     if (search == null) {
-      search = new FreshSearch(nodes, node, unreached);
+      search = new FreshSearch(nodes, node, unreached, lacksReplica);
     } else {
-      search.cutOff(node);
+      search.cutOff(node, lacksReplica);
     }
   }
 
   /** As {@link #cutOff}, for the node that {@link #next(String)} gave last. */
   void lastIsCutOff(List<String> unreached) {
-    cutOff(Objects.requireNonNull(last), unreached);
+    cutOff(Objects.requireNonNull(last), unreached, false);
   }
 
   /** The moment at which this share of the remaining time is over. */

@@ -263,6 +263,7 @@ final class Conversation {
       if (first) {
         begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
         begin.setAfterCut(begin.getAfterCut() || attempts.foundNoneFresh());
+        begin.setHasOtherNodes(attempts.hasOtherRefusers());
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
       }
       if (request.hasCommit()) {
@@ -478,7 +479,7 @@ final class Conversation {
           BranchgraphException error = BranchgraphException.of(answer.problem);
           ErrorCode code = error.code();
           if (answer.problem.getCutOff()) {
-            attempts.cutOff(node, answer.problem.getUnreachedList());
+            attempts.cutOff(node, answer.problem.getUnreachedList(), answer.problem.getLacksReplica());
             retryOrFail(new CutOffException(node.address()), true);
           } else if (answer.problem.getOverloaded() && queued) {
             // The backlog paces the next try, so it needs no budget.

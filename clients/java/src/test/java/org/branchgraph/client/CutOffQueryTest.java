@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import org.branchgraph.api.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -29,6 +30,39 @@ class CutOffQueryTest {
       assertThat(main.transaction(Isolation.STRONG).query(Query.of("RETURN 1 AS n")).columns())
           .containsExactly("n");
     }
+  }
+
+  @Test
+  void eachNodeThatRefusedIsAskedForAnOldSnapshot() throws IOException {
+    try (var lacking = new ScriptedNode();
+        var staleAndLacking = new ScriptedNode();
+        var stale = new ScriptedNode();
+        var db =
+            Database.connect(
+                Config.of(List.of(lacking.address(), staleAndLacking.address(), stale.address()), "t")
+                    .withTimeout(Duration.ofMinutes(1)))) {
+      lacking.script = request -> refusal(request, true);
+      staleAndLacking.script = request -> refusal(request, !request.getBegin().getFreshOnly());
+      stale.script =
+          request ->
+              request.getBegin().getFreshOnly()
+                  ? refusal(request, false)
+                  : Reply.newBuilder().setSnapshot(1).setQuery(QueryPage.newBuilder().addColumns("n"));
+      Branch fork = db.branch(BranchInfo.newBuilder().setId(1).setBestNode(lacking.address()).build());
+
+      assertThat(fork.transaction(Isolation.WEAK).query(Query.of("RETURN 1 AS n")).columns())
+          .containsExactly("n");
+    }
+  }
+
+  /** A node waits for its replicas, unless it is told that the client has somewhere else to go. */
+  private static Reply.Builder refusal(Request request, boolean lacksReplica) {
+    if (!request.getBegin().getFreshOnly() && !request.getBegin().getHasOtherNodes()) {
+      return ScriptedNode.STUCK;
+    }
+    Reply.Builder refusal = ScriptedNode.problem(ErrorCode.UNAVAILABLE);
+    refusal.getProblemBuilder().setCutOff(true).setLacksReplica(lacksReplica);
+    return refusal;
   }
 
   @Test

@@ -214,6 +214,11 @@ public final class Transaction extends Bag.Member {
     return begin.getAt() != 0;
   }
 
+  /** Whether it is weak, and its client would turn to a node on another side of a cut. */
+  public boolean mayReadElsewhere() {
+    return snapshot instanceof WeakSnapshot && (begin.getFreshOnly() || begin.getHasOtherNodes());
+  }
+
   public boolean isStrong() {
     return begin.getStrong();
   }

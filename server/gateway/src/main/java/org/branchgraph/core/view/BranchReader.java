@@ -80,19 +80,23 @@ public final class BranchReader {
         .setContent(content);
   }
 
+  /** The inherited layers that may have records. */
+  public List<Layer> below() {
+    return reader.below(catalog.view(), opened);
+  }
+
   public InheritedRead inherited(List<Span> spans, int limit, boolean content, Deadline deadline) {
-    List<Layer> below = reader.below(catalog.view(), opened);
-    return reader.inherited(below, spans, limit, content, deadline);
+    return reader.inherited(below(), spans, limit, content, deadline);
   }
 
   /** See {@link LayerImages#bodyBytes}. The span is the entity's. */
   public int inheritedBodyBytes(String id, Span span) {
-    return reader.bodyBytes(reader.below(catalog.view(), opened), id, span);
+    return reader.bodyBytes(below(), id, span);
   }
 
   /** See {@link ViewReader#inheritedOwned}. */
   public InheritedRead inheritedOwned(Span range, int limit, Deadline deadline) {
-    return reader.inheritedOwned(reader.below(catalog.view(), opened), range, limit, deadline);
+    return reader.inheritedOwned(below(), range, limit, deadline);
   }
 
   public boolean hasShardsAtMost(int most) {

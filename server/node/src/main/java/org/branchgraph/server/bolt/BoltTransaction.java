@@ -242,7 +242,9 @@ final class BoltTransaction {
   }
 
   private BoltFailure failure(Problem problem, boolean late) {
-    if (problem.getCutOff() && begin.getFreshOnly()) {
+    if (problem.getLacksReplica()) {
+      return routing.handOver(terms, surroundings());
+    } else if (problem.getCutOff() && begin.getFreshOnly()) {
       return routing.sendOn(terms, surroundings());
     } else if (problem.getCode() == ErrorCode.UNAVAILABLE && late) {
       return timedOut();
@@ -266,6 +268,7 @@ final class BoltTransaction {
   private void demandFreshness() {
     Surroundings around = surroundings();
     begin.setFreshOnly(routing.hasUntriedNodes(terms, around));
+    begin.setHasOtherNodes(routing.driverRoutes());
     unawareOfCut = around.cut().beyond().isEmpty();
   }
 

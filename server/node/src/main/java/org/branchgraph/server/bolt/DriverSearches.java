@@ -23,7 +23,7 @@ final class DriverSearches {
   /** Longer than a driver pauses between two tries. */
   private static final Duration REFUSAL_KEPT = Duration.ofMinutes(1);
 
-  private static final int INTERRUPTED_MAX = 10_000;
+  private static final int REMEMBERED_MAX = 10_000;
 
   /**
    * @param branch 0 for all those of which this node's side of a partition holds no shard
@@ -43,13 +43,10 @@ final class DriverSearches {
   record Work(InetAddress machine, int branch, int firstQueryHash) {}
 
   /** The transactions whose snapshot was too new for a shard that is cut off. */
-  final Set<Work> interrupted =
-      Collections.newSetFromMap(
-          CacheBuilder.newBuilder()
-              .expireAfterWrite(REFUSAL_KEPT)
-              .maximumSize(INTERRUPTED_MAX)
-              .<Work, Boolean>build()
-              .asMap());
+  final Set<Work> interrupted = recent();
+
+  /** Those that wanted something of which this side has no replica. */
+  final Set<Seeker> handedOver = recent();
 
   private final Map<Seeker, Refusals> refusals =
       CacheBuilder.newBuilder().expireAfterWrite(REFUSAL_KEPT).<Seeker, Refusals>build().asMap();
@@ -59,6 +56,15 @@ final class DriverSearches {
 
   DriverSearches(Ticker ticker) {
     this.ticker = ticker;
+  }
+
+  private static <T> Set<T> recent() {
+    return Collections.newSetFromMap(
+        CacheBuilder.newBuilder()
+            .expireAfterWrite(REFUSAL_KEPT)
+            .maximumSize(REMEMBERED_MAX)
+            .<T, Boolean>build()
+            .asMap());
   }
 
   /** Returns for how long the refusals have gone on. */

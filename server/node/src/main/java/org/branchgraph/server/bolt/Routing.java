@@ -103,6 +103,10 @@ final class Routing {
     searches.values().removeIf(search -> search.age().elapsed().compareTo(search.life()) >= 0);
     Search usedUp = searches.remove(database);
     List<String> here = List.of(self);
+    if (!around.unreached().isEmpty() && all.handedOver.contains(seeker(terms, around))) {
+      List<String> anywhere = joined(around.unreached(), here);
+      return table(database, TABLE_IN_A_CUT, anywhere, anywhere, anywhere);
+    }
     List<String> others = others(around);
     if (others.isEmpty() || (isLeaving(around) && !around.cutOff())) {
       List<String> nodes = isLeaving(around) ? answering : joined(answering, here);
@@ -219,6 +223,20 @@ final class Routing {
         && stale.elapsed().compareTo(CUT_NOTICED) < 0) {
       throw new BoltFailure(BoltFailure.CUT_OFF, NOT_FRESH);
     }
+  }
+
+  boolean driverRoutes() {
+    return driverRoutes;
+  }
+
+  /**
+   * For a read of which this side has no replica. Only a node of the other side can count the driver
+   * as having lost this one, and then serve it an old snapshot. So those become its routers.
+   */
+  BoltFailure handOver(Terms terms, Surroundings around) {
+    all.handedOver.add(seeker(terms, around));
+    return new BoltFailure(
+        BoltFailure.USE_ANOTHER_NODE, "this node is cut off from all copies of that; use another");
   }
 
   BoltFailure sendOn(Terms terms, Surroundings around) {

@@ -8,23 +8,29 @@ import java.util.function.BooleanSupplier;
  * @param abandoned whether the caller is known to have left before then. Work goes on unless it
  *     asks.
  * @param account pays for the memory that work for this caller takes
+ * @param endsAtCut the caller can ask another node, so a read does not wait for a shard that has no
+ *     replica within reach
  */
-public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account account) {
+public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account account, boolean endsAtCut) {
   public static final long LONGEST_PAUSE_MILLIS = 100;
 
   /** About as much as work can allocate in the millisecond before it gives way. */
   private static final long BYTES_PER_TURN = 1 << 20;
 
   public Deadline(Lane lane, long nanos) {
-    this(lane, nanos, () -> false, Account.UNMETERED);
+    this(lane, nanos, () -> false, Account.UNMETERED, false);
   }
 
   public Deadline abandonedWhen(BooleanSupplier callerHasLeft) {
-    return new Deadline(lane, nanos, callerHasLeft, account);
+    return new Deadline(lane, nanos, callerHasLeft, account, endsAtCut);
   }
 
   public Deadline chargedTo(Account payer) {
-    return new Deadline(lane, nanos, abandoned, payer);
+    return new Deadline(lane, nanos, abandoned, payer, endsAtCut);
+  }
+
+  public Deadline endingAtCut() {
+    return new Deadline(lane, nanos, abandoned, account, true);
   }
 
   public long millisLeft() {
@@ -48,7 +54,7 @@ public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account
 
   private Deadline within(long millis, long now) {
     return millis < (nanos - now) / 1_000_000
-        ? new Deadline(lane, now + millis * 1_000_000, abandoned, account)
+        ? new Deadline(lane, now + millis * 1_000_000, abandoned, account, endsAtCut)
         : this;
   }
 

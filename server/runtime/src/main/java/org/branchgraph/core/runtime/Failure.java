@@ -31,6 +31,8 @@ public final class Failure extends RuntimeException {
     OVERLOADED(ErrorCode.UNAVAILABLE),
     /** Nothing was done: the network keeps this node from every replica that is fresh enough. */
     CUT_OFF(ErrorCode.UNAVAILABLE),
+    /** Nothing was done: this node reaches no replica of a shard, fresh or not. */
+    NO_REPLICA(ErrorCode.UNAVAILABLE),
     /** Nothing was done: an entity's props must be measured before more are set. */
     NEAR_LIMIT(ErrorCode.INTERNAL),
     CONDITION_FAILED(ErrorCode.CONDITION_FAILED),
@@ -91,7 +93,8 @@ public final class Failure extends RuntimeException {
         .setCode(kind.code)
         .setMessage(reason)
         .setOverloaded(kind == Kind.OVERLOADED)
-        .setCutOff(kind == Kind.CUT_OFF)
+        .setCutOff(kind == Kind.CUT_OFF || kind == Kind.NO_REPLICA)
+        .setLacksReplica(kind == Kind.NO_REPLICA)
         .setContended(kind == Kind.CONTENDED)
         .build();
   }

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
@@ -15,18 +16,14 @@ import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A fork's majority is cut off together, from every copy of an entity that it inherits. */
 class InheritedBeyondCutTest {
   @Test
-  @KnownIssue(
-      cause = "a read of an inherited layer never looks for a cut",
-      failsWith = "the wait for the refusal")
   void aWeakReadIsSoonSentToTheSideThatCanServeIt() {
     Seeds.run(
-        1,
+        3,
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(7).withShards(16, 1));
           SimBranch main = cluster.client().branch("main");
@@ -51,10 +48,29 @@ class InheritedBeyondCutTest {
           world.sleep(15_000);
           assertThat(stale.weak().get(beyond)).isNotNull();
 
-          long began = world.millis();
-          SimTransaction choosy = fresh.begin(Begin.newBuilder().setFreshOnly(true));
-          assertThat(codeOf(() -> choosy.get(beyond))).hasToString("UNAVAILABLE");
-          assertThat(world.millis() - began).as("the wait for the refusal").isLessThan(5000);
+          Begin.Builder choosy = Begin.newBuilder().setFreshOnly(true);
+          List<Consumer<SimTransaction>> reads =
+              List.of(
+                  tx -> tx.get(beyond),
+                  tx -> tx.linksTo(beyond),
+                  SimTransaction::scan,
+                  tx -> tx.query("MATCH (n) RETURN count(n)"));
+          for (Begin.Builder begin : List.of(choosy, Begin.newBuilder().setHasOtherNodes(true))) {
+            for (Consumer<SimTransaction> read : reads) {
+              long began = world.millis();
+              assertThat(codeOf(() -> read.accept(fresh.begin(begin.clone())))).hasToString("UNAVAILABLE");
+              assertThat(world.millis() - began).as("the wait for the refusal").isLessThan(2500);
+            }
+          }
+
+          // What this side has, it serves afresh, unless a run has already failed at a later read.
+          String near =
+              ids.stream()
+                  .filter(id -> !Collections.disjoint(cluster.shardOf(main, id).getReplicasList(), pair))
+                  .findFirst()
+                  .orElseThrow();
+          assertThat(fresh.begin(choosy.clone()).get(near)).isNotNull();
+          assertThat(codeOf(() -> fresh.begin(choosy.setAfterCut(true)).get(near))).hasToString("UNAVAILABLE");
         });
   }
 }

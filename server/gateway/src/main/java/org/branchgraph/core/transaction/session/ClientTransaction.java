@@ -204,7 +204,8 @@ final class ClientTransaction implements Task {
       account.keep(weight);
       Transaction open = transaction == null ? begin(request, deadline) : transaction;
       abandonedAt = null;
-      open.setDeadline(deadline.chargedTo(requests));
+      Deadline charged = deadline.chargedTo(requests);
+      open.setDeadline(open.mayReadElsewhere() && !request.hasCommit() ? charged.endingAtCut() : charged);
       buffer(open, request, weight);
       if (!request.getSnapshotUnseen()) {
         open.pinSnapshot();

@@ -68,6 +68,9 @@ public final class Referrals {
   /** What a client is told of a failure. In a partition, that names the nodes beyond it. */
   Problem explain(Failure failure) {
     Problem problem = failure.toProblem();
+    if (problem.getLacksReplica()) {
+      return problem.toBuilder().addAllUnreached(unreached(catalog.view())).build();
+    }
     return problem.getCutOff()
         ? problem.toBuilder().addAllUnreached(fallbacks.unreached()).build()
         : problem;
@@ -145,7 +148,7 @@ public final class Referrals {
         draining,
         isCutOff(),
         nodes(map, this::seemsInReach),
-        nodes(map, node -> !rpc.reaches(node)),
+        unreached(map),
         branch == 0 ? Fallbacks.Cut.NONE : fallbacks.cutThrough(branch),
         ClusterVersion.of(map));
   }
@@ -167,6 +170,10 @@ public final class Referrals {
             });
     pings.values().removeIf(ping -> ping.settle() != null);
     return pings.isEmpty() ? named : List.copyOf(pings.keySet());
+  }
+
+  private List<String> unreached(CatalogView map) {
+    return nodes(map, node -> !rpc.reaches(node));
   }
 
   private boolean seemsInReach(String node) {

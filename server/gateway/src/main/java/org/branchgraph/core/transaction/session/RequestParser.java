@@ -122,6 +122,7 @@ final class RequestParser {
         case Begin.STRETCHES_FIELD_NUMBER -> into.setStretches(flag());
         case Begin.STEADY_FIELD_NUMBER -> into.setSteady(flag());
         case Begin.STAMP_ON_DEMAND_FIELD_NUMBER -> into.setStampOnDemand(flag());
+        case Begin.HAS_OTHER_NODES_FIELD_NUMBER -> into.setHasOtherNodes(flag());
         case Begin.FRESH_ONLY_FIELD_NUMBER -> into.setFreshOnly(flag());
         case Begin.MESSAGE_FIELD_NUMBER -> into.setMessage(text());
         default -> giveUp();

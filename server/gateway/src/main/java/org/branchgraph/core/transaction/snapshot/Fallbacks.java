@@ -180,6 +180,12 @@ public final class Fallbacks {
     return new Cut(beyond, suspects.size() < shards.size());
   }
 
+  /** Whether some shard of the layer has no replica within reach. */
+  boolean lacksReplicas(int layer) {
+    return catalog.view().shardsOf(layer).stream()
+        .anyMatch(shard -> shard.getMembersList().stream().noneMatch(member -> rpc.reaches(member.getNode())));
+  }
+
   private Stream<String> unreached(Shard shard) {
     return shard.getMembersList().stream().map(Member::getNode).filter(node -> !rpc.reaches(node));
   }

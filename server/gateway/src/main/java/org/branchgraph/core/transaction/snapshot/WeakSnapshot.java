@@ -1,5 +1,6 @@
 package org.branchgraph.core.transaction.snapshot;
 
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.CUT_OFF;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
@@ -79,6 +80,7 @@ public final class WeakSnapshot implements Snapshot {
   private boolean mayBeStale;
   private boolean behindFence;
   private boolean knowsOfCut;
+  private boolean knowsOfLack;
 
   WeakSnapshot(
       BranchReader layers,
@@ -189,15 +191,24 @@ public final class WeakSnapshot implements Snapshot {
   /** Spares a reader of all shards the wait for those that are known to be cut off. */
   public void lookForCut() {
     knowsOfCut = !fallbacks.cutThrough(layers.id()).beyond().isEmpty();
+    knowsOfLack = lacksInheritedReplicas();
+  }
+
+  private boolean lacksInheritedReplicas() {
+    return layers.below().stream().anyMatch(layer -> fallbacks.lacksReplicas(layer.id()));
   }
 
   /** Whether {@link #lookForCut} found shards that may never reach the stamp. */
   public boolean isAheadOfCut() {
-    return knowsOfCut && !droppedBack;
+    return (knowsOfCut && !droppedBack) || knowsOfLack;
   }
 
   private LayerPages readOwn(List<Span> spans, int limit, boolean content, Deadline deadline) {
     boolean first = stamp == 0;
+    if (first && afterCut && freshOnly && deadline.endsAtCut() && lacksInheritedReplicas()) {
+      // The last run may have begun well here, and failed at a later read.
+      throw NO_REPLICA.because("this node reaches no replica of a shard that the fork inherits");
+    }
     LayerPages reply = askUntilServed(spans, limit, content, deadline);
     if (first && reply.retired()) {
       throw NoBranch.anyMore();
@@ -237,6 +248,9 @@ public final class WeakSnapshot implements Snapshot {
         } else if (!failure.isTransient() || failure.kind() == CUT_OFF) {
           throw failure;
         } else if (!dropBack(offerFor(spans, deadline))) {
+          if (failure.kind() == NO_REPLICA) {
+            throw failure;
+          }
           deadline.backOff(tries, failure);
         }
         continue;

@@ -1,5 +1,7 @@
 package org.branchgraph.core.shard.route;
 
+import org.branchgraph.core.net.Rpc;
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLICA;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * budgets must allow. Nothing here needs a fiber.
  */
 final class ReplicaCalls {
+  private final Rpc rpc;
   private final Lane lane;
   private final Members members;
   private final Feedback feedback;
@@ -24,13 +27,14 @@ final class ReplicaCalls {
   private final WaitingRoom waiting;
 
   ReplicaCalls(
-      Lane lane,
+      Rpc rpc,
       Members members,
       Feedback feedback,
       LeaderSearch search,
       Hedging hedging,
       WaitingRoom waiting) {
-    this.lane = lane;
+    this.rpc = rpc;
+    lane = rpc.lane();
     this.members = members;
     this.feedback = feedback;
     this.search = search;
@@ -82,7 +86,11 @@ final class ReplicaCalls {
     /** Returns false if the call has to wait for a replica to answer again, or to have room. */
     private boolean advance() {
       List<Peer> untried = untried();
-      if (!untried.isEmpty()) {
+      boolean troubled = untried.isEmpty() || !triedInRound.isEmpty();
+      if (troubled && deadline.endsAtCut() && reachesNoMember()) {
+        result.fail(NO_REPLICA.because("this node reaches no replica of shard " + shard));
+        return true;
+      } else if (!untried.isEmpty()) {
         return sendToOneOf(untried, round > 0);
       }
       boolean leaderless = feedback.leadership(shard).confirmed(lane.nanos()) == null;
@@ -98,6 +106,11 @@ final class ReplicaCalls {
             leaderless || lastFailure == null ? WaitingRoom.unreachable(shard) : lastFailure);
       }
       return true;
+    }
+
+    private boolean reachesNoMember() {
+      List<Peer> all = members.of(shard);
+      return !all.isEmpty() && all.stream().noneMatch(peer -> peer.isSelf || rpc.reaches(peer.node));
     }
 
     private void beginNextRound(Failure ifTooLate) {

@@ -85,7 +85,7 @@ public final class Router {
     feedback = new Feedback(lane, peers, members, waiting);
     search = new LeaderSearch(rpc, catalog, peers, members, feedback, waiting);
     hedging = new Hedging(lane);
-    replicaCalls = new ReplicaCalls(lane, members, feedback, search, hedging, waiting);
+    replicaCalls = new ReplicaCalls(rpc, members, feedback, search, hedging, waiting);
     LeaderReports.serve(rpc, this::replicaHere);
   }
 
