@@ -1,11 +1,12 @@
 """A strong snapshot's stamp holds earlier commits of shards that the transaction did not read."""
 
+import uuid
 from collections.abc import Iterator
 
 import pytest
 from test_outcomes import Scripted, main_of
 
-from branchgraph import InvalidArgument, Transaction, Unavailable
+from branchgraph import Conflict, Database, InvalidArgument, Transaction
 from branchgraph.v1.query_pb2 import QueryPage
 from branchgraph.v1.transactions_pb2 import Committed, Entities, Found, Reply, Request
 
@@ -37,15 +38,14 @@ def test_a_snapshot_that_may_trail_is_asked_for_once(node: Scripted) -> None:
     assert sum(request.HasField("get") for request in node.received) == 2
 
 
-def test_a_results_stamp_sends_nothing_that_could_conflict(node: Scripted) -> None:
-    node.script = lambda _: Reply(snapshot=TRAILING, snapshot_may_trail=True, query=QueryPage())
-    tx = main_of(node).transaction("strong")
-
-    result = tx.query("RETURN 1")
-
-    with pytest.raises(Unavailable, match="stamp is unknown"):
-        _ = result.stamp
+def test_a_lone_querys_stamp_is_confirmed_when_it_is_looked_at(node: Scripted) -> None:
+    ended = Reply(snapshot=TRAILING, snapshot_may_trail=True, read_set=b"read", query=QueryPage())
+    node.script = lambda request: ended if request.HasField("query") else answer(request)
+    result = main_of(node).query("RETURN 1")
     assert not any(request.HasField("get") for request in node.received)
+
+    assert [result.stamp, result.stamp] == [CAUGHT_UP, CAUGHT_UP]
+    assert [each.begin.resumes for each in node.received if each.HasField("get")] == [b"read"]
 
 
 def test_a_readers_commit_asks_for_the_stamp_that_it_returns(node: Scripted) -> None:
@@ -57,22 +57,38 @@ def test_a_readers_commit_asks_for_the_stamp_that_it_returns(node: Scripted) -> 
     assert sum(request.HasField("get") for request in node.received) == 2
 
 
-def test_run_asks_for_no_stamp_and_shows_none_afterwards(node: Scripted) -> None:
-    trailing = Reply(snapshot=TRAILING, snapshot_may_trail=True, committed=Committed(stamp=TRAILING))
-    node.script = lambda request: trailing if request.HasField("commit") else answer(request)
+def test_a_writer_shows_its_commits_stamp_and_no_unconfirmed_one(node: Scripted) -> None:
+    done = Reply(snapshot=TRAILING, snapshot_may_trail=True, committed=Committed(stamp=CAUGHT_UP))
+    node.script = lambda request: done if request.HasField("commit") else answer(request)
 
-    ended = main_of(node).run(lambda tx: (tx.get("gauge"), tx)[1], "strong")
-
-    assert sum(request.HasField("get") for request in node.received) == 1
-    for look in (lambda: ended.snapshot, lambda: ended.stamp, ended.commit):
-        with pytest.raises(InvalidArgument, match="asks for tx.snapshot"):
-            look()
-
-
-def test_a_writer_has_its_commits_stamp_all_the_same(node: Scripted) -> None:
-    def write(tx: Transaction) -> Transaction:
+    with main_of(node).transaction("strong") as tx:
         tx.get("gauge")
         tx.set("gauge", {"level": 1})
+
+    assert tx.stamp == CAUGHT_UP
+    with pytest.raises(InvalidArgument, match="while the transaction is open"):
+        _ = tx.snapshot
+    assert sum(request.HasField("get") for request in node.received) == 1
+
+
+def test_a_readers_stamp_can_be_had_after_its_end_until_what_it_read_changes(db: Database) -> None:
+    main, gauge = db.branch("main"), uuid.uuid4().hex
+
+    def set_level(level: int) -> int:
+        with main.transaction("strong") as tx:
+            tx.put(gauge, props={"level": level})
+        return tx.commit()
+
+    def read(tx: Transaction) -> Transaction:
+        tx.get(gauge)
         return tx
 
-    assert main_of(node).run(write, "strong").stamp == CAUGHT_UP
+    earlier = set_level(1)
+    early, late = main.run(read), main.run(read)
+    stamp = early.snapshot
+    later = set_level(2)
+
+    assert earlier <= stamp < later
+    assert early.stamp == early.snapshot == stamp
+    with pytest.raises(Conflict):
+        _ = late.stamp

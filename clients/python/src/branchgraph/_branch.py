@@ -128,9 +128,7 @@ class Branch:
             with transaction:
                 return work(transaction)
 
-        begin = self._begin(isolation, message)
-        begin.stamp_on_demand = begin.strong
-        return self._retrying(begin, committing)
+        return self._retrying(self._begin(isolation, message), committing)
 
     def query(
         self,
@@ -164,6 +162,7 @@ class Branch:
         def attempt(transaction: Transaction) -> Result:
             # A reader at a steady stamp meets no conflict. A writer that has met one must move on.
             begin.steady = begin.retries == 0
+            begin.stamp_on_demand &= begin.steady
             return _query.alone(transaction, request, timeout)
 
         return self._retrying(begin, attempt, timeout)
@@ -218,7 +217,6 @@ class Branch:
         """Each row is at least as new as this call. They need not be of one moment."""
         begin = self._begin("strong", None)
         begin.skips_queues = True  # Or it would wait for the transaction that it serves.
-        begin.stamp_on_demand = True
 
         def attempt(transaction: Transaction) -> list[Frame]:
             # A steady stamp meets no conflict, but needs shards that hold none of the rows.
@@ -488,6 +486,7 @@ class Branch:
             branch=route.branch,
             generation=route.generation,
             strong=isolation == "strong",
+            stamp_on_demand=isolation == "strong",
             message=_message(message),
         )
 

@@ -53,8 +53,8 @@ class Route:
         self.hint = ""
         self.own_last = 0
         self.plain_begins = {
-            name: Begin(branch=branch, generation=generation, strong=name == "strong", steady=True)
-            for name in ("strong", "weak")
+            name: Begin(branch=branch, generation=generation, strong=strong, steady=True, stamp_on_demand=strong)
+            for name, strong in (("strong", True), ("weak", False))
         }
         """By isolation, for the transactions that have no options."""
         self._burst: _Burst | None = None
@@ -196,6 +196,7 @@ class Conversation:
         self._anchor: str | None = None
         self._observed = False
         self._snapshot_may_trail = False
+        self._read_set = b""
         self._sent: Request | None = None
         self._begun: _Attempt | None = None
         self._in_call = False
@@ -209,29 +210,31 @@ class Conversation:
         """Whether the node would move the snapshot past earlier commits, if asked for it."""
         return self._snapshot_may_trail and self._session is not None
 
-    def gives_stamp_on_demand(self) -> bool:
-        return self._begin.stamp_on_demand
+    def confirmed_snapshot(self) -> int:
+        """The snapshot's stamp. One that may trail is first confirmed by another transaction."""
+        if self._snapshot_may_trail:
+            if not self._read_set:
+                raise InvalidArgument(
+                    "not all shards have confirmed the snapshot's stamp; ask for tx.snapshot while"
+                    " the transaction is open"
+                )
+            begin = Begin(strong=True, resumes=self._read_set)
+            begin.branch, begin.generation = self._route.branch, self._route.generation
+            resumed = Conversation(self._route, begin, rerunnable=False)
+            self._observe(resumed.read(Request(get=Get(), last=True)))
+            resumed.ended()
+        return self.snapshot
 
-    def confirmed(self, stamp: int) -> int:
-        """Raises in place of showing a snapshot's stamp that may lie below an earlier commit."""
-        if not self._snapshot_may_trail or stamp != self.snapshot:
-            return stamp
-        if self._begin.stamp_on_demand:
-            raise InvalidArgument(
-                "in run, a strong snapshot has a stamp only if the function asks for tx.snapshot"
-            )
-        raise Unavailable(
-            "a shard did not answer, so the snapshot's stamp is unknown; the reads were right"
-        )
+    def shown(self, stamp: int) -> int:
+        """What a program is told of the commit's stamp, which without edits is the snapshot's."""
+        return self.confirmed_snapshot() if self._anchor is None and self.snapshot else stamp
 
     def commit_showing_stamp(self) -> int:
-        """For a program that sees the result, which without edits is the snapshot's stamp."""
-        unconfirmed = (
-            self.can_advance_snapshot() if self._observed else self._begin.stamp_on_demand
-        )
-        if unconfirmed and self.stamp is None and self._anchor is None and not self.unsent:
+        reader = self.stamp is None and self._anchor is None and not self.unsent
+        if reader and self.can_advance_snapshot():
+            # Asked for after the end, a conflict could not make `run` try again.
             self.read(Request(get=Get()))
-        return self.confirmed(self.commit())
+        return self.shown(self.commit())
 
     def start_commit(self, edit_bytes: int) -> None:
         """Sends the commit now, if that takes no waiting. All else is left to `commit`."""
@@ -291,6 +294,7 @@ class Conversation:
     def _observe(self, reply: Reply) -> None:
         self._observed = True
         if snapshot := reply.snapshot:
+            self._read_set = reply.read_set
             self.snapshot, self._snapshot_may_trail = snapshot, reply.snapshot_may_trail
         if age := reply.snapshot_age_millis:
             self.snapshot_age = max(self.snapshot_age, age / 1000)

@@ -80,13 +80,7 @@ class Result:
         transaction = self._transaction
         if transaction is None:
             return None
-        if stamp := transaction.stamp:
-            return stamp
-        conversation = transaction._with_snapshot()
-        if conversation.gives_stamp_on_demand():
-            return transaction.snapshot
-        # Asking would wait for a silent shard, and end the transaction.
-        return conversation.confirmed(conversation.snapshot)
+        return transaction.stamp or transaction.snapshot
 
     def frame(self) -> Any:
         """All rows as a pandas DataFrame, with the dtypes of any other frame."""

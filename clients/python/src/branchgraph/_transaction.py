@@ -85,19 +85,19 @@ class Transaction:
     def stamp(self) -> int | None:
         """The commit's stamp, or None if it has not committed. Without edits it is `snapshot`."""
         stamp = self._conversation.stamp
-        return None if stamp is None else self._conversation.confirmed(stamp)
+        return None if stamp is None else self._conversation.shown(stamp)
 
     @property
     def snapshot(self) -> int:
         """The stamp that the transaction reads at. Asking before the first read fixes it.
 
         While a strong transaction is open, asking moves it past all commits that were acknowledged
-        before it began, and can raise as a read does. After the end, it raises unless all shards
-        have confirmed the stamp, which in `run` they do only when asked.
+        before it began, and can raise as a read does. If the shards have not confirmed the stamp by
+        the end, asking raises unless it only read, and what it read is still unchanged.
         """
         if self._state == "open" and self._conversation.can_advance_snapshot():
             self._ask(Request(get=Get()))
-        return self._conversation.confirmed(self._with_snapshot().snapshot)
+        return self._with_snapshot().confirmed_snapshot()
 
     @property
     def snapshot_age(self) -> float:

@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Begin(_message.Message):
-    __slots__ = ["after", "after_cut", "at", "branch", "fresh_only", "generation", "has_other_nodes", "message", "own_last", "retries", "skips_queues", "stamp_on_demand", "steady", "stretches", "strong"]
+    __slots__ = ["after", "after_cut", "at", "branch", "fresh_only", "generation", "has_other_nodes", "message", "own_last", "resumes", "retries", "skips_queues", "stamp_on_demand", "steady", "stretches", "strong"]
     AFTER_CUT_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
@@ -19,6 +19,7 @@ class Begin(_message.Message):
     HAS_OTHER_NODES_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     OWN_LAST_FIELD_NUMBER: _ClassVar[int]
+    RESUMES_FIELD_NUMBER: _ClassVar[int]
     RETRIES_FIELD_NUMBER: _ClassVar[int]
     SKIPS_QUEUES_FIELD_NUMBER: _ClassVar[int]
     STAMP_ON_DEMAND_FIELD_NUMBER: _ClassVar[int]
@@ -34,13 +35,14 @@ class Begin(_message.Message):
     has_other_nodes: bool
     message: str
     own_last: int
+    resumes: bytes
     retries: int
     skips_queues: bool
     stamp_on_demand: bool
     steady: bool
     stretches: bool
     strong: bool
-    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ..., skips_queues: bool = ..., stamp_on_demand: bool = ..., has_other_nodes: bool = ...) -> None: ...
+    def __init__(self, branch: _Optional[int] = ..., generation: _Optional[int] = ..., strong: bool = ..., at: _Optional[int] = ..., after: _Optional[int] = ..., own_last: _Optional[int] = ..., retries: _Optional[int] = ..., stretches: bool = ..., steady: bool = ..., fresh_only: bool = ..., message: _Optional[str] = ..., after_cut: bool = ..., skips_queues: bool = ..., stamp_on_demand: bool = ..., has_other_nodes: bool = ..., resumes: _Optional[bytes] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ["id", "id_is_new", "own_last"]
@@ -235,7 +237,7 @@ class Replies(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., now: _Optional[int] = ..., draining: bool = ..., cut_off: bool = ..., nodes: _Optional[_Iterable[str]] = ..., partners: _Optional[_Iterable[str]] = ..., queued_millis: _Optional[int] = ..., end: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "snapshot", "snapshot_age_millis", "snapshot_may_trail", "stretches"]
+    __slots__ = ["better_lane", "better_node", "committed", "entities", "frame", "id", "ids", "links", "links_version", "problem", "query", "read_set", "snapshot", "snapshot_age_millis", "snapshot_may_trail", "stretches"]
     BETTER_LANE_FIELD_NUMBER: _ClassVar[int]
     BETTER_NODE_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
@@ -247,6 +249,7 @@ class Reply(_message.Message):
     LINKS_VERSION_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
     QUERY_FIELD_NUMBER: _ClassVar[int]
+    READ_SET_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_AGE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_MAY_TRAIL_FIELD_NUMBER: _ClassVar[int]
@@ -262,11 +265,12 @@ class Reply(_message.Message):
     links_version: LinksVersion
     problem: _graph_pb2.Problem
     query: _query_pb2.QueryPage
+    read_set: bytes
     snapshot: int
     snapshot_age_millis: int
     snapshot_may_trail: bool
     stretches: _containers.RepeatedCompositeFieldContainer[Stretch]
-    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., snapshot_may_trail: bool = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.QueryPage, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., snapshot: _Optional[int] = ..., snapshot_age_millis: _Optional[int] = ..., snapshot_may_trail: bool = ..., read_set: _Optional[bytes] = ..., better_node: _Optional[str] = ..., stretches: _Optional[_Iterable[_Union[Stretch, _Mapping]]] = ..., better_lane: _Optional[int] = ..., links_version: _Optional[_Union[LinksVersion, _Mapping]] = ..., problem: _Optional[_Union[_graph_pb2.Problem, _Mapping]] = ..., entities: _Optional[_Union[Entities, _Mapping]] = ..., links: _Optional[_Union[LinkPage, _Mapping]] = ..., ids: _Optional[_Union[IdPage, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., frame: _Optional[_Union[_frames_pb2.FramePage, _Mapping]] = ..., query: _Optional[_Union[_query_pb2.QueryPage, _Mapping]] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ["begin", "commit", "edits", "edits_seen", "frame", "get", "id", "last", "links", "query", "resolve", "rollback", "scan", "snapshot_unseen", "timeout_millis", "transaction", "traverse"]

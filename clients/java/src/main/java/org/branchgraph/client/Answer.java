@@ -27,6 +27,7 @@ final class Answer {
   long snapshot;
   int snapshotAgeMillis;
   boolean snapshotMayTrail;
+  ByteString readSet = ByteString.EMPTY;
   String betterNode = "";
   int betterLane;
   List<Stretch> stretches = List.of();

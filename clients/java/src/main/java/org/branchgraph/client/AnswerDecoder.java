@@ -100,6 +100,7 @@ final class AnswerDecoder {
         case 11 << 3 | SIZED -> answer.linksVersion = generated(LinksVersion.parser());
         case 15 << 3 | SIZED -> answer.query = generated(QueryPage.parser());
         case 16 << 3 | NUMBER -> answer.snapshotMayTrail = in.readBool();
+        case 17 << 3 | SIZED -> answer.readSet = ByteString.copyFrom(in.readByteArray());
         default -> in.skipField(tag);
       }
     }

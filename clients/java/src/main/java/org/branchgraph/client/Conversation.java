@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import com.google.protobuf.ByteString;
 import org.branchgraph.api.Get;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,7 @@ final class Conversation {
   /** Whether the caller will run the whole transaction again if its node is lost. */
   private final boolean rerunnable;
 
-  private @Nullable Session session;
+  private volatile @Nullable Session session;
   private @Nullable String anchor;
   private volatile @Nullable BranchgraphException failure;
   private long id;
@@ -51,6 +52,7 @@ final class Conversation {
   private volatile long snapshotAgeMillis;
   private volatile boolean snapshotSeen;
   private volatile boolean snapshotMayTrail;
+  private volatile ByteString readSet = ByteString.EMPTY;
 
   Conversation(Database database, Route route, Begin.Builder begin, boolean rerunnable) {
     this.database = database;
@@ -76,33 +78,49 @@ final class Conversation {
     return snapshotMayTrail;
   }
 
-  boolean givesStampOnDemand() {
-    return begin.getStampOnDemand();
+  /** Whether the node still holds the transaction, and so could move its snapshot. */
+  boolean isOpenOnNode() {
+    return session != null && failure == null;
   }
 
-  boolean hasFailed() {
-    return failure != null;
-  }
-
-  /** Throws in place of showing a stamp that may trail. */
-  void requireConfirmedStamp() {
-    if (snapshotMayTrail && begin.getStampOnDemand()) {
-      throw new InvalidArgumentException(
-          "in run, a strong snapshot has a stamp only if the function asks for snapshot() itself");
-    } else if (snapshotMayTrail) {
-      throw new UnavailableException(
-          "a shard did not answer, so the snapshot's stamp is unknown; the reads were right");
+  /** The snapshot's stamp. One that may trail is first confirmed by another transaction. */
+  CompletableFuture<Long> confirmedSnapshot() {
+    if (!snapshotMayTrail) {
+      return CompletableFuture.completedFuture(snapshot);
+    } else if (readSet.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new InvalidArgumentException(
+              "not all shards have confirmed the snapshot's stamp; ask for snapshot() while the"
+                  + " transaction is open"));
     }
+    var resumed =
+        new Conversation(
+            database, route, Begin.newBuilder().setStrong(true).setResumes(readSet), false);
+    return resumed
+        .exchange(List.of(), demandOfStamp().setLast(true))
+        .thenApply(
+            answer -> {
+              snapshot = answer.snapshot;
+              snapshotMayTrail = false;
+              return answer.snapshot;
+            });
+  }
+
+  private static Request.Builder demandOfStamp() {
+    return Request.newBuilder().setGet(Get.getDefaultInstance());
   }
 
   /** For a program that sees the result, which without edits is the snapshot's stamp. */
   CompletableFuture<Long> commitShowingStamp(List<Edit> edits) {
-    boolean unconfirmed =
-        observed ? snapshotMayTrail : begin.getStampOnDemand() && begin.getStrong();
-    return unconfirmed && !hasWritten() && edits.isEmpty()
-        ? exchange(edits, Request.newBuilder().setGet(Get.getDefaultInstance()))
+    // Asked for after the end, a conflict could not make `run` try again.
+    return snapshotMayTrail && !hasWritten() && edits.isEmpty()
+        ? exchange(edits, demandOfStamp())
             .thenCompose(confirmed -> commit(edits))
         : commit(edits);
+  }
+
+  boolean isStrong() {
+    return begin.getStrong();
   }
 
   boolean hasWritten() {
@@ -503,6 +521,7 @@ final class Conversation {
         if (last) {
           if (answer.snapshot != 0) {
             snapshot = answer.snapshot;
+            readSet = answer.readSet;
             snapshotMayTrail = answer.snapshotMayTrail;
           }
           snapshotAgeMillis = Math.max(snapshotAgeMillis, answer.snapshotAgeMillis);

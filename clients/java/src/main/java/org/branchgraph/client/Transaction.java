@@ -303,10 +303,11 @@ public final class Transaction implements AutoCloseable {
    * The stamp that the transaction reads at. Asking before the first read fixes it. While a strong
    * transaction is open, asking moves it past all commits that were acknowledged before it began,
    * and can throw as a read does. A callback cannot wait for that, so {@link Branch#runAsync} runs
-   * its function again. After the end, it throws unless all shards have confirmed the stamp.
+   * its function again. If the shards have not confirmed the stamp by the end, asking throws unless
+   * the transaction only read, and what it read is still unchanged.
    */
   public long snapshot() {
-    if (isOpen() && conversation.snapshotMayTrail() && !conversation.hasFailed()) {
+    if (isOpen() && conversation.snapshotMayTrail() && conversation.isOpenOnNode()) {
       if (Futures.isInCallback()) {
         missedStamp = true;
       } else {
@@ -314,23 +315,13 @@ public final class Transaction implements AutoCloseable {
       }
     }
     long stamp = snapshotSoFar();
-    conversation.requireConfirmedStamp();
-    return stamp;
+    return conversation.snapshotMayTrail() ? Futures.await(conversation::confirmedSnapshot) : stamp;
   }
 
   /** For a query's result: the stamp as it is now, or as it will be confirmed when it is wanted. */
   LongSupplier snapshotOnDemand() {
     long stamp = snapshotSoFar();
-    if (!conversation.snapshotMayTrail()) {
-      return () -> stamp;
-    }
-    return () -> {
-      if (!conversation.givesStampOnDemand()) {
-        // Asking would wait for the silent shard, and end the transaction.
-        conversation.requireConfirmedStamp();
-      }
-      return snapshot();
-    };
+    return conversation.snapshotMayTrail() ? this::snapshot : () -> stamp;
   }
 
   /** Whether a callback has asked for a stamp that was not confirmed. */
@@ -370,14 +361,15 @@ public final class Transaction implements AutoCloseable {
 
   /** Calling it again gives the same outcome, and sends nothing. */
   public synchronized CompletableFuture<Long> commitAsync() {
+    if (!conversation.isStrong()) {
+      return commitOnce(false).copy();
+    }
     return commitOnce(true)
-        .thenApply(
-            stamp -> {
-              if (!conversation.hasWritten()) {
-                conversation.requireConfirmedStamp();
-              }
-              return stamp;
-            });
+        .thenCompose(
+            stamp ->
+                conversation.hasWritten() || conversation.snapshot() == 0
+                    ? CompletableFuture.completedFuture(stamp)
+                    : conversation.confirmedSnapshot());
   }
 
   private CompletableFuture<Long> commitOnce(boolean showsStamp) {

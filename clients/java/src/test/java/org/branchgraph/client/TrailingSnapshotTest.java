@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Map;
 import org.branchgraph.api.QueryPage;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class TrailingSnapshotTest {
   private static final long TRAILING = 5;
   private static final long CAUGHT_UP = 9;
+  private static final ByteString READ_SET = ByteString.copyFromUtf8("read");
 
   private final ScriptedNode node = new ScriptedNode();
   private final Database db =
@@ -55,7 +57,7 @@ class TrailingSnapshotTest {
   }
 
   @Test
-  void runAsksForNoStampAndShowsNoneAfterwards() {
+  void runAsksForNoStampAndShowsNoneThatIsUnconfirmed() {
     Transaction ended =
         main.run(
             Isolation.STRONG,
@@ -79,11 +81,16 @@ class TrailingSnapshotTest {
   }
 
   @Test
-  void aLoneQueryBesideASilentShardHasRowsAndNoStamp() {
+  void aLoneQuerysStampIsConfirmedWhenItIsLookedAt() {
     QueryResult result = main.query("RETURN 1", Map.of());
 
     assertThat(result.rows()).isEmpty();
-    assertThatThrownBy(result::stamp).isInstanceOf(UnavailableException.class);
+    assertThat(node.received).noneMatch(TrailingSnapshotTest::isDemand);
+    assertThat(List.of(result.stamp(), result.stamp())).containsOnly(CAUGHT_UP);
+    assertThat(node.received)
+        .filteredOn(TrailingSnapshotTest::isDemand)
+        .extracting(request -> request.getBegin().getResumes())
+        .containsExactly(READ_SET);
   }
 
   private static boolean isDemand(Request request) {
@@ -93,13 +100,13 @@ class TrailingSnapshotTest {
   /** Only a run that is repeated with the stamp wanted finds all shards at its first read. */
   private Reply.Builder answer(Request request) {
     boolean wanted = request.hasBegin() && !request.getBegin().getStampOnDemand();
-    confirmed |= isDemand(request) || (wanted && !request.getBegin().getSteady());
+    confirmed |= isDemand(request) || wanted;
     long stamp = confirmed ? CAUGHT_UP : TRAILING;
     var reply = Reply.newBuilder().setSnapshot(stamp).setSnapshotMayTrail(!confirmed);
     if (request.hasCommit()) {
       reply.getCommittedBuilder().setStamp(stamp);
     } else if (request.hasQuery()) {
-      reply.setQuery(QueryPage.getDefaultInstance());
+      reply.setQuery(QueryPage.getDefaultInstance()).setReadSet(READ_SET);
     } else {
       var entities = Entities.newBuilder();
       request.getGet().getIdsList().forEach(id -> entities.addFoundBuilder());

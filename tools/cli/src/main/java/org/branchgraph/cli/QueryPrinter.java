@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.UnavailableException;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Maps;
@@ -23,10 +24,9 @@ final class QueryPrinter {
   private QueryPrinter() {}
 
   static void print(QueryResult result, Output output) {
-    Long stamp = stampOf(result);
     if (output.isJson()) {
       List<RawValue> rows = result.rows().map(row -> Props.json(tree(row))).toList();
-      output.result(new Document(result.columns(), rows, stamp), "");
+      output.result(new Document(result.columns(), rows, stampOf(result)), "");
       return;
     }
     var table = new TextTable(result.columns().toArray(String[]::new));
@@ -42,14 +42,15 @@ final class QueryPrinter {
     }
     output.out().print(result.columns().isEmpty() ? "" : table.take());
     output.out().flush();
+    Long stamp = stampOf(result);
     output.progress(Words.count(count, "row") + (stamp == null ? "" : " at stamp " + stamp) + ".");
   }
 
-  /** The rows are right also if a silent shard leaves their stamp unknown. */
+  /** The rows are right also if a silent shard or a later commit leaves their stamp unknown. */
   private static @Nullable Long stampOf(QueryResult result) {
     try {
       return result.stamp() == 0 ? null : result.stamp();
-    } catch (UnavailableException unknown) {
+    } catch (UnavailableException | ConflictException unknown) {
       return null;
     }
   }

@@ -1,5 +1,7 @@
 package org.branchgraph.core.transaction;
 
+import com.google.protobuf.ByteString;
+import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
@@ -119,11 +121,19 @@ public final class Transaction extends Bag.Member {
     if (!begin.getStrong()) {
       return snapshots.weak(layers, begin);
     }
-    return snapshots
+    // A node of an earlier release could not resume it.
+    boolean onDemand =
+        begin.getStampOnDemand()
+            && ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, layers.catalog().view());
+    StrongSnapshot strong = snapshots
         .strong(layers, claim(), after(), kind == Kind.SYSTEM)
         .steady(begin.getSteady())
         .claiming(!begin.getSkipsQueues())
-        .showingStamp(kind != Kind.SYSTEM && !begin.getStampOnDemand());
+        .showingStamp(kind != Kind.SYSTEM && !onDemand);
+    if (!begin.getResumes().isEmpty()) {
+      strong.resume(begin.getResumes(), deadline());
+    }
+    return strong;
   }
 
   public BranchReader layers() {
@@ -460,6 +470,11 @@ public final class Transaction extends Bag.Member {
   /** See {@link StrongSnapshot#mayTrail}. */
   public boolean snapshotMayTrail() {
     return snapshot instanceof StrongSnapshot strong && strong.mayTrail();
+  }
+
+  /** See {@link StrongSnapshot#readSet}. */
+  public ByteString readSet() {
+    return snapshot instanceof StrongSnapshot strong ? strong.readSet() : ByteString.EMPTY;
   }
 
   /** For a client that asks for the stamp itself, and may read or fork at it. */

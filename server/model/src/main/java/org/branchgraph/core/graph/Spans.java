@@ -87,6 +87,17 @@ public final class Spans {
     return compare(span.getFrom(), key) <= 0 && compare(key, span.getTo()) < 0;
   }
 
+  /** For one that comes from a client: it is not empty, and any parts that it names exist. */
+  public static boolean isWellFormed(Span span) {
+    int part = span.partOffset();
+    return Math.min(span.from.length, span.to.length) >= Keys.HASH_BYTES
+        && compare(span.getFrom(), span.getTo()) < 0
+        && compare(span.getTo(), END) <= 0
+        && (part == 0
+            || (Byte.toUnsignedInt(span.from[part]) < Part.COUNT
+                && Byte.toUnsignedInt(span.to[part]) <= Part.COUNT));
+  }
+
   /** The hash of the last entity that the span can hold. */
   public static long lastHash(Span span) {
     return Integer.toUnsignedLong((int) Slice.INT.get(span.to, 0))

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import com.google.protobuf.ByteString;
 import org.branchgraph.sim.world.Frames;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 import java.util.ArrayList;
@@ -152,6 +153,43 @@ class StrongStampTest {
 
           assertThat(reader.number(stage.right, "level")).isZero();
         });
+  }
+
+  @Test
+  void aReadersStampIsConfirmedAfterItsEndUnlessWhatItReadHasChanged() {
+    Stage.play(
+        stage -> {
+          long earlier = commitAheadOnTheRight(stage);
+          ByteString readSet = onDemand(stage).send(get(stage.left).setLast(true)).getReadSet();
+
+          Reply confirmed = resumed(stage, readSet).send(get());
+          assertThat(confirmed.getSnapshotMayTrail()).isFalse();
+          assertThat(confirmed.getSnapshot()).isGreaterThanOrEqualTo(earlier);
+
+          stage.main.write(tx -> tx.set(stage.left, Map.of("level", 1)));
+          assertThat(codeOf(() -> resumed(stage, readSet).send(get()))).hasToString("CONFLICT");
+        });
+  }
+
+  @Test
+  void aDamagedReadSetDoesNoHarm() {
+    Stage.play(
+        stage -> {
+          SimTransaction reader = onDemand(stage);
+          reader.linksTo(stage.right);
+          ByteString readSet = reader.send(get(stage.left).setLast(true)).getReadSet();
+          for (int i = 0; i < readSet.size(); i++) {
+            byte[] damaged = readSet.toByteArray();
+            damaged[i] = (byte) stage.world.random().nextInt();
+
+            assertThat(String.valueOf(codeOf(() -> resumed(stage, ByteString.copyFrom(damaged)).send(get().setLast(true)))))
+                .isNotEqualTo("INTERNAL");
+          }
+        });
+  }
+
+  private static SimTransaction resumed(Stage stage, ByteString readSet) {
+    return stage.via(0).begin(Begin.newBuilder().setStrong(true).setResumes(readSet));
   }
 
   private static SimTransaction onDemand(Stage stage) {

@@ -224,6 +224,9 @@ final class ClientTransaction implements Task {
       reply.setSnapshot(open.snapshot(), Ints.saturatedCast(ageMillis));
       if (open.snapshotMayTrail()) {
         reply.more().setSnapshotMayTrail(true);
+        if (over && edits == 0) {
+          reply.more().setReadSet(open.readSet());
+        }
       }
     } catch (RuntimeException failure) {
       over = true;
@@ -254,6 +257,7 @@ final class ClientTransaction implements Task {
     caller.require(Caller.Role.READER);
     boolean reads =
         (request.getLast() && request.getEditsCount() == 0 && !request.hasQuery())
+            || !request.getBegin().getResumes().isEmpty()
             || !caller.role().includes(Caller.Role.WRITER);
     Transaction.Kind kind = reads ? Transaction.Kind.READER : Transaction.Kind.WRITER;
     Begin begin = request.getBegin();

@@ -35,7 +35,7 @@ final class ReadSet {
     } else if (!isScanned(span) && spans.add(span)) {
       added++;
     }
-    if (spans.size() + scans.size() > SPANS_MAX) {
+    if (size() > SPANS_MAX) {
       spans.clear();
       scans.clear();
       add(Spans.all());
@@ -69,6 +69,10 @@ final class ReadSet {
   /** How many reads it has taken in, however few spans they came to. */
   int reads() {
     return added;
+  }
+
+  int size() {
+    return spans.size() + scans.size();
   }
 
   List<Span> toList() {

@@ -1,5 +1,8 @@
 package org.branchgraph.core.transaction.snapshot;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
 
 import java.util.ArrayList;
@@ -42,6 +45,7 @@ public final class StrongSnapshot implements Snapshot {
   private static final int FEW_SPANS = 64;
 
   private static final int SPANS_ENCODED_ON_LANE = 8192;
+  private static final int SPANS_HANDED_OUT_MAX = 4096;
   private static final int RETRIES_BEFORE_BARRIER = 3;
 
   /** About what a small transaction makes, with its leases and its commit. */
@@ -184,6 +188,36 @@ public final class StrongSnapshot implements Snapshot {
 
   private boolean holdsForAllShards() {
     return fresh || start.complete();
+  }
+
+  /** What a client keeps of an ended transaction, to {@link #resume} it. Empty if that is much. */
+  public ByteString readSet() {
+    return searches == null && read.size() <= SPANS_HANDED_OUT_MAX
+        ? reads().toByteString()
+        : ByteString.EMPTY;
+  }
+
+  /** Takes the place of an ended snapshot, so that its stamp can still be confirmed. */
+  public void resume(ByteString readSet, Deadline deadline) {
+    Reads earlier;
+    try {
+      earlier = Reads.parseFrom(readSet);
+    } catch (InvalidProtocolBufferException e) {
+      throw noReadSet();
+    }
+    List<Span> spans = Span.of(earlier.getSpansList());
+    if (earlier.getSince() == 0
+        || spans.size() > SPANS_HANDED_OUT_MAX
+        || !spans.stream().allMatch(Spans::isWellFormed)) {
+      throw noReadSet();
+    }
+    views.requireIssued(layers.branch(), earlier.getSince(), deadline);
+    spans.forEach(span -> read.add(Spans.between(span.getFrom(), span.getTo())));
+    stamp = earlier.getSince();
+  }
+
+  private static Failure noReadSet() {
+    return INVALID_ARGUMENT.because("`resumes` is not a read set that a node has given out");
   }
 
   /** As {@link #catchUp}, but it logs nothing on the shards if all of them answer at once. */
