@@ -142,7 +142,9 @@ def test_nodes_that_hear_the_catalog_send_a_driver_to_a_shards_majority(tmp_path
 
 
 @needs_nft
-def test_a_forks_old_snapshot_is_read_if_its_majority_lacks_what_it_inherits(tmp_path: Path) -> None:
+def test_a_forks_old_snapshot_is_read_if_its_majority_lacks_what_it_inherits(
+    tmp_path: Path,
+) -> None:
     patient: Any = {"max_transaction_retry_time": 300, "retry_delay_multiplier": 1}
     small = ["--jvm-option=-Xmx384m", "--jvm-option=-XX:ActiveProcessorCount=2"]
     with Cluster(tmp_path / "five", "--own-addresses", *small, size=5) as five:
@@ -153,7 +155,9 @@ def test_a_forks_old_snapshot_is_read_if_its_majority_lacks_what_it_inherits(tmp
         with ExitStack() as stack:
             db = stack.enter_context(five.connect())
             fork = db.branch(name)
-            drivers = [stack.enter_context(connect(five, node=n, **patient)) for n in (other, pair[0])]
+            drivers = [
+                stack.enter_context(connect(five, node=n, **patient)) for n in (other, pair[0])
+            ]
             stack.enter_context(cut_off(five, *pair))
             await_staleness(five, other, name)
 

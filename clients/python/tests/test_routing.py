@@ -172,6 +172,25 @@ def test_a_strong_query_leaves_a_node_that_is_cut_off(stubs: list[Stub]) -> None
     assert list(led_by_first(stubs).transaction("strong").query("MATCH (n) RETURN n")) == []
 
 
+def test_a_weak_transaction_that_is_begun_again_tells_of_the_cut(stubs: list[Stub]) -> None:
+    def told() -> list[bool]:
+        asked = [each for batch in stubs[0].batches for each in batch.requests]
+        return [each.begin.after_cut for each in asked if each.HasField("begin")]
+
+    with connect(nodes=[stubs[0].address], token="t", timeout=60) as db:
+        main = db._branch(branches_pb2.BranchInfo(id=1, name="main"))
+        first = main.transaction("weak")
+        first.query("near")
+        stubs[0].problem = CUT_OFF
+        with pytest.raises(Unavailable):
+            first.query("beyond")
+        stubs[0].problem = None
+        for text in ("other", "near", "near"):
+            main.transaction("weak").query(text)
+
+    assert told() == [False, False, True, False]
+
+
 def test_a_weak_query_that_no_node_serves_fresh_tells_of_the_cut(stubs: list[Stub]) -> None:
     for stub in stubs:
         stub.needs_after_cut = True

@@ -39,6 +39,7 @@ _SMALL_EDITS = 1000
 # More tries would only add to the load of a cluster that refuses because it is overloaded.
 _REFUSALS_MAX = 3
 _BURST_TIME = 0.002
+_INTERRUPTED_MAX = 1024
 _COMMIT_SHARE = 3 / 4  # Of the time. The rest is for asking what became of it.
 _COMMIT = Request(commit=Commit())
 
@@ -53,10 +54,17 @@ class Route:
         self.hint = ""
         self.own_last = 0
         self.plain_begins = {
-            name: Begin(branch=branch, generation=generation, strong=strong, steady=True, stamp_on_demand=strong)
+            name: Begin(
+                branch=branch,
+                generation=generation,
+                strong=strong,
+                steady=True,
+                stamp_on_demand=strong,
+            )
             for name, strong in (("strong", True), ("weak", False))
         }
         """By isolation, for the transactions that have no options."""
+        self._interrupted: dict[int, bool] = {}
         self._burst: _Burst | None = None
         self._lane = 0
         self._lock = threading.Lock()
@@ -68,6 +76,16 @@ class Route:
         with self._lock:
             if stamp > self.own_last:
                 self.own_last = stamp
+
+    def note_interruption(self, first_read: Request) -> None:
+        """A later read of that weak transaction has met a cut. Its repetition will begin alike."""
+        if len(self._interrupted) >= _INTERRUPTED_MAX:
+            self._interrupted.clear()
+        self._interrupted[_likeness(first_read)] = True
+
+    def take_interruption(self, first_read: Request) -> bool:
+        """True once for each interruption."""
+        return bool(self._interrupted) and self._interrupted.pop(_likeness(first_read), False)
 
     def identify(self, commit: Commit, now: int) -> None:
         commit.own_last, commit.id_is_new = self.own_last, True
@@ -195,6 +213,8 @@ class Conversation:
         self._id = 0
         self._anchor: str | None = None
         self._observed = False
+        self._first_read = _COMMIT
+        self._repeats = False
         self._snapshot_may_trail = False
         self._read_set = b""
         self._sent: Request | None = None
@@ -414,6 +434,8 @@ class Conversation:
                     attempts.cut_off(node, error.unreached, error.lacks_replica)
                     if first:
                         continue
+                    if not self._rerunnable:
+                        self._route.note_interruption(self._first_read)
                 overloaded = isinstance(error, Overloaded)
                 # Only this attempt's share of the time ran out, and the queue has paced the retry.
                 queued = overloaded and attempts.was_slow()
@@ -462,7 +484,10 @@ class Conversation:
             begin = (ahead[0] if ahead else last).begin
             begin.CopyFrom(self._begin)
             begin.own_last, begin.fresh_only = self._route.own_last, attempts.wants_fresh()
-            begin.after_cut |= attempts.found_none_fresh()
+            if operation is not _COMMIT and not begin.strong:
+                self._first_read = operation
+                self._repeats |= self._route.take_interruption(operation)
+            begin.after_cut |= self._repeats or attempts.found_none_fresh()
             begin.has_other_nodes = attempts.has_other_refusers()
         patience = attempts.patience() if self._rerunnable or not self._observed else STAYS
         for piece in ahead:
@@ -547,6 +572,10 @@ class Conversation:
         problem = from_problem(reply.problem)
         # Whatever the node was unsure of, none of the user's edits were at stake.
         raise Unavailable(str(problem)) if isinstance(problem, OutcomeUnknown) else problem
+
+
+def _likeness(read: Request) -> int:
+    return hash((*read.get.ids[:1], read.links.id, read.traverse.start, read.query.text))
 
 
 def _resolve_later(route: Route, question: Resolve) -> int | None:

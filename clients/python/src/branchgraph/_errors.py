@@ -47,7 +47,9 @@ class NodeLost(Unavailable):
 class CutOff(NodeLost):
     """The node cannot reach a replica that is fresh enough. `unreached` names those it misses."""
 
-    def __init__(self, message: str, unreached: Sequence[str] = (), lacks_replica: bool = False) -> None:
+    def __init__(
+        self, message: str, unreached: Sequence[str] = (), lacks_replica: bool = False
+    ) -> None:
         super().__init__(message)
         self.lacks_replica = lacks_replica
         self.unreached = unreached

@@ -44,6 +44,9 @@ final class Conversation {
   private long id;
   private boolean observed;
 
+  /** The entity or the query that it began with. */
+  private String firstRead = "";
+
   /** Whether its first request was hurried. A callback that sends a later one cannot tell. */
   private boolean inLoop;
 
@@ -256,7 +259,9 @@ final class Conversation {
       Session target = session;
       boolean first = target == null;
       if (target == null) {
-        String hint = route.nodeFor(firstEntity());
+        String entity = firstEntity();
+        firstRead = operation.hasQuery() ? operation.getQuery().getText() : entity;
+        String hint = route.nodeFor(entity);
         target = sessionFor(hint);
         if (waitsAt(target, hint)) {
           return;
@@ -280,7 +285,8 @@ final class Conversation {
           first && last && edits.size() < 1000 && bytes < SMALL_BYTES && !request.hasQuery();
       if (first) {
         begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
-        begin.setAfterCut(begin.getAfterCut() || attempts.foundNoneFresh());
+        boolean repeats = !begin.getStrong() && !request.hasCommit() && route.takeInterruption(firstRead);
+        begin.setAfterCut(begin.getAfterCut() || repeats || attempts.foundNoneFresh());
         begin.setHasOtherNodes(attempts.hasOtherRefusers());
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
       }
@@ -497,6 +503,9 @@ final class Conversation {
           BranchgraphException error = BranchgraphException.of(answer.problem);
           ErrorCode code = error.code();
           if (answer.problem.getCutOff()) {
+            if (observed && !rerunnable) {
+              route.noteInterruption(firstRead);
+            }
             attempts.cutOff(node, answer.problem.getUnreachedList(), answer.problem.getLacksReplica());
             retryOrFail(new CutOffException(node.address()), true);
           } else if (answer.problem.getOverloaded() && queued) {

@@ -1,5 +1,7 @@
 package org.branchgraph.client;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -20,6 +22,7 @@ final class Route {
   private static final int RATE_PER_CONNECTION = 8;
 
   private static final int FEW_IDS = 16;
+  private static final int INTERRUPTED_MAX = 1024;
   private static final long MAP_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The nodes that lead a branch's shards, by the first hash of each shard. */
@@ -53,6 +56,9 @@ final class Route {
 
   /** The stamp of the client's newest commit here. */
   private final AtomicLong ownLast = new AtomicLong();
+
+  /** How the weak transactions began whose later read met a cut, to know their repetitions by. */
+  private final Set<String> interrupted = ConcurrentHashMap.newKeySet();
 
   private final AtomicInteger begins = new AtomicInteger();
   private volatile long mapDue = System.nanoTime();
@@ -128,6 +134,18 @@ final class Route {
       leaders = new Leaders(answer.stretches);
       lane = 0;
     }
+  }
+
+  void noteInterruption(String firstRead) {
+    if (interrupted.size() >= INTERRUPTED_MAX) {
+      interrupted.clear();
+    }
+    interrupted.add(firstRead);
+  }
+
+  /** True once for each interruption. */
+  boolean takeInterruption(String firstRead) {
+    return !interrupted.isEmpty() && interrupted.remove(firstRead);
   }
 
   long ownLast() {

@@ -1,5 +1,6 @@
 package org.branchgraph.client;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.branchgraph.api.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,35 @@ class CutOffQueryTest {
 
       assertThat(fork.transaction(Isolation.WEAK).query(Query.of("RETURN 1 AS n")).columns())
           .containsExactly("n");
+    }
+  }
+
+  @Test
+  void aWeakTransactionThatIsBegunAgainTellsOfTheCut() throws IOException {
+    try (var node = new ScriptedNode();
+        var db =
+            Database.connect(
+                Config.of(List.of(node.address()), "t").withTimeout(Duration.ofMinutes(1)))) {
+      Reply.Builder refusal = ScriptedNode.problem(ErrorCode.UNAVAILABLE);
+      refusal.getProblemBuilder().setCutOff(true);
+      node.script =
+          request ->
+              request.getQuery().getText().equals("beyond")
+                  ? refusal
+                  : Reply.newBuilder().setSnapshot(1).setQuery(QueryPage.getDefaultInstance());
+      Branch main = db.branch(BranchInfo.newBuilder().setId(1).build());
+      Transaction first = main.transaction(Isolation.WEAK);
+      first.query(Query.of("near")).close();
+      assertThatThrownBy(() -> first.query(Query.of("beyond"))).isInstanceOf(UnavailableException.class);
+
+      for (String text : List.of("other", "near", "near")) {
+        main.transaction(Isolation.WEAK).query(Query.of(text)).close();
+      }
+
+      assertThat(node.received)
+          .filteredOn(Request::hasBegin)
+          .extracting(request -> request.getBegin().getAfterCut())
+          .containsExactly(false, false, true, false);
     }
   }
 

@@ -20,7 +20,6 @@ import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.world.World;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Weak work goes on where strong work has to wait. */
@@ -53,18 +52,6 @@ class WeakAvailabilityTest {
 
   @Test
   void aSecondRunReadsShardsWithAndWithoutAMajority() {
-    readAcrossACutTwice(true);
-  }
-
-  @Test
-  @KnownIssue(
-      cause = "nothing tells the node that a transaction outside `run` repeats an earlier one",
-      failsWith = "the level that the second one reads")
-  void soDoesATransactionThatTheProgramBeginsAgain() {
-    readAcrossACutTwice(false);
-  }
-
-  private static void readAcrossACutTwice(boolean saysSo) {
     Seeds.run(
         3,
         world -> {
@@ -113,7 +100,7 @@ class WeakAvailabilityTest {
           assertThat(codeOf(() -> first.get(stale))).hasToString("UNAVAILABLE");
           assertThat(world.millis() - began).as("the wait for the refusal").isLessThan(5000);
 
-          SimTransaction second = reader.begin(Begin.newBuilder().setAfterCut(saysSo));
+          SimTransaction second = reader.begin(Begin.newBuilder().setAfterCut(true));
           assertThat(second.number(fresh, "level"))
               .as("the level that the second one reads")
               .isZero();
