@@ -16,6 +16,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | [staged-commits](design/staged-commits.md) | Commits larger than memory, and limiting an entity's size without a read |
 | [stuck-and-wide-commits](design/stuck-and-wide-commits.md) | Commits that meet a stuck shard, or have thousands |
 | [shared-leases](design/shared-leases.md) | Sharing a hot entity among its readers |
+| [stamps-on-demand](design/stamps-on-demand.md) | Who pays for a strong snapshot's stamp: the program that looks at it |
 | [freshness](design/freshness.md) | When a weak snapshot may be stale |
 | [reads-and-later-edits](design/reads-and-later-edits.md) | Which of its transaction's edits a read of several pages sees |
 | [indexes](design/indexes.md) | Indexes are supersets in memory |

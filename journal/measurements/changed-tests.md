@@ -556,3 +556,13 @@ A model other than their author has yet to check these.
 | `HeapAlarmTest`, `HeapBudgetTest`, `HeapGuardTest` | [Work that is stopped](../bugs/overload/heap-guard-blames-the-harmless.md) expects `Unavailable`. The culprit's final error comes from `verdictOn` |
 | `DamageTest` | Its errors name real files, since [the file is tried](../bugs/disks/damage-told-by-its-text.md) |
 | `test_tls_and_the_loss_of_a_node` | Its drivers [no longer forget their tables](../bugs/clients/tls-error-spreads.md) by the wall clock. Two new assertions cover drivers that have |
+## With stamps on demand
+
+None of these has had a second reader yet.
+
+| Test | Change |
+| --- | --- |
+| `StrongStampTest.itHoldsTheCommitThoughThatShardHasJustLostItsMajority` | It was expected to fail, and demanded a stamp that no node can know. Its successors demand the flag in the last reply, and the refusal of a request for the stamp |
+| `test_a_results_stamp_sends_nothing_that_could_conflict` | It demanded that a stamp which may trail be shown. Its successor demands that nothing is sent before the look, and that the look confirms the stamp |
+| `WeakAvailabilityTest.soDoesATransactionThatTheProgramBeginsAgain` | It was expected to fail. The fix is in the clients, which the simulation does not run, so each client has the test instead |
+| Torture's `Attempt` | Half of the strong transactions look at their snapshot only after the end, and three in ten go through `run`. If the stamp is withheld, only their writes are judged. The checker now compares a strong stamp with all earlier commits of the branch |

@@ -173,7 +173,7 @@ def test_a_forks_old_snapshot_is_read_if_its_majority_lacks_what_it_inherits(
 
 
 def fork_apart_from_a_gauge(cluster: Cluster) -> tuple[str, list[int], str, str]:
-    """A fork, a majority of its shard, a gauge of which those have no copy, and one that they have."""
+    """A fork, a majority of its shard, a gauge that those lack, and one that they have."""
     with cluster.connect() as db:
         main = db.branch("main")
         shards = {shard["id"]: shard for shard in cluster.status()["shards"]}

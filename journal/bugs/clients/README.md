@@ -48,7 +48,7 @@
 | [frame-with-one-double](frame-with-one-double.md) | One double in a column of integers turned them all into doubles |
 | [handler-waits-for-a-first-call](handler-waits-for-a-first-call.md) | A signal handler that waited for another thread's first call hung |
 | [idle-client-learns-no-nodes](idle-client-learns-no-nodes.md) | An idle client learned no new nodes once its node had restarted |
-| [inherited-data-beyond-a-cut](inherited-data-beyond-a-cut.md) | A weak read waits for inherited data beyond a cut (open) |
+| [inherited-data-beyond-a-cut](inherited-data-beyond-a-cut.md) | A weak read waited for inherited data beyond a cut |
 | [inspector-blocks-callback](inspector-blocks-callback.md) | Java's inspector stalled the client from a callback |
 | [interrupt-leaks-connection](interrupt-leaks-connection.md) | Ctrl-C while a connection opened left it running |
 | [iterators-lose-their-database](iterators-lose-their-database.md) | `history` and `diff` lost their database |
@@ -78,7 +78,7 @@
 | [run-repeats-after-its-commit](run-repeats-after-its-commit.md) | `run` repeated a function that had committed |
 | [set-frame-queues-behind-itself](set-frame-queues-behind-itself.md) | `set_frame` queued behind its own transaction |
 | [slow-line-taken-for-lost-node](slow-line-taken-for-lost-node.md) | A slow line was taken for a lost node |
-| [steady-read-needs-all-shards](steady-read-needs-all-shards.md) | A strong query needs shards that it does not read (open) |
+| [steady-read-needs-all-shards](steady-read-needs-all-shards.md) | A strong query needed shards that it did not read |
 | [streams-learn-no-nodes](streams-learn-no-nodes.md) | A Java client with several streams did not outlive its config's nodes |
 | [table-of-absent-prop](table-of-absent-prop.md) | `db.table` refused a prop that its own snapshot had |
 | [table-written-back-retypes](table-written-back-retypes.md) | One branch's rows of a table, written back, changed a number's type |

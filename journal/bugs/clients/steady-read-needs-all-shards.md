@@ -1,4 +1,4 @@
-# A strong query needs shards that it does not read (open)
+# A strong query needed shards that it did not read
 
 **Found by** a model, testing independently.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Such a reader fixes its stamp first, so that it meets no conflict after it has shown rows. That asks all the branch's shards.
 
-**Fix.** None was tried. Doing without the fixed stamp while a shard is known to be cut off should work, at the price of conflicts.
+**Fix.** A node that cannot connect to a majority of one of those shards does without the fixed stamp. The stamp is then [confirmed on demand](../../design/stamps-on-demand.md), as on a branch of many shards.
 
-**Cost.** None.
+**Cost.** Meanwhile a reader can conflict. A scan or a result of several pages still needs all shards, and so does any such reader while the silent nodes are only frozen.
 
-**Test.** `SteadyReadTest`, marked as expected to fail.
+**Test.** `SteadyReadTest`.

@@ -26,6 +26,7 @@
 | [stamp-of-an-earlier-era](stamp-of-an-earlier-era.md) | After a restart on slow clocks, a weak snapshot's stamp lacked old commits and passed for fresh |
 | [stamps-ahead-of-the-clock](stamps-ahead-of-the-clock.md) | A new leader's stamps ran ahead of the other shards' |
 | [still-linked-by-nothing](still-linked-by-nothing.md) | `StillLinked` named a link that could not be made |
+| [reader-conflicts-after-a-split](reader-conflicts-after-a-split.md) | A strong reader conflicted if its branch was split under its first read |
 | [strong-snapshot-trails-a-commit](strong-snapshot-trails-a-commit.md) | A strong snapshot's stamp lay below an acknowledged commit |
 | [suspended-node](suspended-node.md) | A suspended node served old snapshots as fresh |
 | [suspended-together](suspended-together.md) | A client that was suspended with its node is told too low an age |

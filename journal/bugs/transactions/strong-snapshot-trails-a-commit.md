@@ -1,6 +1,6 @@
 # A strong snapshot's stamp lay below an acknowledged commit
 
-**Fixed, except beside a silent shard. Found by** the campaign (seed 7102727 on 2c0f12d4, with a gap of 53 ms), and on real processes by a model, testing independently.
+**Fixed, except for clients of 0.4.1 beside a silent shard. Found by** the campaign (seed 7102727 on 2c0f12d4, with a gap of 53 ms), and on real processes by a model, testing independently.
 
 **How it showed.** After one node's clocks jumped ahead by 0.5 s, `tx.snapshot` inside `run` lay up to 498 ms below a commit that had been acknowledged before. All reads were right, but a fork at that stamp lacked the commit.
 
@@ -29,9 +29,14 @@ That turns one ordinary fault into a stop of the whole branch, to mend a stamp t
 
 **Its cost.** The first read is as slow as the branch's slowest leader, and takes a call and a heartbeat on every shard. A branch on one shard, as forks are, pays nothing. A shard that is silent delays one round by a second every 10 s. A leader of release 0.4.0 gives no proof.
 
-**Still open, with no fix.** The round goes on without a silent shard. That shard may be committing behind a cut, on a clock that has jumped, and the reader sees the same as if it were dead. So the reader must either refuse in both cases, which stops the branch for one lost shard, or risk a low stamp. Asking for `snapshot` chooses the refusal.
+**What that left.** The round goes on without a silent shard. That shard may be committing behind a cut, on a clock that has jumped, and the reader sees the same as if it were dead. So the reader must either refuse in both cases, which stops the branch for one lost shard, or risk a low stamp. Asking for `snapshot` chooses the refusal.
 
-**Tests.** `StrongStampTest`, whose last test is marked as expected to fail, the Java client's `TrailingSnapshotTest`, and `test_a_snapshot_that_may_trail_is_asked_for_once`.
+**The third fix.** There was a third choice: give the reads, and withhold the stamp. The node knew that the stamp might trail, but left the flag out of a transaction's last reply. It now sends it, and the clients confirm such a stamp when it is looked at, or raise.
+The round was also far too dear, and [is now made on demand](../../design/stamps-on-demand.md). A client of 0.4.1 ignores the flag after the end, so it keeps the round, and the gap beside a silent shard. Refusing it would stop its strong work on the whole branch for one lost shard.
+
+The fault harness could not have seen this bug, for three reasons. It asked for `snapshot` after each read, which mends the stamp. It never used `run`. And its checker compared the stamp only with commits of what was read. All three are changed.
+
+**Tests.** `StrongStampTest`, the Java client's `TrailingSnapshotTest`, and `test_a_snapshot_that_may_trail_is_asked_for_once`.
 
 **What a model found that tested this fix.** By reading: a leader of 0.4.0 counted as having answered though it gave no proof. Later reads then skipped their own, so a deposed one could have served a stale read. Only an answer with a proof counts now. That has no test, since the simulation runs no old code.
 

@@ -10,6 +10,6 @@
 
 **What did not work.** Always beginning at the oldest shard was not built. Every point read would then be stale, and unable to write, for as long as any shard lacked a majority.
 
-**Cost.** A new field in `Begin`, which older nodes ignore. The second run can be stale, and then cannot write. A transaction outside `run` [still fails](weak-transaction-fails-in-a-split.md) at that read.
+**Cost.** A new field in `Begin`, which older nodes ignore. The second run can be stale, and then cannot write. A transaction outside `run` [was mended later](weak-transaction-fails-in-a-split.md).
 
 **Test.** `WeakAvailabilityTest.aSecondRunReadsShardsWithAndWithoutAMajority`. It needs the new field, so it came with the fix.

@@ -125,9 +125,11 @@ public final class Transaction extends Bag.Member {
     boolean onDemand =
         begin.getStampOnDemand()
             && ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, layers.catalog().view());
+    // A steady stamp needs all shards, and a reader that may conflict is better than none.
+    boolean steady = begin.getSteady() && !(layers.isWide() && snapshots.fallbacks().lacksMajorities(layers.id()));
     StrongSnapshot strong = snapshots
         .strong(layers, claim(), after(), kind == Kind.SYSTEM)
-        .steady(begin.getSteady())
+        .steady(steady)
         .claiming(!begin.getSkipsQueues())
         .showingStamp(kind != Kind.SYSTEM && !onDemand);
     if (!begin.getResumes().isEmpty()) {

@@ -13,13 +13,11 @@ import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A lone query and a Bolt transaction for reading begin with a steady stamp. */
 class SteadyReadTest {
   @Test
-  @KnownIssue(cause = "a steady stamp needs all shards", failsWith = "the steady read")
   void itNeedsNoShardThatItDoesNotRead() {
     Seeds.run(
         1,

@@ -1,5 +1,6 @@
 package org.branchgraph.sim.traps;
 
+import org.branchgraph.api.ErrorCode;
 import com.google.protobuf.ByteString;
 import org.branchgraph.sim.world.Frames;
 import static org.branchgraph.sim.client.ClientError.codeOf;
@@ -185,6 +186,44 @@ class StrongStampTest {
             assertThat(String.valueOf(codeOf(() -> resumed(stage, ByteString.copyFrom(damaged)).send(get().setLast(true)))))
                 .isNotEqualTo("INTERNAL");
           }
+        });
+  }
+
+  @Test
+  void everyConfirmedStampHoldsAllEarlierCommitsAndWhatWasRead() {
+    Stage.play(
+        stage -> {
+          var random = stage.world.random();
+          List<String> ids = List.of(stage.left, stage.right);
+          int splitAt = random.nextInt(20);
+          int confirmed = 0;
+          for (int round = 0; round < 20; round++) {
+            if (round == splitAt) {
+              stage.splitOff(stage.right);
+            }
+            long ahead = stage.node(2).gateway().clock().now() + random.nextLong(Stamps.SECOND);
+            long earlier = stage.commitAbove(ahead, ids.get(random.nextInt(2)), round);
+            String id = ids.get(random.nextInt(2));
+            boolean ends = random.nextBoolean();
+            SimTransaction reader = onDemand(stage);
+            Reply read = reader.send(get(id).setLast(ends));
+            boolean overwritten = random.nextInt(3) == 0;
+            if (overwritten) {
+              stage.main.write(tx -> tx.add(id, Map.of("level", 100)));
+            }
+
+            SimTransaction asker = ends ? resumed(stage, read.getReadSet()) : reader;
+            if (codeOf(() -> asker.send(get().setLast(true))) instanceof ErrorCode refusal) {
+              assertThat(refusal).isEqualTo(ErrorCode.CONFLICT);
+              assertThat(overwritten).as("a reason for the conflict").isTrue();
+              continue;
+            }
+            confirmed++;
+            assertThat(asker.snapshot()).isGreaterThanOrEqualTo(earlier);
+            assertThat(stage.main.at(asker.snapshot()).send(get(id)).getEntities())
+                .isEqualTo(read.getEntities());
+          }
+          assertThat(confirmed).isPositive();
         });
   }
 

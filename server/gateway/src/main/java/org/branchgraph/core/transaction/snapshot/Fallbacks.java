@@ -162,10 +162,7 @@ public final class Fallbacks {
   public Cut cutThrough(int layer) {
     CatalogView map = catalog.view();
     List<Shard> shards = map.shardsOf(layer);
-    List<Shard> suspects =
-        shards.stream()
-            .filter(shard -> 2 * unreached(shard).count() > shard.getMembersCount())
-            .toList();
+    List<Shard> suspects = shards.stream().filter(this::lacksMajority).toList();
     List<Poll> polls = Promise.awaitAll(pollAll(suspects));
     List<String> beyond =
         IntStream.range(0, suspects.size())
@@ -178,6 +175,15 @@ public final class Fallbacks {
             .limit(NAMED_MAX)
             .toList();
     return new Cut(beyond, suspects.size() < shards.size());
+  }
+
+  /** Whether one of the layer's first shards has its majority out of reach. */
+  public boolean lacksMajorities(int layer) {
+    return catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream().anyMatch(this::lacksMajority);
+  }
+
+  private boolean lacksMajority(Shard shard) {
+    return 2 * unreached(shard).count() > shard.getMembersCount();
   }
 
   /** Whether some shard of the layer has no replica within reach. */
