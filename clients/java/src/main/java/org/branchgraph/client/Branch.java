@@ -152,7 +152,8 @@ public final class Branch {
                         .setAt(at)
                         .mergeFrom(lessons),
                     true),
-            database.config().timeout().toNanos(), false)
+            database.config().timeout().toNanos(),
+            false)
         .retrying(transaction -> QueryCursor.alone(transaction, query));
   }
 
@@ -450,7 +451,8 @@ public final class Branch {
   private Runner runner(Isolation isolation) {
     return new Runner(
         lessons -> begin(level(isolation).mergeFrom(lessons), true),
-        database.config().timeout().toNanos(), isolation == Isolation.STRONG);
+        database.config().timeout().toNanos(),
+        isolation == Isolation.STRONG);
   }
 
   private void alter(AlterBranchRequest.Builder change) {

@@ -1,7 +1,6 @@
 package org.branchgraph.client;
 
 import com.google.protobuf.ByteString;
-import org.branchgraph.api.Get;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import org.branchgraph.api.Commit;
 import org.branchgraph.api.Committed;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.ErrorCode;
+import org.branchgraph.api.Get;
 import org.branchgraph.api.Request;
 import org.branchgraph.api.Resolve;
 import org.branchgraph.api.Rollback;
@@ -117,8 +117,7 @@ final class Conversation {
   CompletableFuture<Long> commitShowingStamp(List<Edit> edits) {
     // Asked for after the end, a conflict could not make `run` try again.
     return snapshotMayTrail && !hasWritten() && edits.isEmpty()
-        ? exchange(edits, demandOfStamp())
-            .thenCompose(confirmed -> commit(edits))
+        ? exchange(edits, demandOfStamp()).thenCompose(confirmed -> commit(edits))
         : commit(edits);
   }
 
@@ -285,7 +284,8 @@ final class Conversation {
           first && last && edits.size() < 1000 && bytes < SMALL_BYTES && !request.hasQuery();
       if (first) {
         begin.setOwnLast(route.ownLast()).setFreshOnly(attempts.wantsFresh());
-        boolean repeats = !begin.getStrong() && !request.hasCommit() && route.takeInterruption(firstRead);
+        boolean repeats =
+            !begin.getStrong() && !request.hasCommit() && route.takeInterruption(firstRead);
         begin.setAfterCut(begin.getAfterCut() || repeats || attempts.foundNoneFresh());
         begin.setHasOtherNodes(attempts.hasOtherRefusers());
         request.setBegin(begin.setStretches(route.wantsStretches(System.nanoTime())));
@@ -506,7 +506,8 @@ final class Conversation {
             if (observed && !rerunnable) {
               route.noteInterruption(firstRead);
             }
-            attempts.cutOff(node, answer.problem.getUnreachedList(), answer.problem.getLacksReplica());
+            attempts.cutOff(
+                node, answer.problem.getUnreachedList(), answer.problem.getLacksReplica());
             retryOrFail(new CutOffException(node.address()), true);
           } else if (answer.problem.getOverloaded() && queued) {
             // The backlog paces the next try, so it needs no budget.

@@ -1,12 +1,12 @@
 package org.branchgraph.client;
 
-import java.util.function.LongSupplier;
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.branchgraph.api.Datum;
 import org.branchgraph.api.IndexesGrpc;
 import org.branchgraph.api.QueryPage;

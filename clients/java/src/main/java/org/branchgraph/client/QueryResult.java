@@ -1,10 +1,10 @@
 package org.branchgraph.client;
 
-import java.util.function.LongSupplier;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,10 @@ public final class QueryResult implements AutoCloseable, Iterable<List<@Nullable
   private boolean taken;
 
   QueryResult(
-      List<String> columns, LongSupplier stamp, Iterator<List<@Nullable Object>> rows, Runnable closing) {
+      List<String> columns,
+      LongSupplier stamp,
+      Iterator<List<@Nullable Object>> rows,
+      Runnable closing) {
     this.columns = List.copyOf(columns);
     this.stamp = stamp;
     this.rows = rows;

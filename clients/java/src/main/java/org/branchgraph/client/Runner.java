@@ -86,7 +86,11 @@ final class Runner {
 
   /** What the next run tells its node of the earlier ones. */
   private Begin lessons() {
-    return Begin.newBuilder().setRetries(retries).setAfterCut(wasCutOff).setStampOnDemand(stampOnDemand).build();
+    return Begin.newBuilder()
+        .setRetries(retries)
+        .setAfterCut(wasCutOff)
+        .setStampOnDemand(stampOnDemand)
+        .build();
   }
 
   /** The error may be another transaction's, after the function has committed this one. */

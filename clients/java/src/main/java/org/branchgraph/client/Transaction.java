@@ -1,6 +1,5 @@
 package org.branchgraph.client;
 
-import java.util.function.LongSupplier;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.branchgraph.api.Edit;
@@ -420,7 +420,9 @@ public final class Transaction implements AutoCloseable {
 
   /** Commits unless the user's function has already rolled back. */
   synchronized CompletableFuture<Long> finish() {
-    return open || commit != null ? commitOnce(false).copy() : CompletableFuture.completedFuture(0L);
+    return open || commit != null
+        ? commitOnce(false).copy()
+        : CompletableFuture.completedFuture(0L);
   }
 
   /** One page of a query, within this timeout or else the client's. */

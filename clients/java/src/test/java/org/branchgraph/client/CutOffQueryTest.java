@@ -1,8 +1,7 @@
 package org.branchgraph.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.branchgraph.api.Request;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Reply;
+import org.branchgraph.api.Request;
 import org.junit.jupiter.api.Test;
 
 class CutOffQueryTest {
@@ -40,7 +40,8 @@ class CutOffQueryTest {
         var stale = new ScriptedNode();
         var db =
             Database.connect(
-                Config.of(List.of(lacking.address(), staleAndLacking.address(), stale.address()), "t")
+                Config.of(
+                        List.of(lacking.address(), staleAndLacking.address(), stale.address()), "t")
                     .withTimeout(Duration.ofMinutes(1)))) {
       lacking.script = request -> refusal(request, true);
       staleAndLacking.script = request -> refusal(request, !request.getBegin().getFreshOnly());
@@ -48,8 +49,11 @@ class CutOffQueryTest {
           request ->
               request.getBegin().getFreshOnly()
                   ? refusal(request, false)
-                  : Reply.newBuilder().setSnapshot(1).setQuery(QueryPage.newBuilder().addColumns("n"));
-      Branch fork = db.branch(BranchInfo.newBuilder().setId(1).setBestNode(lacking.address()).build());
+                  : Reply.newBuilder()
+                      .setSnapshot(1)
+                      .setQuery(QueryPage.newBuilder().addColumns("n"));
+      Branch fork =
+          db.branch(BranchInfo.newBuilder().setId(1).setBestNode(lacking.address()).build());
 
       assertThat(fork.transaction(Isolation.WEAK).query(Query.of("RETURN 1 AS n")).columns())
           .containsExactly("n");
@@ -72,7 +76,8 @@ class CutOffQueryTest {
       Branch main = db.branch(BranchInfo.newBuilder().setId(1).build());
       Transaction first = main.transaction(Isolation.WEAK);
       first.query(Query.of("near")).close();
-      assertThatThrownBy(() -> first.query(Query.of("beyond"))).isInstanceOf(UnavailableException.class);
+      assertThatThrownBy(() -> first.query(Query.of("beyond")))
+          .isInstanceOf(UnavailableException.class);
 
       for (String text : List.of("other", "near", "near")) {
         main.transaction(Isolation.WEAK).query(Query.of(text)).close();

@@ -1,19 +1,19 @@
 package org.branchgraph.client;
 
-import com.google.protobuf.ByteString;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Map;
-import org.branchgraph.api.QueryPage;
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.Entities;
+import org.branchgraph.api.QueryPage;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class TrailingSnapshotTest {
@@ -74,7 +74,8 @@ class TrailingSnapshotTest {
   @Test
   void aCallbackThatWantsTheStampRunsAgainWithIt() {
     long stamp =
-        main.runAsync(Isolation.STRONG, tx -> tx.getAsync("gauge", false).thenApply(any -> tx.snapshot()))
+        main.runAsync(
+                Isolation.STRONG, tx -> tx.getAsync("gauge", false).thenApply(any -> tx.snapshot()))
             .join();
 
     assertThat(stamp).isEqualTo(CAUGHT_UP);

@@ -1,16 +1,16 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.client.ConflictException;
-import org.branchgraph.client.UnavailableException;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.branchgraph.client.ConflictException;
 import org.branchgraph.client.Entity;
 import org.branchgraph.client.GraphPath;
 import org.branchgraph.client.Link;
 import org.branchgraph.client.QueryResult;
+import org.branchgraph.client.UnavailableException;
 import org.branchgraph.files.JsonValues;
 import org.jspecify.annotations.Nullable;
 

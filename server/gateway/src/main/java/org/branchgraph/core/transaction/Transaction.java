@@ -1,11 +1,10 @@
 package org.branchgraph.core.transaction;
 
-import com.google.protobuf.ByteString;
-import org.branchgraph.core.catalog.ClusterVersion;
 import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.branchgraph.api.CommitId;
 import org.branchgraph.api.Edit;
 import org.branchgraph.core.api.Caller;
 import org.branchgraph.core.catalog.Branch;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Quarantine;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Limits;
@@ -126,12 +126,15 @@ public final class Transaction extends Bag.Member {
         begin.getStampOnDemand()
             && ClusterVersion.isInForce(ClusterVersion.SINCE_0_5_0, layers.catalog().view());
     // A steady stamp needs all shards, and a reader that may conflict is better than none.
-    boolean steady = begin.getSteady() && !(layers.isWide() && snapshots.fallbacks().lacksMajorities(layers.id()));
-    StrongSnapshot strong = snapshots
-        .strong(layers, claim(), after(), kind == Kind.SYSTEM)
-        .steady(steady)
-        .claiming(!begin.getSkipsQueues())
-        .showingStamp(kind != Kind.SYSTEM && !onDemand);
+    boolean steady =
+        begin.getSteady()
+            && !(layers.isWide() && snapshots.fallbacks().lacksMajorities(layers.id()));
+    StrongSnapshot strong =
+        snapshots
+            .strong(layers, claim(), after(), kind == Kind.SYSTEM)
+            .steady(steady)
+            .claiming(!begin.getSkipsQueues())
+            .showingStamp(kind != Kind.SYSTEM && !onDemand);
     if (!begin.getResumes().isEmpty()) {
       strong.resume(begin.getResumes(), deadline());
     }

@@ -230,8 +230,8 @@ final class Routing {
   }
 
   /**
-   * For a read of which this side has no replica. Only a node of the other side can count the driver
-   * as having lost this one, and then serve it an old snapshot. So those become its routers.
+   * For a read of which this side has no replica. Only a node of the other side can count the
+   * driver as having lost this one, and then serve it an old snapshot. So those become its routers.
    */
   BoltFailure handOver(Terms terms, Surroundings around) {
     all.handedOver.add(seeker(terms, around));

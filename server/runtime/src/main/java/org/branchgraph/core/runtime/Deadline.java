@@ -11,7 +11,8 @@ import java.util.function.BooleanSupplier;
  * @param endsAtCut the caller can ask another node, so a read does not wait for a shard that has no
  *     replica within reach
  */
-public record Deadline(Lane lane, long nanos, BooleanSupplier abandoned, Account account, boolean endsAtCut) {
+public record Deadline(
+    Lane lane, long nanos, BooleanSupplier abandoned, Account account, boolean endsAtCut) {
   public static final long LONGEST_PAUSE_MILLIS = 100;
 
   /** About as much as work can allocate in the millisecond before it gives way. */

@@ -1,6 +1,5 @@
 package org.branchgraph.sim.traps;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Begin;
 import org.branchgraph.sim.Seeds;
@@ -58,7 +58,8 @@ class InheritedBeyondCutTest {
           for (Begin.Builder begin : List.of(choosy, Begin.newBuilder().setHasOtherNodes(true))) {
             for (Consumer<SimTransaction> read : reads) {
               long began = world.millis();
-              assertThat(codeOf(() -> read.accept(fresh.begin(begin.clone())))).hasToString("UNAVAILABLE");
+              assertThat(codeOf(() -> read.accept(fresh.begin(begin.clone()))))
+                  .hasToString("UNAVAILABLE");
               assertThat(world.millis() - began).as("the wait for the refusal").isLessThan(2500);
             }
           }
@@ -66,11 +67,14 @@ class InheritedBeyondCutTest {
           // What this side has, it serves afresh, unless a run has already failed at a later read.
           String near =
               ids.stream()
-                  .filter(id -> !Collections.disjoint(cluster.shardOf(main, id).getReplicasList(), pair))
+                  .filter(
+                      id ->
+                          !Collections.disjoint(cluster.shardOf(main, id).getReplicasList(), pair))
                   .findFirst()
                   .orElseThrow();
           assertThat(fresh.begin(choosy.clone()).get(near)).isNotNull();
-          assertThat(codeOf(() -> fresh.begin(choosy.setAfterCut(true)).get(near))).hasToString("UNAVAILABLE");
+          assertThat(codeOf(() -> fresh.begin(choosy.setAfterCut(true)).get(near)))
+              .hasToString("UNAVAILABLE");
         });
   }
 }

@@ -1,24 +1,24 @@
 package org.branchgraph.sim.traps;
 
-import org.branchgraph.api.ErrorCode;
-import com.google.protobuf.ByteString;
-import org.branchgraph.sim.world.Frames;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.branchgraph.sim.client.ClientError.codeOf;
+
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.branchgraph.api.Begin;
-import org.branchgraph.core.graph.Keys;
-import org.branchgraph.core.runtime.Promise;
-import org.branchgraph.core.shard.ShardCalls;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import org.branchgraph.api.ErrorCode;
 import org.branchgraph.api.Get;
 import org.branchgraph.api.Reply;
 import org.branchgraph.api.Request;
+import org.branchgraph.core.graph.Keys;
+import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.core.runtime.Stamps;
+import org.branchgraph.core.shard.ShardCalls;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
+import org.branchgraph.sim.world.Frames;
 import org.junit.jupiter.api.Test;
 
 /** Users read and fork at a strong snapshot's stamp, so it must hold what they did not read too. */
@@ -150,7 +150,8 @@ class StrongStampTest {
           arrive.run();
           assertThat(first.await()).isZero();
 
-          fork.write(tx -> List.of(stage.left, stage.right).forEach(id -> tx.set(id, Map.of("level", 1))));
+          fork.write(
+              tx -> List.of(stage.left, stage.right).forEach(id -> tx.set(id, Map.of("level", 1))));
 
           assertThat(reader.number(stage.right, "level")).isZero();
         });
@@ -183,7 +184,12 @@ class StrongStampTest {
             byte[] damaged = readSet.toByteArray();
             damaged[i] = (byte) stage.world.random().nextInt();
 
-            assertThat(String.valueOf(codeOf(() -> resumed(stage, ByteString.copyFrom(damaged)).send(get().setLast(true)))))
+            assertThat(
+                    String.valueOf(
+                        codeOf(
+                            () ->
+                                resumed(stage, ByteString.copyFrom(damaged))
+                                    .send(get().setLast(true)))))
                 .isNotEqualTo("INTERNAL");
           }
         });

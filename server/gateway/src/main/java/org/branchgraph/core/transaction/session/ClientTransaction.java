@@ -205,7 +205,8 @@ final class ClientTransaction implements Task {
       Transaction open = transaction == null ? begin(request, deadline) : transaction;
       abandonedAt = null;
       Deadline charged = deadline.chargedTo(requests);
-      open.setDeadline(open.mayReadElsewhere() && !request.hasCommit() ? charged.endingAtCut() : charged);
+      open.setDeadline(
+          open.mayReadElsewhere() && !request.hasCommit() ? charged.endingAtCut() : charged);
       buffer(open, request, weight);
       if (!request.getSnapshotUnseen()) {
         open.pinSnapshot();

@@ -179,7 +179,8 @@ public final class Fallbacks {
 
   /** Whether one of the layer's first shards has its majority out of reach. */
   public boolean lacksMajorities(int layer) {
-    return catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream().anyMatch(this::lacksMajority);
+    return catalog.view().firstShardsOf(layer, SHARDS_SAMPLED).stream()
+        .anyMatch(this::lacksMajority);
   }
 
   private boolean lacksMajority(Shard shard) {
@@ -189,7 +190,9 @@ public final class Fallbacks {
   /** Whether some shard of the layer has no replica within reach. */
   boolean lacksReplicas(int layer) {
     return catalog.view().shardsOf(layer).stream()
-        .anyMatch(shard -> shard.getMembersList().stream().noneMatch(member -> rpc.reaches(member.getNode())));
+        .anyMatch(
+            shard ->
+                shard.getMembersList().stream().noneMatch(member -> rpc.reaches(member.getNode())));
   }
 
   private Stream<String> unreached(Shard shard) {

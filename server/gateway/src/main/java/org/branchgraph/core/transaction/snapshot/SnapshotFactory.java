@@ -42,7 +42,8 @@ public record SnapshotFactory(
   }
 
   public StrongSnapshot strong(BranchReader layers, Claim claim, long after, boolean collector) {
-    return new StrongSnapshot(layers, clock, floor, views, router, leaderClocks, habits, claim, after, collector);
+    return new StrongSnapshot(
+        layers, clock, floor, views, router, leaderClocks, habits, claim, after, collector);
   }
 
   /** For what edits depend on, which they write whatever the programs' habits. */

@@ -1,10 +1,10 @@
 package org.branchgraph.core.transaction.snapshot;
 
+import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
+import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import static org.branchgraph.core.runtime.Failure.Kind.INVALID_ARGUMENT;
-import static org.branchgraph.core.runtime.Failure.Kind.CONFLICT;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,8 +1,8 @@
 package org.branchgraph.core.transaction.snapshot;
 
-import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.CUT_OFF;
 import static org.branchgraph.core.runtime.Failure.Kind.EXPIRED;
+import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLICA;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
 import com.google.common.primitives.Longs;

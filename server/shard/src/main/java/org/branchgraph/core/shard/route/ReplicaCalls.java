@@ -1,10 +1,11 @@
 package org.branchgraph.core.shard.route;
 
-import org.branchgraph.core.net.Rpc;
 import static org.branchgraph.core.runtime.Failure.Kind.NO_REPLICA;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.branchgraph.core.net.Rpc;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
@@ -110,7 +111,8 @@ final class ReplicaCalls {
 
     private boolean reachesNoMember() {
       List<Peer> all = members.of(shard);
-      return !all.isEmpty() && all.stream().noneMatch(peer -> peer.isSelf || rpc.reaches(peer.node));
+      return !all.isEmpty()
+          && all.stream().noneMatch(peer -> peer.isSelf || rpc.reaches(peer.node));
     }
 
     private void beginNextRound(Failure ifTooLate) {
