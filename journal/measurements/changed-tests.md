@@ -565,4 +565,4 @@ None of these has had a second reader yet.
 | `StrongStampTest.itHoldsTheCommitThoughThatShardHasJustLostItsMajority` | It was expected to fail, and demanded a stamp that no node can know. Its successors demand the flag in the last reply, and the refusal of a request for the stamp |
 | `test_a_results_stamp_sends_nothing_that_could_conflict` | It demanded that a stamp which may trail be shown. Its successor demands that nothing is sent before the look, and that the look confirms the stamp |
 | `WeakAvailabilityTest.soDoesATransactionThatTheProgramBeginsAgain` | It was expected to fail. The fix is in the clients, which the simulation does not run, so each client has the test instead |
-| Torture's `Attempt` | Half of the strong transactions look at their snapshot only after the end, and three in ten go through `run`. If the stamp is withheld, only their writes are judged. The checker now compares a strong stamp with all earlier commits of the branch |
+| Torture's `Attempt` | Half of the strong transactions look at their snapshot only after the end, and three in ten go through `run`. The checker also compares each stamp that is shown with all earlier commits of the branch. Where none is shown, the reads are judged at `readsHoldAt` |

@@ -318,6 +318,14 @@ public final class Transaction implements AutoCloseable {
     return conversation.snapshotMayTrail() ? Futures.await(conversation::confirmedSnapshot) : stamp;
   }
 
+  /**
+   * For checkers of histories: a stamp at which all reads so far hold. It sends nothing once there
+   * has been a read. Unlike {@link #snapshot}, it may lie below an earlier commit of other records.
+   */
+  public long readsHoldAt() {
+    return snapshotSoFar();
+  }
+
   /** For a query's result: the stamp as it is now, or as it will be confirmed when it is wanted. */
   LongSupplier snapshotOnDemand() {
     long stamp = snapshotSoFar();

@@ -100,6 +100,9 @@ public sealed interface Event {
 
   record Backup(String branch, long began, long stamp) implements Event {}
 
+  /** The stamp that a strong transaction has shown as its snapshot's. */
+  record StrongSnapshot(long txn, String branch, long began, long stamp) implements Event {}
+
   /** What one client did with a few branches that it had to itself, in order. */
   record Study(String name, List<Step> steps) implements Event {}
 

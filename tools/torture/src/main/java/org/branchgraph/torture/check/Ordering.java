@@ -1,5 +1,6 @@
 package org.branchgraph.torture.check;
 
+import org.branchgraph.torture.check.Event.StrongSnapshot;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,6 +96,7 @@ final class Ordering {
       }
     }
     history.all(Sync.class).forEach(s -> checkFresh(s, s.branch(), s.began(), s.stamp()));
+    history.all(StrongSnapshot.class).forEach(s -> checkFresh(s, s.branch(), s.began(), s.stamp()));
     history.all(Backup.class).forEach(b -> checkFresh(b, b.branch(), b.began(), b.stamp()));
   }
 

@@ -49,9 +49,14 @@ final class Timing {
     }
   }
 
-  /** Its stamp must also hold the earlier commits of what it did not read. */
+  /** One that moves forward may lie below a commit that changed nothing that it read. */
   private void checkStrongSnapshot(Txn txn) {
-    long lag = lag(txn, model.outdatedAt(txn.branch(), txn.snapshot()));
+    long outdatedAt =
+        txn.snapshotReads()
+            .mapToLong(read -> model.versions(txn.branch(), read.cell()).outdatedAt(txn.snapshot()))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long lag = lag(txn, outdatedAt);
     judge(Promise.FRESHNESS, lag == 0, txn, "missed a commit that was acknowledged for", lag);
   }
 
