@@ -1,0 +1,35 @@
+# Stamps on demand
+
+## The problem
+
+A strong snapshot's stamp must hold every commit that was acknowledged before the transaction began, whatever the clocks say. Release 0.4.1 [saw to that](../bugs/transactions/strong-snapshot-trails-a-commit.md) by asking every leader of the branch beside each first read.
+A model that studied the code's scaling measured 99 ms of processor time for one transaction on 4,096 shards, against 6 without the round. On 24 nodes it took 141 packets against 21. Each transaction also waited for the slowest leader.
+The night has 100 such transactions a second on `main`, and none of them looks at its snapshot's stamp.
+
+Without trust in clocks, somebody has to talk: the reader to all who may have committed, or each writer to somebody whom the reader asks. So the choice is who pays.
+
+## Options
+
+Only the first two were built.
+
+| Option | Gains | Why, or why not |
+| --- | --- | --- |
+| Ask only for a stamp that the API might show: not in `run` or Bolt | The night | Built first. But `with` blocks and lone queries have a stamp that can be looked at after the end, so they all still paid |
+| **Ask when the program looks** | Every transaction that does not look | Chosen. After a reader's end the node has nothing left, so the last reply hands the read set to the client, which resumes it for the look |
+| Keep ended readers on the node | The same, without a new field | The look would work only for a while, and only on that node. Every reader would hold memory for a look that few make |
+| Share rounds through one node and its relays | A cap on the whole cluster's cost | A lone reader pays as much as before, and waits longer. One stalled leader still holds up all |
+| Ask each node for its highest stamp, without proofs | A cost that does not grow with the shards | It still grows with the nodes. To do without a stalled one, followers must tell what they have logged and not applied, and under which membership |
+| Witnesses: each leader tells two of three nodes before it acknowledges, and a reader asks two | Three calls for any look | See below |
+
+**Witnesses** are the only option that makes the look itself cheap, and I went back to them three times. Each time the same case stopped me. A leader that is cut off from the witnesses must still commit, and a reader on the other side cannot tell that from a quiet shard.
+So the witnesses need a lease from every shard, and the leader must wait it out. That rests a promise on the clocks' rates which now rests on no clock, and stops `main`'s commits for seconds when two nodes fail. A new leader must assume that a lease is running, and a change of witnesses needs an epoch.
+The night would also pay six packets for each of its 4,000 commits a second on `main`, for stamps that it never looks at. If programs turn out to look often on large clusters, this is the design to build, switched on by that demand.
+
+**A wrong guess.** I thought that a look after the end could always be answered, with the stamp just below the next change of what was read. But that change may itself be stamped below an earlier commit of another shard, and afterwards nothing tells whether it was. So the look raises `Conflict`.
+
+## What it costs
+
+- A look still calls every shard, and fails while one has no majority. It no longer logs an entry on each, as `snapshot` did.
+- After the end, a reader's stamp is lost once what it read has changed. A writer's snapshot has no stamp then, since its own commit is such a change. A branch of one shard is not affected, nor is a transaction outside `run` on up to 16.
+- A writer's commit is no longer stamped above all earlier commits of shards that it did not touch. That was never promised.
+- Clients of 0.4.1 keep the round, as do all until `upgrade finish`.
