@@ -1,6 +1,5 @@
 package org.branchgraph.torture.check;
 
-import org.branchgraph.torture.check.Event.StrongSnapshot;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import org.branchgraph.torture.check.Event.Backup;
 import org.branchgraph.torture.check.Event.Fork;
 import org.branchgraph.torture.check.Event.Level;
 import org.branchgraph.torture.check.Event.Outcome;
+import org.branchgraph.torture.check.Event.StrongSnapshot;
 import org.branchgraph.torture.check.Event.Sync;
 import org.branchgraph.torture.check.Event.Txn;
 
