@@ -28,6 +28,7 @@ public final class Nemesis {
   private static final long FAULT_MILLIS_MAX = 7000;
   private static final long LEARNER_MILLIS_MAX = 10_000;
   private static final long OPERATOR_MILLIS = 1000;
+  private static final long HOLD_UP_MILLIS_MAX = 40_000;
   private static final int NEW_NODES_MAX = 2;
   private static final int SHARDS_MAX = 24;
 
@@ -74,6 +75,7 @@ public final class Nemesis {
   private final Set<SimNode> occupied = new HashSet<>();
   private @Nullable SimNode unrepaired;
   private @Nullable SimNode restored;
+  private long calmFromMillis = Long.MAX_VALUE;
   private boolean wiping;
   private boolean clockIsWild;
   private boolean stopped;
@@ -110,6 +112,16 @@ public final class Nemesis {
     unrepaired = null;
   }
 
+  /**
+   * Runs a step that must succeed. Overlapping faults can deny it a majority for any time, so once
+   * they have held it up for 40 s, no further one begins until it has ended.
+   */
+  public void letFinish(Runnable step) {
+    calmFromMillis = world.millis() + HOLD_UP_MILLIS_MAX;
+    step.run();
+    calmFromMillis = Long.MAX_VALUE;
+  }
+
   /** The faults that have ended. */
   public List<Episode> episodes() {
     return List.copyOf(episodes);
@@ -125,6 +137,9 @@ public final class Nemesis {
 
   private void strike(Fault fault, SimNode node) {
     long began = world.millis();
+    if (began >= calmFromMillis) {
+      return;
+    }
     LOG.info("{} begins ({})", fault, node);
     switch (fault) {
       case CRASH -> alone(node, () -> forAWhile(() -> crash(List.of(node)), node::start));
@@ -280,6 +295,7 @@ public final class Nemesis {
       node.host().folder().renew();
     }
     forAWhile(() -> {}, () -> cluster.nodes().forEach(SimNode::start));
+    restored = node;
   }
 
   private void crashInMove(SimNode other) {

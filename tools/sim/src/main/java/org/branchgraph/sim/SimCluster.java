@@ -27,6 +27,7 @@ import org.branchgraph.sim.client.SimClient;
 import org.branchgraph.sim.log.SimReplication;
 import org.branchgraph.sim.world.Frames;
 import org.branchgraph.sim.world.Machine;
+import org.branchgraph.sim.world.RandomSource;
 import org.branchgraph.sim.world.SimNetwork;
 import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ public final class SimCluster {
   private final SimReplication replication;
   private final List<SimNode> nodes = new ArrayList<>();
 
+  /** For polls and other choices whose number depends on timing. */
+  private final RandomSource random;
+
   /** 0 leaves it to the world. */
   private long inheritedBytes;
 
@@ -61,6 +65,7 @@ public final class SimCluster {
   private SimCluster(World world, SimSpec spec) {
     this.world = world;
     this.spec = spec;
+    random = world.newRandom("cluster " + spec.name());
     replication = new SimReplication(world);
   }
 
@@ -180,7 +185,7 @@ public final class SimCluster {
         }
       }
     }
-    return world.pick(nodes);
+    return random.pick(nodes);
   }
 
   /** A client that shows this node its own key, in place of a token. */
@@ -210,7 +215,7 @@ public final class SimCluster {
   /** Or that node, if no other is ready. */
   private SimNode anyReadyBut(SimNode node) {
     List<SimNode> ready = nodes.stream().filter(each -> each != node && each.isReady()).toList();
-    return ready.isEmpty() ? node : world.pick(ready);
+    return ready.isEmpty() ? node : random.pick(ready);
   }
 
   /** Cuts these nodes off from the others, until the network heals. */
@@ -247,7 +252,8 @@ public final class SimCluster {
 
   /** As one of these nodes sees it, or any if none is given. */
   public ClusterStatus statusFrom(SimNode... only) {
-    return client(only).call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
+    return new SimClient(world, only.length == 0 ? nodes : List.of(only), ADMIN_TOKEN, random)
+        .call(ClusterGrpc.getGetStatusMethod(), StatusQuery.getDefaultInstance());
   }
 
   /** The shard that holds the branch's own records of the entity. */

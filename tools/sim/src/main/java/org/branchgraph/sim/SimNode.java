@@ -1,7 +1,6 @@
 package org.branchgraph.sim;
 
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -25,6 +24,7 @@ import org.branchgraph.sim.client.Server;
 import org.branchgraph.sim.log.SimReplication;
 import org.branchgraph.sim.world.Host;
 import org.branchgraph.sim.world.Machine;
+import org.branchgraph.sim.world.RandomSource;
 import org.branchgraph.sim.world.SimProcess;
 import org.branchgraph.sim.world.Traffic;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +37,7 @@ public final class SimNode implements Server {
   private final NodeSettings settings;
   private final SimReplication replication;
   private final int laneCount;
+  private final RandomSource doors;
   private long heapBytes = Runtime.getRuntime().maxMemory();
   private ClusterVersion release = ClusterVersion.SPOKEN;
   private @Nullable Node node;
@@ -48,6 +49,7 @@ public final class SimNode implements Server {
     this.settings = settings;
     this.replication = replication;
     this.laneCount = laneCount;
+    doors = host.world().newRandom("doors of " + host);
   }
 
   public String name() {
@@ -117,7 +119,6 @@ public final class SimNode implements Server {
     }
     SimProcess process = host.boot();
     List<Lane> lanes = Stream.generate(process::newLane).limit(laneCount).toList();
-    SplittableRandom secrets = new SplittableRandom(host.world().random().nextLong());
     HeapBudget heap = new HeapBudget(heapBytes);
     process.heap().holdTo(heap);
     node =
@@ -131,7 +132,7 @@ public final class SimNode implements Server {
                 host.setAside(),
                 replication.on(process, this::startAfresh),
                 host::wallMicros,
-                secrets,
+                process.newRandom("secrets"),
                 release),
             settings);
     process.identify(node.identity());
@@ -210,7 +211,7 @@ public final class SimNode implements Server {
 
   @Override
   public @Nullable Door door() {
-    return door(host.world().random()::nextInt);
+    return door(doors::nextInt);
   }
 
   /** For a client that follows referrals: the lane that has this node's replica of the shard. */

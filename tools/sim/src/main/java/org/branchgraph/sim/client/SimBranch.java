@@ -79,7 +79,7 @@ public final class SimBranch {
         if (!passing || world.millis() > limit) {
           throw error;
         }
-        world.sleep(1 + world.random().nextLong(2L << Math.min(retries, 6)));
+        world.sleep(1 + client.random().nextLong(2L << Math.min(retries, 6)));
       }
     }
   }
@@ -126,7 +126,7 @@ public final class SimBranch {
   /** Of a mirror, whose stamp may be ahead of the clock. */
   public SimBranch forkWithLeap(String name) {
     ForkRequest.Builder request = forkRequest().addNames(name).setAllowClockLeap(true);
-    request.setRequestId(client.world().random().nextLong());
+    request.setRequestId(client.random().nextLong());
     return new SimBranch(
         client, client.call(BranchesGrpc.getForkMethod(), request.build()).getBranches(0));
   }
@@ -142,7 +142,7 @@ public final class SimBranch {
         forkRequest()
             .addAllNames(names)
             .setAt(stamp)
-            .setRequestId(client.world().random().nextLong())
+            .setRequestId(client.random().nextLong())
             .build();
     return client.call(BranchesGrpc.getForkMethod(), request).getBranchesList().stream()
         .map(fork -> new SimBranch(client, fork))

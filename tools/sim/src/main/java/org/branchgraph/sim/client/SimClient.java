@@ -27,6 +27,7 @@ import org.branchgraph.core.runtime.Failure;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
 import org.branchgraph.pump.Remote;
+import org.branchgraph.sim.world.RandomSource;
 import org.branchgraph.sim.world.World;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class SimClient {
   private final Lane lane;
   private final List<? extends Server> servers;
   private final String token;
+  private final RandomSource random;
   private final long id;
   private final Map<Integer, Long> lastCommits = new HashMap<>();
   private long timeoutMillis = 10_000;
@@ -49,11 +51,17 @@ public final class SimClient {
   private @Nullable Connection connection;
 
   public SimClient(World world, List<? extends Server> servers, String token) {
+    this(world, servers, token, world.random().child("client"));
+  }
+
+  /** That source chooses its nodes, its ids and its waits. */
+  public SimClient(World world, List<? extends Server> servers, String token, RandomSource random) {
     this.world = world;
+    this.random = random;
     this.servers = servers;
     this.token = token;
     lane = world.lane();
-    id = world.random().nextLong();
+    id = random.nextLong();
     patient = world.seed() % 2 == 1;
   }
 
@@ -101,7 +109,7 @@ public final class SimClient {
   }
 
   public void deleteBranch(String name) {
-    BranchName request = named(name).toBuilder().setRequestId(world.random().nextLong()).build();
+    BranchName request = named(name).toBuilder().setRequestId(random.nextLong()).build();
     call(BranchesGrpc.getDeleteBranchMethod(), request);
   }
 
@@ -115,7 +123,7 @@ public final class SimClient {
   /** Has the collector make one pass, and waits for it. */
   public Pass collect(boolean dryRun) {
     RunPassRequest.Builder request =
-        RunPassRequest.newBuilder().setRequestId(world.random().nextLong()).setDryRun(dryRun);
+        RunPassRequest.newBuilder().setRequestId(random.nextLong()).setDryRun(dryRun);
     while (true) {
       Pass pass = call(CollectorGrpc.getRunPassMethod(), request.build());
       if (pass.getPhase() == Pass.Phase.DONE) {
@@ -179,6 +187,10 @@ public final class SimClient {
 
   World world() {
     return world;
+  }
+
+  RandomSource random() {
+    return random;
   }
 
   long timeoutMillis() {
@@ -261,7 +273,7 @@ public final class SimClient {
   }
 
   private Server.Door anyDoor() {
-    int first = world.random().nextInt(servers.size());
+    int first = random.nextInt(servers.size());
     for (int i = 0; i < servers.size(); i++) {
       Server.Door door = servers.get((first + i) % servers.size()).door();
       if (door != null) {

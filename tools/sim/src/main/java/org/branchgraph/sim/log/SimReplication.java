@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -26,6 +25,7 @@ import org.branchgraph.raft.RaftLog;
 import org.branchgraph.raft.RaftReplication;
 import org.branchgraph.raft.Wires;
 import org.branchgraph.sim.world.Host;
+import org.branchgraph.sim.world.RandomSource;
 import org.branchgraph.sim.world.SimFolder;
 import org.branchgraph.sim.world.SimProcess;
 import org.branchgraph.sim.world.Traffic;
@@ -253,6 +253,7 @@ public final class SimReplication {
 
   private RaftReplication recover(SimProcess process, Alarms alarms) {
     Host host = process.host();
+    RandomSource random = process.newRandom("log");
     Platform platform =
         new Platform(
             host.folder(),
@@ -260,15 +261,15 @@ public final class SimReplication {
             process.background(),
             process.background(),
             () -> host.wallMicros() / 1000,
-            new SplittableRandom(world.random().nextLong()),
+            random.child("salts"),
             TRANSFER_RATE,
             TRANSFER_RATE);
     Checkpoints.Policy policy =
         new Checkpoints.Policy(
             SEGMENTS_PER_CHECKPOINT,
             Integer.MAX_VALUE,
-            Duration.ofMillis(world.random().nextLong(checkpointMillisMax)),
-            world.random().nextInt(3),
+            Duration.ofMillis(random.nextLong(checkpointMillisMax)),
+            random.nextInt(3),
             ROUNDS_FOR_UPLOAD);
     process.filter(frame -> withoutHeld(host.address(), frame));
     Wires wires =

@@ -11,6 +11,7 @@ public final class Host {
 
   private final World world;
   private final String address;
+  private final RandomSource random;
   private SimStore store;
   private SimSetAside setAside;
   private @Nullable SimProcess process;
@@ -28,9 +29,10 @@ public final class Host {
 
   Host(World world, String address) {
     this.world = world;
-    folder = new SimFolder(world);
     this.address = address;
-    store = newStore(world);
+    random = world.newRandom("host " + address);
+    folder = newFolder();
+    store = newStore();
     setAside = new SimSetAside(store);
   }
 
@@ -164,7 +166,7 @@ public final class Host {
 
   public SimProcess boot() {
     Invariants.check(process == null, "one process on a host");
-    process = new SimProcess(this);
+    process = new SimProcess(this, random.child("process"));
     return process;
   }
 
@@ -184,10 +186,10 @@ public final class Host {
       process = null;
       store.crash();
       // If only the process dies, its unsynced writes are still there, and still at risk.
-      if (world.chance(0.8)) {
+      if (random.chance(0.8)) {
         folder.losePower();
       }
-      if (world.chance(0.7)) {
+      if (random.chance(0.7)) {
         world.network().closeConnections(this);
       }
     }
@@ -197,8 +199,8 @@ public final class Host {
   public void wipe() {
     crash();
     disksLost++;
-    folder = new SimFolder(world);
-    store = newStore(world);
+    folder = newFolder();
+    store = newStore();
     setAside = new SimSetAside(store);
   }
 
@@ -214,16 +216,20 @@ public final class Host {
     setAside.inherit(before);
   }
 
-  private static SimStore newStore(World world) {
-    SimStore store = new SimStore(world.random(), world.stepMeter());
+  private SimFolder newFolder() {
+    return new SimFolder(world, random.child("folder"));
+  }
+
+  private SimStore newStore() {
+    SimStore empty = new SimStore(random.child("store"), world.stepMeter());
     if (world.hasRealStores()) {
-      store.runOn(new RealStore(world));
+      empty.runOn(new RealStore(world, random.child("real store")));
     }
     if (world.hasSmallCaches()) {
-      store.setCacheBytes(SMALL_CACHE_BYTES);
+      empty.setCacheBytes(SMALL_CACHE_BYTES);
     }
-    store.setMissChance(world.hasColdDisks() ? MISS_CHANCE : 0);
-    return store;
+    empty.setMissChance(world.hasColdDisks() ? MISS_CHANCE : 0);
+    return empty;
   }
 
   int messageMicros() {

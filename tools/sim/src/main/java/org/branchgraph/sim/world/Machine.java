@@ -28,6 +28,7 @@ public final class Machine {
 
   private final World world;
   private final String name;
+  private final RandomSource random;
   private final long[] coresFreeAt;
   private double slowdown;
   private double processorShare = 1;
@@ -47,6 +48,7 @@ public final class Machine {
   public Machine(World world, String name, int cores, double slowdown) {
     this.world = world;
     this.name = name;
+    random = world.newRandom("machine " + name);
     this.slowdown = slowdown;
     coresFreeAt = new long[cores];
   }
@@ -117,7 +119,7 @@ public final class Machine {
   /** As {@link #receivePacket}. */
   public long sendPacket() {
     long wait = receivePacket();
-    boolean dropped = wait == DROPPED || world.chance(lossChance);
+    boolean dropped = wait == DROPPED || random.chance(lossChance);
     sent++;
     lost += dropped ? 1 : 0;
     return dropped ? DROPPED : wait + lateNanos;

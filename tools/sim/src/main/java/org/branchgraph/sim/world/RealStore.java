@@ -21,7 +21,7 @@ final class RealStore {
   /** Holds the number of the last batch. It sorts before all content. */
   private static final byte[] NUMBER_KEY = {};
 
-  private final World world;
+  private final RandomSource random;
   private final SimFolder folder;
   private final SimStore database;
   private TieredStore tree;
@@ -29,10 +29,10 @@ final class RealStore {
   private boolean interrupted;
   private boolean isMerging;
 
-  RealStore(World world) {
-    this.world = world;
-    folder = new SimFolder(world);
-    database = new SimStore(world.random(), new StepMeter());
+  RealStore(World world, RandomSource random) {
+    this.random = random;
+    folder = new SimFolder(world, random.child("folder"));
+    database = new SimStore(random.child("database"), new StepMeter());
     tree = open();
     world.atEnd(this::close);
   }
@@ -63,10 +63,10 @@ final class RealStore {
     numbered.changes().addAll(batch.changes());
     numbered.put(Column.CONTENT, NUMBER_KEY, Longs.toByteArray(number));
     tree.write(numbered);
-    if (world.chance(STEP_CHANCE)) {
+    if (random.chance(STEP_CHANCE)) {
       tree.stepWriter();
     }
-    if (world.chance(STEP_CHANCE)) {
+    if (random.chance(STEP_CHANCE)) {
       isMerging = true;
       tree.stepMerger();
       isMerging = false;
@@ -103,14 +103,14 @@ final class RealStore {
   long crash() {
     if (!interrupted) {
       folder.interrupt(
-          world.pick(
+          random.pick(
               List.<Runnable>of(tree::flush, tree::stepMerger, () -> reclaim(all(Column.GRAPH)))));
     }
     interrupted = false;
     isMerging = false;
     close();
     database.crash();
-    if (world.chance(0.5)) {
+    if (random.chance(0.5)) {
       // Only the process has died so far, and the power fails during its next start.
       folder.interrupt(() -> open().close());
     }

@@ -21,11 +21,13 @@ final class SimBackground implements Background {
 
   private final SimProcess process;
   private final World world;
+  private final RandomSource random;
   private final List<Runnable> waiting = new ArrayList<>();
 
   SimBackground(SimProcess process) {
     this.process = process;
     world = process.host().world();
+    random = process.newRandom("disk");
   }
 
   @Override
@@ -33,10 +35,10 @@ final class SimBackground implements Background {
     Promise<T> result = new Promise<>();
     long nanos =
         process.host().diskMillis() * MILLISECOND
-            + world.random().nextLong(50 * MICROSECOND, 500 * MICROSECOND)
+            + random.nextLong(50 * MICROSECOND, 500 * MICROSECOND)
             + (process.host().machine() instanceof Machine machine ? machine.useDisk() : 0);
 
-    long before = world.random().nextLong(nanos);
+    long before = random.nextLong(nanos);
     Runnable job =
         () -> {
           Runnable delivery = run(work, result);
@@ -50,7 +52,7 @@ final class SimBackground implements Background {
   @Override
   public void stop() {
     if (!waiting.isEmpty() && !process.host().isDiskStuck()) {
-      process.host().folder().interrupt(world.pick(waiting));
+      process.host().folder().interrupt(random.pick(waiting));
     }
     waiting.clear();
   }

@@ -21,6 +21,7 @@ final class SimConnection {
   private static final int HANDSHAKE_PACKETS = 8;
 
   private final World world;
+  private final RandomSource random;
   private final Machine from;
   private final Machine to;
   private final Runnable countPacket;
@@ -31,8 +32,15 @@ final class SimConnection {
   private boolean flushDue;
   private boolean open;
 
-  SimConnection(World world, Machine from, Machine to, Runnable countPacket, Runnable broken) {
+  SimConnection(
+      World world,
+      RandomSource random,
+      Machine from,
+      Machine to,
+      Runnable countPacket,
+      Runnable broken) {
     this.world = world;
+    this.random = random;
     this.from = from;
     this.to = to;
     this.countPacket = countPacket;
@@ -61,7 +69,7 @@ final class SimConnection {
     if (wait == Machine.DROPPED) {
       lose(packet);
     } else {
-      world.after(wait + world.network().travelNanos(), () -> arrive(packet));
+      world.after(wait + world.network().travelNanos(random), () -> arrive(packet));
     }
   }
 

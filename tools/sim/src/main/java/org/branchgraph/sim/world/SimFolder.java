@@ -22,6 +22,7 @@ public final class SimFolder implements Folder, Seal {
   }
 
   private final World world;
+  private final RandomSource random;
 
   /** The names at the last sync, and after each change since. */
   private final List<Map<String, SimFile>> versions = new ArrayList<>(List.of(Map.of()));
@@ -41,8 +42,9 @@ public final class SimFolder implements Folder, Seal {
   private long idleMillis;
   private long usableBytes = Long.MAX_VALUE;
 
-  SimFolder(World world) {
+  SimFolder(World world, RandomSource random) {
     this.world = world;
+    this.random = random;
     renewedMillis = world.millis();
   }
 
@@ -183,7 +185,7 @@ public final class SimFolder implements Folder, Seal {
 
   /** Lets the work get some way, and then stops it in the middle. */
   void interrupt(Runnable work) {
-    interruptAt(world.random().nextInt(world.chance(0.5) ? 3 : 20), work);
+    interruptAt(random.nextInt(random.chance(0.5) ? 3 : 20), work);
   }
 
   /** Stops the work before that change, counted from 0. Returns whether it came so far. */
@@ -201,9 +203,10 @@ public final class SimFolder implements Folder, Seal {
   }
 
   void losePower() {
-    double share = world.pick(List.of(0.0, 0.1, 0.5, 1.0));
-    Map<String, SimFile> left = new TreeMap<>(world.pick(versions));
-    left.replaceAll((name, file) -> file.without(() -> world.chance(share), world.chance(0.7)));
+    RandomSource loss = random.child("loss of power");
+    double share = loss.pick(List.of(0.0, 0.1, 0.5, 1.0));
+    Map<String, SimFile> left = new TreeMap<>(loss.pick(versions));
+    left.replaceAll((name, file) -> file.without(() -> loss.chance(share), loss.chance(0.7)));
     replace(left);
   }
 

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -33,7 +32,8 @@ final class SimLane implements Lane {
   private final String name;
   private final FailingJobs failingJobs = new FailingJobs();
   private final Pace pace = new Pace(this::nanos);
-  private final RandomGenerator random;
+  private final RandomSource random;
+  private final RandomSource timing;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Runnable turn = this::takeTurn;
   private final List<BooleanSupplier> checks = new ArrayList<>();
@@ -49,7 +49,8 @@ final class SimLane implements Lane {
     this.process = process;
     this.name = name;
     world = process.host().world();
-    random = new SplittableRandom(world.random().nextLong());
+    random = process.newRandom("lane");
+    timing = random.child("timing");
   }
 
   @Override
@@ -68,7 +69,11 @@ final class SimLane implements Lane {
   @Override
   public <T> Promise<T> spawn(@Nullable Stopwatch stopwatch, Supplier<T> body) {
     owedNanos += process.host().messageMicros() * MICROSECOND;
-    return process.heap().watchFiber(body, Lane.super.spawn(stopwatch, body));
+    Promise<T> result =
+        equals(world.lane())
+            ? world.scriptRandom().spawn(this, body, own -> Lane.super.spawn(stopwatch, own))
+            : Lane.super.spawn(stopwatch, body);
+    return process.heap().watchFiber(body, result);
   }
 
   @Override
@@ -109,13 +114,13 @@ final class SimLane implements Lane {
   @Override
   public <T> Promise<T> offload(Supplier<T> work) {
     Promise<T> result = new Promise<>();
-    schedule(world.random().nextLong(3), () -> workOn(work, result));
+    schedule(timing.nextLong(3), () -> workOn(work, result));
     return result;
   }
 
   /** The lane runs between the work and the delivery of its result, as it would beside a thread. */
   private <T> void workOn(Supplier<T> work, Promise<T> result) {
-    long delayMillis = world.random().nextLong(3) + process.workerMillis();
+    long delayMillis = timing.nextLong(3) + process.workerMillis();
     try {
       world.stepMeter().exemptStep();
       T value = work.get();
@@ -138,9 +143,9 @@ final class SimLane implements Lane {
   void wake() {
     if (!turnDue && !tasks.isEmpty()) {
       turnDue = true;
-      boolean stalled = world.chance(process.host().stallChance());
+      boolean stalled = timing.chance(process.host().stallChance());
       long longest = stalled ? STALL_MILLIS_MAX * MILLISECOND : 60 * MICROSECOND;
-      long wait = world.random().nextLong(MICROSECOND, longest) * process.host().slowness();
+      long wait = timing.nextLong(MICROSECOND, longest) * process.host().slowness();
       wait += owedNanos;
       owedNanos = 0;
       if (process.host().machine() instanceof Machine machine && process.isRunning()) {
@@ -166,7 +171,7 @@ final class SimLane implements Lane {
     if (process.isRunning()) {
       preludes.forEach(Runnable::run);
     }
-    int count = 1 + world.random().nextInt(TASKS_PER_TURN_MAX);
+    int count = 1 + timing.nextInt(TASKS_PER_TURN_MAX);
     for (int i = 0; i < count && process.isRunning() && !tasks.isEmpty(); i++) {
       world.stepMeter().run(tasks.remove(), !equals(world.lane()));
       checks.removeIf(check -> !check.getAsBoolean());

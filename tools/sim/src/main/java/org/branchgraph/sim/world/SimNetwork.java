@@ -99,13 +99,6 @@ public final class SimNetwork {
     return reaches(from, to) && reaches(to, from) && processAt(to) != null;
   }
 
-  /** Runs the action when a message between these hosts would arrive, unless it is lost. */
-  public void carry(String from, String to, Runnable arrival) {
-    if (reaches(from, to) && !world.chance(lossChance)) {
-      world.after(travelNanos(), arrival);
-    }
-  }
-
   void attach(Host host) {
     hosts.put(host.address(), host);
   }
@@ -124,15 +117,16 @@ public final class SimNetwork {
     if (!reaches(from, to)) {
       return;
     }
-    if (!world.chance(lossChance)) {
+    RandomSource random = sender.randomTo(to);
+    if (!random.chance(lossChance)) {
       Long revival = sender.revival();
       Runnable arrival = () -> deliver(sender, revival, to, frame);
       if (heldMillis == 0 && betweenMachines(sender, to) instanceof SimConnection connection) {
         connection.send(arrival);
       } else {
-        world.after(heldMillis * MILLISECOND + travelNanos(), arrival);
+        world.after(heldMillis * MILLISECOND + travelNanos(random), arrival);
       }
-    } else if (world.chance(0.5)) {
+    } else if (random.chance(0.5)) {
       reportLoss(sender, to);
     }
   }
@@ -145,7 +139,13 @@ public final class SimNetwork {
       return sender.connections.computeIfAbsent(
           to,
           unused ->
-              new SimConnection(world, near, far, host::countPacket, () -> reportLoss(sender, to)));
+              new SimConnection(
+                  world,
+                  sender.randomTo(to),
+                  near,
+                  far,
+                  host::countPacket,
+                  () -> reportLoss(sender, to)));
     }
     return null;
   }
@@ -170,15 +170,17 @@ public final class SimNetwork {
   }
 
   private void reportLoss(SimPort port, String peer) {
-    carry(
-        peer,
-        port.self(),
-        () -> {
-          Network.Listener listener = port.listener();
-          if (listener != null) {
-            listener.lost(peer);
-          }
-        });
+    RandomSource random = port.randomTo(peer);
+    if (reaches(peer, port.self()) && !random.chance(lossChance)) {
+      world.after(
+          travelNanos(random),
+          () -> {
+            Network.Listener listener = port.listener();
+            if (listener != null) {
+              listener.lost(peer);
+            }
+          });
+    }
   }
 
   private @Nullable SimProcess processAt(String address) {
@@ -186,14 +188,10 @@ public final class SimNetwork {
     return host == null ? null : host.process();
   }
 
-  long travelNanos() {
-    long held = world.chance(delayChance) ? world.random().nextLong(delayMillisMax + 1) : 0;
+  long travelNanos(RandomSource random) {
+    long held = random.chance(delayChance) ? random.nextLong(delayMillisMax + 1) : 0;
     long distance =
-        roundTripNanos == 0
-            ? 0
-            : world.random().nextLong(roundTripNanos / 4, roundTripNanos * 3 / 4);
-    return held * MILLISECOND
-        + distance
-        + world.random().nextLong(50 * MICROSECOND, 700 * MICROSECOND);
+        roundTripNanos == 0 ? 0 : random.nextLong(roundTripNanos / 4, roundTripNanos * 3 / 4);
+    return held * MILLISECOND + distance + random.nextLong(50 * MICROSECOND, 700 * MICROSECOND);
   }
 }

@@ -11,6 +11,7 @@ final class SimPort implements Network {
   /** By peer. Only hosts on a {@link Machine} have any. */
   final Map<String, SimConnection> connections = new HashMap<>();
 
+  private final Map<String, RandomSource> randomByPeer = new HashMap<>();
   private final SimProcess process;
   private final Traffic traffic;
   private @Nullable Listener listener;
@@ -43,6 +44,11 @@ final class SimPort implements Network {
   /** Null if its frames pass whatever their receiver's revival is. */
   @Nullable Long revival() {
     return traffic == Traffic.REJOIN ? null : process.revival();
+  }
+
+  /** Decides the delays and losses of what it sends there. */
+  RandomSource randomTo(String peer) {
+    return randomByPeer.computeIfAbsent(peer, unused -> process.newRandom(traffic + " to " + peer));
   }
 
   Host host() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One life of a node, from boot to crash: its lanes, its threads and its end of the network. */
 public final class SimProcess {
   private final Host host;
+  private final RandomSource random;
   private final List<SimLane> lanes = new ArrayList<>();
   private final Promise<Done> ended = new Promise<>();
   private long nanosOrigin;
@@ -28,15 +29,21 @@ public final class SimProcess {
   private boolean paused;
   private long workerMillis;
 
-  SimProcess(Host host) {
+  SimProcess(Host host, RandomSource random) {
     this.host = host;
-    nanosOrigin = host.world().random().nextLong(-(1L << 50), 1L << 50);
+    this.random = random;
+    nanosOrigin = random.nextLong(-(1L << 50), 1L << 50);
     background = new SimBackground(this);
     heap = new HeapWatch(host.world());
   }
 
   public Host host() {
     return host;
+  }
+
+  /** A source for one of its parts. */
+  public RandomSource newRandom(String part) {
+    return random.child(part);
   }
 
   public Lane newLane() {

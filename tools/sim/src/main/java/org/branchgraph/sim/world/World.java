@@ -5,10 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
-import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.branchgraph.core.runtime.Done;
 import org.branchgraph.core.runtime.Lane;
 import org.branchgraph.core.runtime.Promise;
@@ -34,7 +32,8 @@ public final class World {
   }
 
   private final long seed;
-  private final SplittableRandom random;
+  private final RandomSource root;
+  private final ScriptRandom scriptRandom;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SimNetwork network;
   private final Host scriptHost;
@@ -50,7 +49,8 @@ public final class World {
 
   private World(long seed) {
     this.seed = seed;
-    random = new SplittableRandom(seed);
+    root = new RandomSource(seed);
+    scriptRandom = new ScriptRandom(root.child("script"));
     network = new SimNetwork(this);
     scriptHost = new Host(this, "script");
     lane = scriptHost.boot().newLane();
@@ -129,16 +129,26 @@ public final class World {
     return seed;
   }
 
-  public RandomGenerator random() {
-    return random;
+  /** The calling fiber's own source, for the script's choices. */
+  public RandomSource random() {
+    return scriptRandom.current();
+  }
+
+  /** A source for a part of the world, which no choice of the script affects. */
+  public RandomSource newRandom(String part) {
+    return root.child(part);
+  }
+
+  ScriptRandom scriptRandom() {
+    return scriptRandom;
   }
 
   public boolean chance(double probability) {
-    return probability > 0 && random.nextDouble() < probability;
+    return random().chance(probability);
   }
 
   public <T> T pick(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    return random().pick(choices);
   }
 
   /** Virtual time since the run began. */

@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.branchgraph.api.Entity;
@@ -135,7 +136,7 @@ class WritesTest {
 
   @Test
   void writesAgreeWithAModel() {
-    Seeds.run(6, world -> play(world, SimCluster.start(world, SimSpec.of(3))));
+    Seeds.run(6, world -> play(world, SimCluster.start(world, SimSpec.of(3)), Runnable::run));
   }
 
   @Test
@@ -147,12 +148,12 @@ class WritesTest {
           Nemesis nemesis =
               Nemesis.start(
                   cluster, EnumSet.of(Nemesis.Fault.CRASH, Nemesis.Fault.PARTITION), 1500);
-          play(world, cluster);
+          play(world, cluster, nemesis::letFinish);
           nemesis.stop();
         });
   }
 
-  private static void play(World world, SimCluster cluster) {
+  private static void play(World world, SimCluster cluster, Executor steps) {
     SimBranch main = cluster.client().branch("main");
     Model model = new Model();
     for (int i = 0; i < 100; i++) {
@@ -163,23 +164,30 @@ class WritesTest {
                   .mapToObj(_ -> "CALL () { " + after.change(world) + " }\n")
                   .collect(Collectors.joining())
               + FACTS;
-      main.write(
-          tx -> {
-            try {
-              assertThat(new ArrayList<Object>((List<?>) tx.query(query).getFirst().getFirst()))
-                  .as("%s on %s", query, before.facts())
-                  .containsExactlyInAnyOrderElementsOf(after.facts());
-              assertThat(after.refused).as(query).isFalse();
-            } catch (ClientError error) {
-              if (!after.refused || error.code() != INVALID_ARGUMENT) {
-                throw error;
-              }
-            }
-          });
+      steps.execute(
+          () ->
+              main.write(
+                  tx -> {
+                    try {
+                      assertThat(
+                              new ArrayList<Object>(
+                                  (List<?>) tx.query(query).getFirst().getFirst()))
+                          .as("%s on %s", query, before.facts())
+                          .containsExactlyInAnyOrderElementsOf(after.facts());
+                      assertThat(after.refused).as(query).isFalse();
+                    } catch (ClientError error) {
+                      if (!after.refused || error.code() != INVALID_ARGUMENT) {
+                        throw error;
+                      }
+                    }
+                  }));
       model = after.refused ? before : after;
-      assertThat(main.read(Model::read).facts())
-          .as("after %s on %s", query, before.facts())
-          .isEqualTo(model.facts());
+      List<Object> expected = model.facts();
+      steps.execute(
+          () ->
+              assertThat(main.read(Model::read).facts())
+                  .as("after %s on %s", query, before.facts())
+                  .isEqualTo(expected));
       world.sleep(200);
     }
   }

@@ -33,7 +33,7 @@ class RealStoreTest {
     World.run(
         seed,
         world -> {
-          RealStore real = new RealStore(world);
+          RealStore real = new RealStore(world, world.random());
           SimStore store = new SimStore(world.random(), world.stepMeter());
           store.runOn(real);
           reached.set(real.interruptAt(change, () -> work(world, store, 150)));
