@@ -173,6 +173,7 @@ and its [glossary](../docs/design/architecture.md#glossary) explains the words. 
 | Entry | Subject |
 | --- | --- |
 | [simulation](design/simulation.md) | The seeded simulation, what it found, and the bugs planted in it |
+| [random-sources](design/random-sources.md) | Why one more message no longer changes a seed's workload and faults |
 | [fresh-seeds](measurements/fresh-seeds.md) | The simulation on seeds that no fix had seen |
 | [fault-harness](design/fault-harness.md) | Judging the histories of real processes |
 | [promise-check](measurements/promise-check.md) | The independent check of the promises, and what it found |

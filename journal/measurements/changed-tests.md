@@ -566,3 +566,28 @@ None of these has had a second reader yet.
 | `test_a_results_stamp_sends_nothing_that_could_conflict` | It demanded that a stamp which may trail be shown. Its successor demands that nothing is sent before the look, and that the look confirms the stamp |
 | `WeakAvailabilityTest.soDoesATransactionThatTheProgramBeginsAgain` | It was expected to fail. The fix is in the clients, which the simulation does not run, so each client has the test instead |
 | Torture's `Attempt` | Half of the strong transactions look at their snapshot only after the end, and three in ten go through `run`. The checker also compares each stamp that is shown with all earlier commits of the branch. Where none is shown, the reads are judged at `readsHoldAt` |
+## The simulation after 0.4.1
+
+A model that had written none of them read the four changes that had settled failed seeds of the campaign.
+
+| Seed | Change | Verdict |
+| --- | --- | --- |
+| 7104869 | The operator also gives up a restored disk | Sound. It acts only if `status` asks and another node has booted, and every check of the data still follows |
+| 7108322 | `Expired` is excused if any entity of the cycle was swept | Sound. One commit takes a cycle, which is checked too, and the excuse needs a weak read and a cycle that was due |
+| 9302874 | The last read is repeated after a sweep | Too wide: it believed the message, any number of times. The named entity must now be gone, and may be named once |
+| 9404314 | Stale weak reads are excused from a disk's loss to `retire --lost` | Too wide, as was the rule before it, which excused them during any loss of a disk. That is the trouble of one node, and now excuses nothing. Only the time does in which another node has booted and still waits |
+
+It also made these changes, which nobody else has read yet.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| All of the simulation | [New random sources](../design/random-sources.md) | Every seed plays differently. No seed or limit was changed |
+| The campaign | The operator also answers a wait for a disk that lost its last writes | As for 7104869 |
+| `WritesTest` | No new fault begins once a step has waited for 40 s | It demanded progress without a majority. The step must still end within 60 s, and the model is the same |
+| `@KnownIssue` | Each seed that fails must match the mark, where one match excused all | Stricter |
+| Marks in `ContentionTest`, `LaneTurnsTest`, `SlowNodesTest` and `MergeTwinsTest` | Each names its assertion | Stricter. One had also matched a refusal before the kill, and one any failure at all |
+| `UnseenRollbacksTest`: unequal snapshots | The only error allowed is the quarantine, and the branch must then take commits | Stricter. Any error had passed |
+| `MissedUpgradeTest` | Runs with and without a restart of the survivor | Restored |
+| `RebaseTwinsTest` | Collects before a wait for a quota only if one has gone before | Restored. The reason for that collection holds, since two waits outlast retention. But the first wait now meets garbage and old stamps again |
+| `RoundTripTest` | A later merge that only the heir doubts must otherwise equal the original's, and at most one in ten may be such. One that both doubt is made and compared | Stricter. All were skipped, uncounted |
+| `ReadsWithoutCatalogTest.norAStampThatWasPrunedMeanwhile` | The node without the catalog does not lead the shard | As strict. In half of the seeds it did, so nothing was pruned, and it gave the right answer where the test demanded a refusal |

@@ -132,3 +132,10 @@ The first guess was a pardon that full disks had refused; that fault was in forc
 **9404314, on 9f976b6c.** A weak read at 33.5 s was stale, and said so by its age. All machines had booted at 27 s, and waited for one whose disk was old, until it was declared lost at 38.9 s. That wait counts as a cut. But the campaign had closed the disk's episode when the faults ended, and opened another only a second before the command. It now counts all the time from the loss to the command. With that change the seed passes on the old commit.
 
 **9302874, on 9f976b6c.** The last, calm read met a sweep and got the `Conflict` that the guarantees allow. The campaign now repeats such a read. These three are all that failed of 10,500 seeds on that commit: 4,500 from 9300000, and 6,000 from 9400000.
+
+## Three on adb76b52
+
+**9500198.** No token worked after the faults. The catalog had moved to a node whose disk then lost its last writes in a power cut, and with them that replica. The other members had booted, and waited for it though all four nodes ran.
+`status` asked for `retire --lost`, which the simulated operator ran for an old disk but not for lost writes. It now does, and with that change alone the seed passes on that commit.
+
+**13 and 49 of `WritesTest`.** A write got no majority for 60 s, while one crash, boot or cut overlapped the next. Nothing promises progress then. With no new fault after 40 s of waiting, both seeds pass on that commit, within the same 60 s. So no group was stuck.

@@ -47,7 +47,7 @@
     <dependency>
       <groupId>org.branchgraph</groupId>
       <artifactId>branchgraph-testing</artifactId>
-      <scope>test</scope>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.branchgraph</groupId>

@@ -6,4 +6,4 @@
 
 **Fix.** The second read decides. Nothing else was tried, and it costs nothing.
 
-**Test.** `ModelTest.collectionTakesWhatNoBranchReachesAndNothingThatItsBranchDoes`, whose seed 17 met it. No test aims at the moment itself.
+**Test.** `ModelTest.collectionTakesWhatNoBranchReachesAndNothingThatItsBranchDoes`, whose seed 17 met it then. `RebirthsTest` stages the moment itself.

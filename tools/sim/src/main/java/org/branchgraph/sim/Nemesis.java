@@ -210,6 +210,7 @@ public final class Nemesis {
       restored = null;
       int disks = node.host().disksLost();
       world.start(() -> declareLostWhenAsked(node, disks));
+      world.start(() -> noteWaitsAfterBoots(node));
       loss.run();
       while (!stopped && !cluster.problems().isEmpty()) {
         world.sleep(500);
@@ -228,15 +229,22 @@ public final class Nemesis {
    * answers, so the command is refused unless it does lack them.
    */
   private void declareLostWhenAsked(SimNode node, int disksLostBefore) {
-    long began = world.millis();
     while (unrepaired == node) {
       if ((node.host().disksLost() > disksLostBefore || (stopped && restored == node))
           && cluster.waitsFor(node)
           && unrepaired == node
           && anotherHasBooted(node)) {
         ClientError.codeOf(() -> cluster.declareLost(node));
-        // The loss was still in force, also if its own episode was closed when the faults ended.
-        episodes.add(new Episode(Fault.WIPE, began, world.millis()));
+      }
+      world.sleep(OPERATOR_MILLIS);
+    }
+  }
+
+  /** A boot beside a lost disk keeps two nodes from voting, for as long as the booted one waits. */
+  private void noteWaitsAfterBoots(SimNode node) {
+    while (unrepaired == node) {
+      if (anotherHasBooted(node)) {
+        episodes.add(new Episode(Fault.POWER_CUT, world.millis(), world.millis() + OPERATOR_MILLIS));
       }
       world.sleep(OPERATOR_MILLIS);
     }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.branchgraph.sim.world.World;
+import org.branchgraph.testing.SeedFailures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * plays that seed alone, and {@code -Dsim.seeds=COUNT} plays so many from there on.
  */
 public final class Seeds {
-  private static final int FAILURES_SHOWN = 20;
-  private static final int CHARACTERS_SHOWN = 400;
-
   private static final long HEAP_BYTES_PER_SEED = 256 << 20;
 
   private static final ForkJoinPool POOL =
@@ -46,7 +44,7 @@ public final class Seeds {
                         .toList())
             .join();
     if (!failures.isEmpty()) {
-      throw new AssertionError(summary(failures, count), failures.getFirst());
+      throw new SeedFailures(failures, count);
     }
   }
 
@@ -56,17 +54,8 @@ public final class Seeds {
       return null;
     } catch (AssertionError failure) {
       return failure;
+    } catch (RuntimeException failure) {
+      return new AssertionError("seed %s: %s".formatted(seed, failure), failure);
     }
-  }
-
-  private static String summary(List<AssertionError> failures, int count) {
-    StringBuilder text = new StringBuilder();
-    text.append(
-        "%s of %s seeds failed; replay one with -Dsim.seed=N".formatted(failures.size(), count));
-    for (AssertionError failure : failures.subList(0, Math.min(FAILURES_SHOWN, failures.size()))) {
-      String line = String.valueOf(failure.getMessage()).replaceAll("\\s+", " ");
-      text.append("\n  ").append(line, 0, Math.min(CHARACTERS_SHOWN, line.length()));
-    }
-    return text.toString();
   }
 }

@@ -15,7 +15,8 @@ import org.opentest4j.TestAbortedException;
 
 /**
  * Marks the test of an open bug. It counts as skipped while it fails in the way that is named. If
- * it passes, or fails in another way, as in its setup, it fails the run.
+ * it passes, or fails in another way, as in its setup, it fails the run. Of a test with several
+ * seeds, each that fails must do so in the way that is named.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -23,7 +24,7 @@ import org.opentest4j.TestAbortedException;
 public @interface KnownIssue {
   String cause();
 
-  /** A regular expression that is found in the failure's message. */
+  /** A regular expression that is found in the message of one assertion, and of no other. */
   String failsWith();
 
   final class Judge implements InvocationInterceptor {
@@ -38,12 +39,20 @@ public @interface KnownIssue {
       try {
         test.execute();
       } catch (Throwable failure) {
-        if (Pattern.compile(failsWith, Pattern.DOTALL).matcher(failure.toString()).find()) {
-          throw new TestAbortedException("Known issue: " + cause, failure);
+        if (failure instanceof SeedFailures seeds) {
+          seeds.failures().forEach(each -> requireNamed(failsWith, SeedFailures.beginningOf(each), each));
+        } else {
+          requireNamed(failsWith, failure.toString(), failure);
         }
-        throw new AssertionError("It fails, but not with /" + failsWith + "/: " + failure, failure);
+        throw new TestAbortedException("Known issue: " + cause, failure);
       }
       throw new AssertionError("It passes; remove its mark and its row in the known issues");
+    }
+
+    private static void requireNamed(String failsWith, String message, Throwable failure) {
+      if (!Pattern.compile(failsWith, Pattern.DOTALL).matcher(message).find()) {
+        throw new AssertionError("It fails, but not with /" + failsWith + "/: " + message, failure);
+      }
     }
   }
 }

@@ -11,9 +11,12 @@ import static org.branchgraph.sim.Nemesis.Fault.SPLIT;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.branchgraph.api.ErrorCode;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.runtime.Done;
@@ -45,12 +48,13 @@ final class Campaign {
   private static final int PASSES_MAX = 4;
   private static final int STEADY_SHARDS_MAX = 16;
   private static final int COMMITS_IN_CALM_MIN = 10;
+  private static final Pattern COLLECTED = Pattern.compile("'(garbage/[^']*)' has been collected since");
   private static final Set<Fault> HARMLESS =
       Set.of(SPLIT, MOVE, CLOCK_SKEW, Fault.NEW_NODE, Fault.RETIREMENT);
   private static final Set<Fault> OF_THE_PARTNER =
       Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
   private static final Set<Fault> OF_ONE_NODE =
-      Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP, Fault.SLOW_DISK, Fault.STUCK_DISK);
+      Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP, Fault.SLOW_DISK, Fault.STUCK_DISK, Fault.WIPE, Fault.WIPE_TWICE, Fault.UNMOUNTED_DISK, Fault.OLD_DISK, Fault.ROT);
 
   private final World world;
   private final SimCluster cluster;
@@ -252,17 +256,21 @@ final class Campaign {
                 >= COMMITS_IN_CALM_MIN);
   }
 
-  private void auditInCalm(User user) {
+  /** A sweep may end the read, once for each entity that it really took. */
+  private void auditInCalm(User user, Set<String> swept) {
     try {
       audit(user.steady());
     } catch (ClientError error) {
+      Matcher named = COLLECTED.matcher(String.valueOf(error.getMessage()));
+      SimBranch branch = user.branch();
       boolean metSweep =
-          String.valueOf(error.getMessage())
-              .matches(".*'garbage/[^']*' has been collected since.*");
+          named.find()
+              && swept.add(named.group(1))
+              && branch.at(branch.latestStamp()).get(named.group(1)) == null;
       assertThat(error.code() == ErrorCode.CONFLICT && collects() && (metSweep || !hasFewShards()))
           .as("whether a read in calm may fail with %s", error)
           .isTrue();
-      auditInCalm(user);
+      auditInCalm(user, swept);
     }
   }
 
@@ -270,7 +278,7 @@ final class Campaign {
     for (SimBranch branch : branching.alive()) {
       User user = user(0, cluster.client(), branch);
       // Revivals and the collector may still be committing.
-      auditInCalm(user);
+      auditInCalm(user, new HashSet<>());
       Query.readThoroughly(user.branch().at(user.branch().latestStamp()));
       workloads.forEach(workload -> workload.finish(user));
     }

@@ -17,11 +17,14 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is away while an upgrade is finished. */
 class MissedUpgradeTest {
-  @Test
-  void aShardThatIsRevivedFromItGetsTheVersion() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardThatIsRevivedFromItGetsTheVersion(boolean restarts) {
     Seeds.run(
         2,
         world -> {
@@ -36,7 +39,11 @@ class MissedUpgradeTest {
               .forEach(group -> cluster.replication().hold(group, survivor.address()));
           cluster.client().call(SettingsGrpc.getFinishUpgradeMethod(), finish);
           lost.forEach(SimNode::crash);
+          if (restarts) {
+            survivor.crash();
+          }
           cluster.replication().releaseAll();
+          survivor.start();
           world.sleep(15_000);
           List<Revival> revived = Admin.at(cluster).revive(lost).getRevivalsList();
           world.sleep(65_000);

@@ -86,8 +86,10 @@ class ReadsWithoutCatalogTest {
         2,
         world -> {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withRetention(3000));
-          SimNode starved = cluster.bystander();
           SimBranch main = cluster.client(cluster.leaderOf(0)).branch("main");
+          // A leader that does not hear the catalog prunes nothing, and rightly still answers.
+          List<SimNode> leaders = List.of(cluster.leaderOf(0), cluster.leaderOf(cluster.shardOf(main, "root").getId()));
+          SimNode starved = world.pick(cluster.nodes().stream().filter(node -> !leaders.contains(node)).toList());
           long stamp = main.write(tx -> tx.set("root", Map.of("level", 1)));
           main.write(tx -> tx.set("root", Map.of("level", 2)));
           cluster.starveOfCatalog(starved);

@@ -11,6 +11,7 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimCluster;
 import org.branchgraph.sim.SimNode;
 import org.branchgraph.sim.SimSpec;
+import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.world.World;
 import org.branchgraph.testing.KnownIssue;
@@ -108,10 +109,7 @@ class UnseenRollbacksTest {
           SimCluster cluster = putBackUnequally(world, 1);
           world.sleep(60_000);
           cluster.nodes().forEach(SimNode::start);
-          SimBranch main = cluster.client().branch("main");
-
-          codeOf(
-              () -> assertThat(Checks.entities(main)).as("all of the commit or none").isIn(1, 41));
+          assertWholeOrQuarantined(cluster);
         });
   }
 
@@ -136,12 +134,22 @@ class UnseenRollbacksTest {
           SimCluster cluster = putBackUnequally(world, (int) (world.seed() % 4));
           cluster.nodes().forEach(SimNode::start);
           world.sleep(millisAfterStart);
-          codeOf(
-              () ->
-                  assertThat(Checks.entities(cluster.client().branch("main")))
-                      .as("all of the commit or none")
-                      .isIn(1, 41));
+          assertWholeOrQuarantined(cluster);
         });
+  }
+
+  /** Either way, the branch then takes commits again. */
+  private static void assertWholeOrQuarantined(SimCluster cluster) {
+    SimBranch main = cluster.client().branch("main");
+    try {
+      assertThat(Checks.entities(main)).as("all of the commit or none").isIn(1, 41);
+    } catch (ClientError refusal) {
+      assertThat(refusal).hasMessageContaining("quarantined");
+      Admin.at(cluster).accept("main");
+    }
+    int left = Checks.entities(main);
+    Checks.create(main, "later", 40);
+    assertThat(Checks.entities(main)).isEqualTo(left + 40);
   }
 
   private static SimCluster rolledBackBesideADeadWitness(World world) {

@@ -65,6 +65,7 @@ class RebaseTwinsTest {
 
     private Site site;
     private int serial;
+    private boolean hasWaitedSinceCollection;
 
     History(Pair pair) {
       this.pair = pair;
@@ -181,9 +182,12 @@ class RebaseTwinsTest {
           .returns(before.getExpiresUnixMillis(), BranchInfo::getExpiresUnixMillis);
     }
 
-    /** It takes so long that garbage would otherwise be collected meanwhile. */
+    /** It takes half of retention, so a second time would let the collector in unseen. */
     private void exceedQuota() {
-      collect();
+      if (hasWaitedSinceCollection) {
+        collect();
+      }
+      hasWaitedSinceCollection = true;
       limitBytes(1);
       same(
           "a refusal for the quota",
@@ -302,6 +306,7 @@ class RebaseTwinsTest {
       String tag = "tag" + serial++;
       stamps.forEach((name, stamp) -> site.tag(name, tag, stamp));
       site.age();
+      hasWaitedSinceCollection = false;
       moments.clear();
       commits.clear();
       before.forEach(

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +68,12 @@ class RoundTripTest {
     }
   }
 
+  /** What became of a merge that both clusters were to make. */
+  private enum Outcome {
+    COMPARED,
+    DOUBTED
+  }
+
   /** The files of a backup and of those that it goes on from, and what they must restore to. */
   private record Chain(
       List<Manifest> manifests,
@@ -84,15 +92,21 @@ class RoundTripTest {
   }
 
   private static void playAll(int seeds, boolean rewrites) {
+    Multiset<Outcome> outcomes = ConcurrentHashMultiset.create();
     Seeds.run(
         seeds,
         world -> {
           List<String> steps = new ArrayList<>();
-          Throwable failure = catchThrowable(() -> play(world, steps, rewrites));
+          Throwable failure = catchThrowable(() -> play(world, steps, rewrites, outcomes));
           if (failure != null) {
             throw new AssertionError(failure.getMessage() + "\nafter " + steps, failure);
           }
         });
+
+    System.out.println("## " + outcomes);
+    assertThat(outcomes.count(Outcome.DOUBTED))
+        .as("later merges that only the heir doubts, of %s", outcomes)
+        .isLessThanOrEqualTo(outcomes.size() / 10);
   }
 
   private static boolean hasGarbage(World world) {
@@ -103,7 +117,7 @@ class RoundTripTest {
     return world.seed() % 4 >= 2;
   }
 
-  private static void play(World world, List<String> steps, boolean rewrites) {
+  private static void play(World world, List<String> steps, boolean rewrites, Multiset<Outcome> outcomes) {
     List<Operator> both =
         List.of(
             new Operator(world, "home", steps, hasGarbage(world), true),
@@ -131,21 +145,28 @@ class RoundTripTest {
     }
     // Each cluster collects at its own time.
     for (int side = 0; side < 2 && !hasGarbage(world); side++) {
-      assertSameFuture(both.get(side).site, heirs.get(side));
+      assertSameFuture(both.get(side).site, heirs.get(side), outcomes);
     }
   }
 
   /** Both clusters really make the same merges and rebases, and revert and reset some of those. */
-  private static void assertSameFuture(Site original, Site heir) {
+  private static void assertSameFuture(Site original, Site heir, Multiset<Outcome> outcomes) {
     World world = original.world;
     for (int step = 0; step < 8; step++) {
       String target = world.pick(original.ownBranchNames());
       String source = world.chance(0.3) ? target : world.pick(original.ownBranchNames());
       String merge = "%.10s into %.10s".formatted(source, target);
-      if (!attempt(original, source, target, true).refusal().isEmpty()
-          || attempt(heir, source, target, true).isWary()) {
+      Trial inOriginal = attempt(original, source, target, true);
+      if (!inOriginal.refusal().isEmpty()) {
         continue;
       }
+      Trial inHeir = attempt(heir, source, target, true);
+      if (inHeir.isWary() && !inHeir.equals(inOriginal)) {
+        assertSameMerges(Map.of(merge, inHeir), Map.of(merge, inOriginal), true);
+        outcomes.add(Outcome.DOUBTED);
+        continue;
+      }
+      outcomes.add(Outcome.COMPARED);
       int undo = world.random().nextInt(4);
       List<List<String>> digests =
           Stream.of(original, heir).map(site -> mergeAndUndo(site, source, target, undo)).toList();

@@ -332,7 +332,7 @@ final class Twins {
   /** Garbage that no other branch ever saw leaves no remains for long, and objects to nothing. */
   private void assertLinkedByGarbage(Place place, String branch, MergeConflict conflict) {
     assertThat(List.of(conflict.getSource(), conflict.getTarget()))
-        .as("%s", conflict)
+        .as("the sides of a conflict that only the twin has, %s", conflict)
         .contains("linked");
     Set<String> left = place.site.graph(branch).entities().keySet();
     assertThat(plain.graph(place.twins.get(branch)).arcsAt(conflict.getId(), true, "to"))

@@ -199,7 +199,7 @@ class ContentionTest {
   @Test
   @KnownIssue(
       cause = "each takes its turn for a few round trips, and only then may the next one read",
-      failsWith = "expected: 0L")
+      failsWith = "the refused transactions")
   void transactionsThatComeFasterThanOneEntityServesThemAreNotRefused() {
     Seeds.run(
         1,
@@ -222,7 +222,7 @@ class ContentionTest {
           }
           Promise.awaitAll(work);
 
-          assertThat(errors.stream().filter(ErrorCode.UNAVAILABLE::equals).count()).isZero();
+          assertThat(errors.stream().filter(ErrorCode.UNAVAILABLE::equals).count()).as("the refused transactions").isZero();
         });
   }
 

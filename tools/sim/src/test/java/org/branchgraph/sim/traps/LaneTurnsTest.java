@@ -217,7 +217,7 @@ class LaneTurnsTest {
   @Test
   @KnownIssue(
       cause = "a replica checks and applies a commit in one piece, however large it is",
-      failsWith = "to be less than")
+      failsWith = "the bytes of the largest step")
   void aLargeCommitIsAppliedOverSeveralTurns() {
     Stage.playOnce(
         stage -> {
@@ -241,7 +241,7 @@ class LaneTurnsTest {
             largestStep = Math.max(largestStep, now - stored);
             stored = now;
           }
-          assertThat(largestStep).isLessThan(stored / 2);
+          assertThat(largestStep).as("the bytes of the largest step").isLessThan(stored / 2);
         });
   }
 

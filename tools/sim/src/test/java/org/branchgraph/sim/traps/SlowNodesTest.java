@@ -41,7 +41,7 @@ class SlowNodesTest {
   @Test
   @KnownIssue(
       cause = "a leader that gets no processor for a second or two looks like a frozen one",
-      failsWith = "to refer to the same object")
+      failsWith = "the leader after its pause")
   void leadersStayWhenTheOverloadAlsoKeepsOneFromItsCore() {
     Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).starveALeader());
   }
@@ -49,7 +49,7 @@ class SlowNodesTest {
   @Test
   @KnownIssue(
       cause = "the others have no time to spare for its work, nor for what piles up meanwhile",
-      failsWith = "Expecting empty but was: .*UNAVAILABLE")
+      failsWith = "after the kill.*UNAVAILABLE")
   void nothingIsRefusedWhenALeaderIsKilledAtTheirCapacity() {
     Seeds.run(1, world -> new Flood(SimCluster.start(world, SPEC)).killALeader());
   }
@@ -100,7 +100,7 @@ class SlowNodesTest {
       world.sleep(2000);
       leader.resume();
 
-      assertThat(cluster.leaderOf(1)).isSameAs(leader);
+      assertThat(cluster.leaderOf(1)).as("the leader after its pause").isSameAs(leader);
       flood.await();
     }
 
@@ -119,7 +119,8 @@ class SlowNodesTest {
       world.sleep(4000);
       successor.host().setMessageMicros(MESSAGE_MICROS);
       load.await();
-      assertThat(errors.entrySet()).isEmpty();
+      assertThat(errors.elementSet()).as("other errors").isSubsetOf(ErrorCode.UNAVAILABLE);
+      assertThat(errors.entrySet()).as("after the kill").isEmpty();
     }
 
     /** Waits for all its commits, and returns how many were made while the load lasted. */
