@@ -244,7 +244,8 @@ public final class Nemesis {
   private void noteWaitsAfterBoots(SimNode node) {
     while (unrepaired == node) {
       if (anotherHasBooted(node)) {
-        episodes.add(new Episode(Fault.POWER_CUT, world.millis(), world.millis() + OPERATOR_MILLIS));
+        episodes.add(
+            new Episode(Fault.POWER_CUT, world.millis(), world.millis() + OPERATOR_MILLIS));
       }
       world.sleep(OPERATOR_MILLIS);
     }

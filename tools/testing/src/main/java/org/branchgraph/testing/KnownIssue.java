@@ -40,7 +40,9 @@ public @interface KnownIssue {
         test.execute();
       } catch (Throwable failure) {
         if (failure instanceof SeedFailures seeds) {
-          seeds.failures().forEach(each -> requireNamed(failsWith, SeedFailures.beginningOf(each), each));
+          seeds
+              .failures()
+              .forEach(each -> requireNamed(failsWith, SeedFailures.beginningOf(each), each));
         } else {
           requireNamed(failsWith, failure.toString(), failure);
         }

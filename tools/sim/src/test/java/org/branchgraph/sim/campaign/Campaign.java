@@ -48,13 +48,25 @@ final class Campaign {
   private static final int PASSES_MAX = 4;
   private static final int STEADY_SHARDS_MAX = 16;
   private static final int COMMITS_IN_CALM_MIN = 10;
-  private static final Pattern COLLECTED = Pattern.compile("'(garbage/[^']*)' has been collected since");
+  private static final Pattern COLLECTED =
+      Pattern.compile("'(garbage/[^']*)' has been collected since");
   private static final Set<Fault> HARMLESS =
       Set.of(SPLIT, MOVE, CLOCK_SKEW, Fault.NEW_NODE, Fault.RETIREMENT);
   private static final Set<Fault> OF_THE_PARTNER =
       Set.of(CRASH, PAUSE, SPLIT, MOVE, Fault.POWER_CUT);
   private static final Set<Fault> OF_ONE_NODE =
-      Set.of(CRASH, PAUSE, RESTART, CLOCK_JUMP, Fault.SLOW_DISK, Fault.STUCK_DISK, Fault.WIPE, Fault.WIPE_TWICE, Fault.UNMOUNTED_DISK, Fault.OLD_DISK, Fault.ROT);
+      Set.of(
+          CRASH,
+          PAUSE,
+          RESTART,
+          CLOCK_JUMP,
+          Fault.SLOW_DISK,
+          Fault.STUCK_DISK,
+          Fault.WIPE,
+          Fault.WIPE_TWICE,
+          Fault.UNMOUNTED_DISK,
+          Fault.OLD_DISK,
+          Fault.ROT);
 
   private final World world;
   private final SimCluster cluster;

@@ -88,8 +88,10 @@ class ReadsWithoutCatalogTest {
           SimCluster cluster = SimCluster.start(world, SimSpec.of(3).withRetention(3000));
           SimBranch main = cluster.client(cluster.leaderOf(0)).branch("main");
           // A leader that does not hear the catalog prunes nothing, and rightly still answers.
-          List<SimNode> leaders = List.of(cluster.leaderOf(0), cluster.leaderOf(cluster.shardOf(main, "root").getId()));
-          SimNode starved = world.pick(cluster.nodes().stream().filter(node -> !leaders.contains(node)).toList());
+          List<SimNode> leaders =
+              List.of(cluster.leaderOf(0), cluster.leaderOf(cluster.shardOf(main, "root").getId()));
+          SimNode starved =
+              world.pick(cluster.nodes().stream().filter(node -> !leaders.contains(node)).toList());
           long stamp = main.write(tx -> tx.set("root", Map.of("level", 1)));
           main.write(tx -> tx.set("root", Map.of("level", 2)));
           cluster.starveOfCatalog(starved);

@@ -67,7 +67,9 @@ class MergeTwinsTest {
   }
 
   @Test
-  @KnownIssue(cause = "the base is no longer kept", failsWith = "this element did not:\\s+kind: .entity.\\sid: .e9.[^,]*deleted or collected")
+  @KnownIssue(
+      cause = "the base is no longer kept",
+      failsWith = "this element did not:\\s+kind: .entity.\\sid: .e9.[^,]*deleted or collected")
   void rebaseAfterARestoreDoubtsNoDeletion() {
     historiesThatOnceDiffered(2227, true);
   }
@@ -78,7 +80,9 @@ class MergeTwinsTest {
   }
 
   @Test
-  @KnownIssue(cause = "none of the snapshots has a record of it", failsWith = "that only the twin has, kind: .entity.\\sid: .e11.")
+  @KnownIssue(
+      cause = "none of the snapshots has a record of it",
+      failsWith = "that only the twin has, kind: .entity.\\sid: .e11.")
   void garbageThatWasPrunedUnseenMakesItsConflictAllTheSame() {
     historiesThatOnceDiffered(40_078, true);
   }

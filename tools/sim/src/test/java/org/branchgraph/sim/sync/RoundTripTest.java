@@ -117,7 +117,8 @@ class RoundTripTest {
     return world.seed() % 4 >= 2;
   }
 
-  private static void play(World world, List<String> steps, boolean rewrites, Multiset<Outcome> outcomes) {
+  private static void play(
+      World world, List<String> steps, boolean rewrites, Multiset<Outcome> outcomes) {
     List<Operator> both =
         List.of(
             new Operator(world, "home", steps, hasGarbage(world), true),

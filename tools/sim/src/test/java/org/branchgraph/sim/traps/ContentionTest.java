@@ -222,7 +222,9 @@ class ContentionTest {
           }
           Promise.awaitAll(work);
 
-          assertThat(errors.stream().filter(ErrorCode.UNAVAILABLE::equals).count()).as("the refused transactions").isZero();
+          assertThat(errors.stream().filter(ErrorCode.UNAVAILABLE::equals).count())
+              .as("the refused transactions")
+              .isZero();
         });
   }
 

@@ -48,7 +48,9 @@ class RebirthsTest {
           public List<Version> stored(List<ByteString> keys) {
             boolean hasRemains = readsLeft-- > 0;
             return keys.stream()
-                .map(key -> hasRemains && key.equals(HEADER) ? COLLECTED : Version.getDefaultInstance())
+                .map(
+                    key ->
+                        hasRemains && key.equals(HEADER) ? COLLECTED : Version.getDefaultInstance())
                 .toList();
           }
         };
