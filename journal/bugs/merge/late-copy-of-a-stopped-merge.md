@@ -14,6 +14,6 @@ For clients that send no version, the row becomes a short refusal after ten minu
 
 **Cost.** One more call to a node for each merge, with no log entry. A request that has to begin anew after over ten minutes and 10,000 other verdicts is refused, and must be run again. Up to 10,000 small rows stay on every node.
 
-**Still open.** A copy from a client of 0.4.0 says nothing of its age, and is tried anew once its row has gone. Only a memory of every id, without bound, could stop it.
+**A request without a version** says nothing of its age, and was tried anew once its row had gone. It is now refused from the moment that the cluster has discarded any row. Until then a missing row proves that it is new, so refusing all such requests from the upgrade on would have stopped old clients, and gRPC programs that follow the guide, for nothing. A request without an id has no copies, and gets the node's version of the catalog. So does the merge inside a rebase, which had cleared the field.
 
-**Test.** `LateMergeRequestTest.mergeThatAConflictStoppedDoesNotCommitMuchLater` and `norOnceItsVerdictHasMadeWayForOthers`. `norIfItsClientTookNoTicket` is marked as expected to fail.
+**Test.** `LateMergeRequestTest.mergeThatAConflictStoppedDoesNotCommitMuchLater`, `norOnceItsVerdictHasMadeWayForOthers` and `norIfItsClientTookNoTicket`.

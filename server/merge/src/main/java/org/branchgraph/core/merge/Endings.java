@@ -48,13 +48,16 @@ final class Endings {
   static boolean include(CatalogView catalog, MergeRequest request) {
     if (of(catalog, request.getRequestId()) != null) {
       return true;
-    } else if (request.getBegunIn() != 0
-        && request.getBegunIn() < Figure.ENDINGS_DISCARDED.in(catalog)) {
-      throw Failure.Kind.EXPIRED.because(
-          "the request began so long ago that the cluster no longer knows whether it was answered;"
-              + " look at the log, and run it again if need be");
+    } else if (request.getBegunIn() >= Figure.ENDINGS_DISCARDED.in(catalog)) {
+      return false;
     }
-    return false;
+    throw request.getBegunIn() == 0
+        ? Failure.Kind.INVALID_ARGUMENT.because(
+            "the request does not say when it began, so it may be a late copy of one that was"
+                + " answered; use a client of 0.4.1 or later, or set `begun_in`")
+        : Failure.Kind.EXPIRED.because(
+            "the request began so long ago that the cluster no longer knows whether it was"
+                + " answered; look at the log, and run it again if need be");
   }
 
   /** Turns those from before the stamp into short refusals, and discards the oldest of these. */

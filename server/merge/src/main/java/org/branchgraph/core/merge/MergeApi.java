@@ -106,7 +106,11 @@ public final class MergeApi {
       return advance(caller, request, null, deadline);
     }
     // A caller that gives no id cannot ask again, so it is kept waiting.
-    MergeRequest named = request.toBuilder().setRequestId(rpc.lane().random().nextLong()).build();
+    MergeRequest named =
+        request.toBuilder()
+            .setRequestId(rpc.lane().random().nextLong())
+            .setBegunIn(catalog.view().version())
+            .build();
     MergeResult result = advance(caller, named, null, deadline);
     while (result.hasProgress()) {
       if (deadline.millisLeft() < REPORT_MILLIS) {

@@ -311,7 +311,7 @@ final class Rebase {
     MergeRequest merge =
         request.toBuilder()
             .clearKind()
-            .clearBegunIn()
+            .setBegunIn(catalogView.version())
             .setSource(BranchRef.of(old).text())
             .setTarget(BranchRef.of(Snapshots.branch(catalogView, driver.job().getDraft())).text())
             .setMessage(

@@ -14,7 +14,6 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.ClientError;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A copy of a request arrives long after the request itself was answered. */
@@ -49,7 +48,6 @@ class LateMergeRequestTest {
   }
 
   @Test
-  @KnownIssue(cause = "the request does not say when it began", failsWith = "flow=1")
   void norIfItsClientTookNoTicket() {
     assertStoppedMergeStaysSo(false, 10_000, ErrorCode.INVALID_ARGUMENT);
   }
@@ -92,6 +90,12 @@ class LateMergeRequestTest {
           assertThat(
                   merges.run(merges.request("wet", "main").setBegunIn(ticket(site))).getEntities())
               .as("a new request")
+              .isOne();
+          site.branch("wet").write(tx -> tx.set("root", Map.of("flow", 3)));
+          var rebase = merges.request("wet", "wet").setRebaseAt(0).setBegunIn(ticket(site));
+          assertThat(merges.run(rebase).getStamp()).as("a rebase").isPositive();
+          assertThat(merges.run(merges.request("wet", "main").clearRequestId()).getEntities())
+              .as("a request without an id, which has no copies")
               .isOne();
         });
   }

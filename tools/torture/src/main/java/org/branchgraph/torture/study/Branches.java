@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.branchgraph.api.AlterBranchRequest;
+import org.branchgraph.api.BeginChangeRequest;
 import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchName;
 import org.branchgraph.api.BranchesGrpc;
+import org.branchgraph.api.ChangesGrpc;
 import org.branchgraph.api.ForkRequest;
 import org.branchgraph.api.MergeRequest;
 import org.branchgraph.api.MergeResult;
@@ -31,6 +33,8 @@ record Branches(Remote remote, RandomGenerator random) {
   }
 
   MergeResult merge(MergeRequest.Builder request) {
+    var begin = BeginChangeRequest.getDefaultInstance();
+    request.setBegunIn(remote.call(ChangesGrpc.getBeginChangeMethod(), begin).getVersion());
     return Merger.merge(remote, request.setRequestId(random.nextLong()).build(), progress -> {});
   }
 
