@@ -10,6 +10,9 @@
 
 **What failed.** Refusing every range that the log no longer covers. That broke the reverts between old tags which 0.4.0 promises, and its clients have no `--all`. Storing only that a tag ends an import would have been cheaper, but would have refused the common script that tags, imports alone, and tags again.
 
-**Cost.** Making a tag reads one commit of the log, and after an import all of that import's. `Pin` and `Manifest.Pin` have a new field, which waits for `upgrade finish`. Tags from before that lack it, and their range is undone whole, as it was in 0.4.0.
+**Cost.** Making a tag reads one commit of the log, and after an import all of that import's. `Pin` and `Manifest.Pin` have a new field, which waits for `upgrade finish`.
 
-**Test.** `ImportRangeTest.soItIsOnceOnlyTagsKeepIt`, and the two after it.
+**Tags that knew nothing** still undid their range whole: those from before that upgrade, and those made when the import had left the log. Both stored 0, as did a tag that had seen no other commit. Such a tag now stores 1, which lies below every range and so means the same to 0.4.1. With 0 the revert is refused, unless the log covers its range.
+So reverts between tags of earlier releases need `--all` once they are past retention. A node of 0.4.0 still checks nothing, and no later release can change that.
+
+**Test.** `ImportRangeTest.soItIsOnceOnlyTagsKeepIt`, and the three after it.

@@ -20,6 +20,9 @@ import org.branchgraph.core.runtime.Failure;
 
 /** Finds what else was committed during an import: in the log, and beyond that in the tags. */
 public record ImportLog(BranchLog.Factory logs, Branch branch, Deadline deadline) {
+  /** A tag's {@code other_commit} if the log has shown that there is none. */
+  public static final long NO_OTHER_COMMIT = 1;
+
   /** The last commit up to the stamp, if the log still has it. */
   public Optional<CommitInfo> newest(long until) {
     try {
@@ -29,6 +32,19 @@ public record ImportLog(BranchLog.Factory logs, Branch branch, Deadline deadline
         throw failure;
       }
       return Optional.empty();
+    }
+  }
+
+  /** Whether the log has all commits between the stamps. */
+  public boolean reaches(long since, long until) {
+    try {
+      logs.newest(branch, since, until, 1, deadline);
+      return true;
+    } catch (Failure failure) {
+      if (failure.kind() != EXPIRED) {
+        throw failure;
+      }
+      return false;
     }
   }
 
@@ -65,13 +81,13 @@ public record ImportLog(BranchLog.Factory logs, Branch branch, Deadline deadline
       }
       List<CommitInfo> others =
           newest.getImportBegan() == 0 ? List.of() : othersDuring(newest, 0, 1);
-      return others.isEmpty() ? 0 : others.getFirst().getStamp();
+      return others.isEmpty() ? NO_OTHER_COMMIT : others.getFirst().getStamp();
     } catch (Failure unknown) {
       return stamp;
     }
   }
 
-  /** What the tags at the stamp have stored, also those of the branch's ancestors; or else 0. */
+  /** What the tags at the stamp have stored, also those of the branch's ancestors; 0 if nothing. */
   public long otherCommitInTags(long stamp) {
     CatalogView catalog = logs.catalog().view();
     return Stream.iterate(branch, Objects::nonNull, each -> catalog.branch(each.getParent()))

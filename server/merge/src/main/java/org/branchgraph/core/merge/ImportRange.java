@@ -45,11 +45,11 @@ record ImportRange(
 
   private void checkTags() {
     long other = log().otherCommitInTags(range.getLast());
-    if (other > before) {
-      throw other == range.getLast()
-          ? unlogged(
-              "the log no longer shows whether others committed during an import in this range")
-          : unlogged("this would undo other commits along with the import, the last at " + other);
+    if (other == range.getLast() || (other == 0 && !log().reaches(before, range.getLast()))) {
+      throw unlogged(
+          "the log no longer shows whether others committed during an import in this range");
+    } else if (other > Math.max(before, ImportLog.NO_OTHER_COMMIT)) {
+      throw unlogged("this would undo other commits along with the import, the last at " + other);
     }
   }
 

@@ -11,12 +11,16 @@ import org.branchgraph.api.CommitRange;
 import org.branchgraph.api.ImportMarks;
 import org.branchgraph.api.Tag;
 import org.branchgraph.api.TokenRole;
+import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.CatalogTable;
 import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimBranch;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.client.SimUser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which ranges a node undoes only when it is told to undo all. */
 class ImportRangeTest {
@@ -50,6 +54,43 @@ class ImportRangeTest {
           revert(site, began, last, true);
           assertThat(site.graph("main").links()).isEmpty();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItIsByATagThatNeverSawTheLog(boolean ofAnEarlierRelease) {
+    play(
+        site -> {
+          SimBranch main = site.branch("main");
+          long began = main.latestStamp();
+          site.tag("main", "before", began);
+          link(main, "other", "");
+          link(main, "last", ImportMarks.marked("", began));
+          if (!ofAnEarlierRelease) {
+            site.age();
+          }
+          long last = main.latestStamp();
+          site.tag("main", "after", last);
+          if (ofAnEarlierRelease) {
+            site.changeCatalog(ImportRangeTest::forgetWhatTagsSaw);
+          }
+          site.age();
+
+          Throwable refusal = catchThrowable(() -> revert(site, began, last, false));
+
+          assertThat(site.graph("main").links()).as("the links after the revert").hasSize(2);
+          assertThat(refusal).hasMessageContaining("--all");
+          revert(site, began, last, true);
+          assertThat(site.graph("main").links()).isEmpty();
+        });
+  }
+
+  private static void forgetWhatTagsSaw(Catalog.Update update) {
+    update
+        .rows(CatalogTable.PINS, "")
+        .forEach(
+            (key, pin) ->
+                update.put(CatalogTable.PINS, key, pin.toBuilder().clearOtherCommit().build()));
   }
 
   @Test

@@ -186,7 +186,8 @@ final class Twins {
           branch,
           (site, request) -> {
             CommitRange range = site.equals(plain) ? made.twin() : made.range();
-            return (reverts ? request.setRevert(range) : request.setPick(range)).setPrefer(prefer);
+            request.setPrefer(prefer).setRevertAll(reverts);
+            return reverts ? request.setRevert(range) : request.setPick(range);
           });
     }
   }
