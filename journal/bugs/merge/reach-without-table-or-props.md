@@ -12,8 +12,9 @@
 
 **What failed.** I first took a new link anywhere in the graph. A model that tested it showed two unrelated links with the key `1`, beside an entity `1`, of which a preference dropped one.
 
-**Still open.** Where a side moves both ends, or the reach's id is `0`, the three snapshots are record for record those of that unrelated case. No merge can be right for both, so it keeps both links, which loses nothing.
+**Where a side moves both ends,** or the reach's id is `0`, the three snapshots are record for record those of that unrelated case. No result is right for both, and the merge used to keep both links in silence. It now lists an `unsure` conflict, and either preference keeps both.
+To spare links under shared keys, the key must be an entity's id, each side must have removed and added just one link with it, and no other link at the ends of the three may have it.
 
 **Cost.** A merge that meets a link whose key is an entity's id reads the source's changed links once more. If both sides have removed such a link, it reads both sides' again.
 
-**Test.** `MergeRouteDisputesTest.reachWithoutATableKeepsOneLinkThoughItsPropsNameOtherEnds`, and the three after it. The last is marked as expected to fail.
+**Test.** `MergeRouteDisputesTest.reachWithoutATableKeepsOneLinkThoughItsPropsNameOtherEnds`, and the four after it.

@@ -92,6 +92,11 @@ final class Conflicts {
         List.of(UNKNOWN, inSource ? "exists" : UNEXPLAINED, inSource ? UNEXPLAINED : "exists"));
   }
 
+  /** The sides differ, and each may have the entity that was collected, or a new one. */
+  void oneOrTwo(String id) {
+    add("entity", id, "", List.of(UNKNOWN, "exists", "differs"));
+  }
+
   /** A limited merge leaves out this change, though it takes the opposite one at the same end. */
   void partial(RecordChange change, @Nullable ByteString target) {
     add(
@@ -196,6 +201,11 @@ final class Conflicts {
   /** A reach between junctions has these links in the base, the source and the target. */
   void route(LinkOrigin reach, List<Set<ByteString>> sides) {
     add("route", reach.getRow(), reach.getTable(), Lists.transform(sides, Conflicts::ends));
+  }
+
+  /** The same, of links that may as well have nothing to do with each other. */
+  void unsure(String reach, List<Set<ByteString>> sides) {
+    add("unsure", reach, "", Lists.transform(sides, Conflicts::ends));
   }
 
   private static String ends(Set<ByteString> links) {

@@ -22,17 +22,24 @@ import org.jspecify.annotations.Nullable;
  * Finds the links of reaches between junctions that neither store a table nor are named by their
  * reach's props. Such a link has the reach's id as its key, and no other link at its ends has that
  * key. If each side has replaced it by just one link of its type and key that keeps an end, both
- * have moved it.
+ * have moved it. If one keeps no end, or the key is one that imports count, the new links may as
+ * well be unrelated.
  *
  * <p>One merge's fibers share an instance.
  */
 final class MovedLinks {
+  /** The reach's claims in the base, the source and the target. */
+  record Move(List<List<LinkClaim>> claims, boolean isCertain) {}
+
+  /** By key, a side's new links of a removed one's type, and those of them that keep an end. */
+  private record Added(ListMultimap<String, LinkClaim> all, ListMultimap<String, LinkClaim> near) {}
+
   private final Lane lane;
   private final Iterable<ChangePage> sourceLinks;
   private final Iterable<ChangePage> targetLinks;
   private final Sides sides;
   private final WalkMemory memory;
-  private @Nullable Promise<Map<String, List<List<LinkClaim>>>> found;
+  private @Nullable Promise<Map<String, Move>> found;
 
   MovedLinks(
       Lane lane,
@@ -47,30 +54,43 @@ final class MovedLinks {
     this.memory = memory;
   }
 
-  /** The reach's claims in the base, the source and the target; null unless both have moved it. */
-  @Nullable List<List<LinkClaim>> of(String reach) {
+  /** Null unless both sides may have moved the reach's link. */
+  @Nullable Move of(String reach) {
     if (found == null) {
       found = lane.spawn(this::find);
     }
     return found.await().get(reach);
   }
 
-  private Map<String, List<List<LinkClaim>>> find() {
+  private Map<String, Move> find() {
     ListMultimap<String, LinkClaim> before = removedByBoth();
-    Map<String, List<List<LinkClaim>>> moved = new HashMap<>();
+    before.asMap().values().removeIf(claims -> claims.size() > 1);
+    Map<String, Move> moved = new HashMap<>();
     if (before.isEmpty()) {
       return moved;
     }
-    var all = List.of(before, replacements(sourceLinks, before), replacements(targetLinks, before));
-    for (String reach : before.keySet()) {
-      List<List<LinkClaim>> claims = all.stream().map(each -> each.get(reach)).toList();
-      if (claims.stream().allMatch(each -> each.size() == 1)
+    Added ours = added(sourceLinks, before);
+    Added theirs = added(targetLinks, before);
+    for (LinkClaim old : before.values()) {
+      String reach = key(old);
+      var near = List.of(List.of(old), ours.near().get(reach), theirs.near().get(reach));
+      var all = List.of(List.of(old), ours.all().get(reach), theirs.all().get(reach));
+      boolean certain = !Replacements.isCounted(old) && areOneEach(near);
+      List<List<LinkClaim>> claims = certain ? near : all;
+      if (areOneEach(claims)
           && !claims.get(1).equals(claims.get(2))
-          && hasKeyOfItsOwn(before.get(reach).getFirst().link())) {
-        moved.put(reach, claims);
+          && hasKeyOfItsOwn(old, sides.base().all().getFirst())
+          && (certain
+              || (hasKeyOfItsOwn(claims.get(1).getFirst(), sides.source())
+                  && hasKeyOfItsOwn(claims.get(2).getFirst(), sides.target())))) {
+        moved.put(reach, new Move(claims, certain));
       }
     }
     return moved;
+  }
+
+  private static boolean areOneEach(List<List<LinkClaim>> bySnapshot) {
+    return bySnapshot.stream().allMatch(each -> each.size() == 1);
   }
 
   private ListMultimap<String, LinkClaim> removedByBoth() {
@@ -81,7 +101,6 @@ final class MovedLinks {
               .filter(link -> link.after() == null && link.remainsAfter().isEmpty())
               .flatMap(link -> LinkClaim.on(link.key(), link.before()).stream())
               .filter(claim -> !claim.hasTable() && !Keys.ends(claim.link()).contains(key(claim)))
-              .filter(claim -> !Replacements.isCounted(claim))
               .toList();
       Set<String> noIds =
           new HashSet<>(sides.source().missing(Lists.transform(claims, MovedLinks::key)));
@@ -96,23 +115,27 @@ final class MovedLinks {
     return removed;
   }
 
-  private ListMultimap<String, LinkClaim> replacements(
-      Iterable<ChangePage> changes, ListMultimap<String, LinkClaim> removed) {
-    ListMultimap<String, LinkClaim> added = ArrayListMultimap.create();
+  private Added added(Iterable<ChangePage> changes, ListMultimap<String, LinkClaim> removed) {
+    Added added = new Added(ArrayListMultimap.create(), ArrayListMultimap.create());
     for (ChangePage page : changes) {
-      page.list().stream()
-          .filter(link -> link.before() == null)
-          .flatMap(link -> LinkClaim.on(link.key(), link.after()).stream())
-          .filter(claim -> !claim.hasTable() || claim.origin().getRow().equals(key(claim)))
-          .filter(claim -> removed.get(key(claim)).stream().anyMatch(old -> mayReplace(claim, old)))
-          .forEach(claim -> remember(claim, added));
+      List<LinkClaim> claims =
+          page.list().stream()
+              .filter(link -> link.before() == null)
+              .flatMap(link -> LinkClaim.on(link.key(), link.after()).stream())
+              .filter(claim -> !claim.hasTable() || claim.origin().getRow().equals(key(claim)))
+              .toList();
+      for (LinkClaim claim : claims) {
+        for (LinkClaim old : removed.get(key(claim))) {
+          if (type(old).equals(type(claim))) {
+            remember(claim, added.all());
+            if (!Collections.disjoint(Keys.ends(old.link()), Keys.ends(claim.link()))) {
+              remember(claim, added.near());
+            }
+          }
+        }
+      }
     }
     return added;
-  }
-
-  private static boolean mayReplace(LinkClaim claim, LinkClaim old) {
-    return type(old).equals(type(claim))
-        && !Collections.disjoint(Keys.ends(old.link()), Keys.ends(claim.link()));
   }
 
   /** Two are enough to show that a key is shared. */
@@ -125,22 +148,19 @@ final class MovedLinks {
     }
   }
 
-  private boolean hasKeyOfItsOwn(ByteString link) {
-    String key = Keys.link(link).getKey();
+  private static boolean hasKeyOfItsOwn(LinkClaim claim, MergeSide side) {
+    ByteString link = claim.link();
+    String key = key(claim);
     List<ByteString> others = new ArrayList<>();
-    sides
-        .base()
-        .all()
-        .getFirst()
-        .forEach(
-            Sides.links(Keys.ends(link)),
-            false,
-            records ->
-                records.stream()
-                    .map(each -> Keys.atSource(each.getKey()))
-                    .filter(each -> !each.equals(link) && Keys.link(each).getKey().equals(key))
-                    .limit(others.isEmpty() ? 1 : 0)
-                    .forEach(others::add));
+    side.forEach(
+        Sides.links(Keys.ends(link)),
+        false,
+        records ->
+            records.stream()
+                .map(each -> Keys.atSource(each.getKey()))
+                .filter(each -> !each.equals(link) && Keys.link(each).getKey().equals(key))
+                .limit(others.isEmpty() ? 1 : 0)
+                .forEach(others::add));
     return others.isEmpty();
   }
 

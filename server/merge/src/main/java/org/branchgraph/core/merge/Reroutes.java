@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,6 +73,10 @@ final class Reroutes {
   private final Set<String> judged = new HashSet<>();
   private final Map<LinkOrigin, List<Set<ByteString>>> disputedReaches = new LinkedHashMap<>();
   private final SetMultimap<ByteString, LinkOrigin> disputed = LinkedHashMultimap.create();
+
+  /** No preference settles these, since it could drop a link that replaces nothing. */
+  private final Map<String, List<Set<ByteString>>> perhapsMoved = new TreeMap<>();
+
   private final Set<ByteString> listed = new HashSet<>();
   private final Set<ByteString> takenUnselected = new HashSet<>();
 
@@ -116,6 +121,13 @@ final class Reroutes {
 
   /** Call after the last page. */
   void finish(Outcome outcome) {
+    perhapsMoved.forEach(
+        (reach, routes) -> {
+          if (routes.stream().flatMap(Set::stream).noneMatch(disputed::containsKey)
+              && isInDispute(routes.get(0), routes.get(1), routes.get(2))) {
+            conflicts.unsure(reach, routes);
+          }
+        });
     if (sides.sourceWins()) {
       undoTargetsPart();
     }
@@ -225,16 +237,25 @@ final class Reroutes {
       new KeyedRoutes(sides).changedOnBothSides(ids).forEach(this::judgeKeyedReach);
     }
     for (String id : keys) {
-      if (movedLinks.of(id) instanceof List<List<LinkClaim>> claims) {
-        judgeKeyedReach(id, claims);
+      if (movedLinks.of(id) instanceof MovedLinks.Move move) {
+        if (move.isCertain()) {
+          judgeKeyedReach(id, move.claims());
+        } else {
+          perhapsMoved.put(id, routes(move.claims()));
+        }
       }
     }
   }
 
+  private static List<Set<ByteString>> routes(List<List<LinkClaim>> bySnapshot) {
+    return bySnapshot.stream()
+        .<Set<ByteString>>map(each -> new LinkedHashSet<>(keys(each)))
+        .toList();
+  }
+
   /** Links that all leave one junction are judged there, and those with tables by their origins. */
   private void judgeKeyedReach(String id, List<List<LinkClaim>> bySnapshot) {
-    List<Set<ByteString>> routes =
-        bySnapshot.stream().<Set<ByteString>>map(each -> new LinkedHashSet<>(keys(each))).toList();
+    List<Set<ByteString>> routes = routes(bySnapshot);
     Set<ByteString> ours = routes.get(1);
     Set<ByteString> theirs = routes.get(2);
     List<LinkClaim> differing =

@@ -1,6 +1,7 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,10 @@ import org.branchgraph.api.MergeRequest.Side;
 import org.branchgraph.api.MergeResult;
 import org.branchgraph.sim.model.Graph;
 import org.branchgraph.sim.model.Graph.Arc;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A route in dispute is settled whole, however many links lie around it, and nothing else is. */
 class MergeRouteDisputesTest {
@@ -139,25 +142,54 @@ class MergeRouteDisputesTest {
     play(site -> assertThat(linksLeftOfTwoFarApart(site)).hasSize(2));
   }
 
-  @Test
-  @KnownIssue(
-      cause = "it is stored just as two unrelated links are",
-      failsWith = "Expected size: 1 but was: 2")
-  void reachWithoutATableOrPropsKeepsOneLinkThoughBothEndsMove() {
-    play(site -> assertThat(linksLeftOfTwoFarApart(site)).hasSize(1));
+  @ParameterizedTest
+  @CsvSource({"pipe,e", "0,e", "0,b"})
+  void reachWithoutATableOrPropsThatBothMayHaveMovedIsUnsure(String reach, String lowerEnd) {
+    play(
+        site -> {
+          new Merges(site).draw("main", "root>" + reach);
+          moveOnBothSides(site, reach, lowerEnd);
+
+          MergeResult stopped = new Merges(site).merge("study", "main");
+
+          assertThat(stopped.getConflictsList())
+              .extracting(MergeConflict::getKind, MergeConflict::getId, MergeConflict::getSource)
+              .containsExactly(tuple("unsure", reach, "d -> " + lowerEnd));
+          assertThat(stopped.getStamp()).isZero();
+          new Merges(site).merge("study", "main", preferred(site));
+          assertThat(site.graph("main").arcsAt(lowerEnd, true, "flows")).hasSize(2);
+        });
   }
 
-  private static List<Arc> linksLeftOfTwoFarApart(Site site) {
-    site.branch("main").write(tx -> tx.link("a", "flows", "b", "pipe", Map.of()));
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "0"})
+  void linksUnderASharedKeyMergeWithoutAConflict(String key) {
+    play(
+        site -> {
+          new Merges(site).draw("main", "root>0");
+          site.branch("main").write(tx -> tx.link("lake", "flows", "e", key, Map.of()));
+          moveOnBothSides(site, key, "e");
+
+          assertThat(new Merges(site).merge("study", "main").getConflictsList()).isEmpty();
+          assertThat(site.graph("main").arcsAt("e", true, "flows")).hasSize(3);
+        });
+  }
+
+  private static void moveOnBothSides(Site site, String key, String lowerEnd) {
+    site.branch("main").write(tx -> tx.link("a", "flows", "b", key, Map.of()));
     site.branch("main").fork("study");
     for (String side : List.of("study", "main")) {
       site.branch(side)
           .write(
               tx -> {
-                tx.unlink("a", "flows", "b", "pipe");
-                tx.link(side.equals("main") ? "c" : "d", "flows", "e", "pipe", Map.of());
+                tx.unlink("a", "flows", "b", key);
+                tx.link(side.equals("main") ? "c" : "d", "flows", lowerEnd, key, Map.of());
               });
     }
+  }
+
+  private static List<Arc> linksLeftOfTwoFarApart(Site site) {
+    moveOnBothSides(site, "pipe", "e");
     new Merges(site).merge("study", "main", preferred(site));
     return site.graph("main").arcsAt("e", true, "flows");
   }
