@@ -9,6 +9,7 @@
 | [collected-link-hides-conflict](collected-link-hides-conflict.md) | A change to a collected link was dropped without a conflict |
 | [commit-that-a-rebase-brought](commit-that-a-rebase-brought.md) | A rebased branch could not show or revert a commit that the rebase brought |
 | [copy-hides-markers-in-its-parent](copy-hides-markers-in-its-parent.md) | A merge from a mirror missed a base, and undid a change |
+| [copy-keeps-an-earlier-entity](copy-keeps-an-earlier-entity.md) | A copy merged the content of an earlier entity of the same id |
 | [copy-takes-a-reset-for-a-sweep](copy-takes-a-reset-for-a-sweep.md) | A copy took a reset for a sweep, and a merge lost one of its bases |
 | [dead-entity-decides-between-namesakes](dead-entity-decides-between-namesakes.md) | An entity that was collected long ago decided merges of its namesakes |
 | [deleted-or-collected](deleted-or-collected.md) | A merge cannot always tell an old deletion from a collection |
@@ -19,7 +20,7 @@
 | [from-fork-point-drops-change](from-fork-point-drops-change.md) | `--from-fork-point` dropped a value that was put back |
 | [garbage-survives-a-deletion](garbage-survives-a-deletion.md) | A merge missed the deletion of an entity that a reset had brought back |
 | [hub-keeps-both-routes](hub-keeps-both-routes.md) | A merge kept both routes of an entity with 1,000 links |
-| [id-collected-deleted-and-reused](id-collected-deleted-and-reused.md) | A conflict is missed over an id that was collected, deleted and used again (open) |
+| [id-collected-deleted-and-reused](id-collected-deleted-and-reused.md) | A conflict was missed over an id that was collected, deleted and used again |
 | [landed-merge-is-not-found](landed-merge-is-not-found.md) | A large merge that had landed ended in `NotFound` |
 | [large-merge-holds-its-target](large-merge-holds-its-target.md) | A large merge made its target unavailable |
 | [large-merge-overtaken-by-additions](large-merge-overtaken-by-additions.md) | A large merge missed conflicts with what its target added meanwhile |
@@ -28,6 +29,7 @@
 | [late-copy-of-an-empty-merge](late-copy-of-an-empty-merge.md) | A late copy of an empty merge brought later work |
 | [limited-merge-forks-the-river](limited-merge-forks-the-river.md) | A limited merge took half of a reroute |
 | [limited-merge-removes-unselected-link](limited-merge-removes-unselected-link.md) | A limited merge removed a link that was not selected |
+| [marks-from-before-the-upgrade](marks-from-before-the-upgrade.md) | Merges trusted marks that release 0.4.0 did not write |
 | [merge-keeps-a-link-too-many](merge-keeps-a-link-too-many.md) | Merges kept a link too many |
 | [merge-loads-all-neighbours](merge-loads-all-neighbours.md) | A merge of one entity ran nodes out of memory |
 | [merge-of-large-entity-refused](merge-of-large-entity-refused.md) | On a small heap, the merge of one large entity is refused |

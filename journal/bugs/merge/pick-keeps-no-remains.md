@@ -12,4 +12,7 @@
 
 **Cost.** A change of the catalog for each pick, from cluster version 2 on. Garbage keeps its remains as it would after a merge.
 
-**Test.** `MergeTwinsTest.pickOfAnEditFindsWhatAnEarlierPickBroughtThoughItWasCollected`, and the next.
+**A rebase or a restore lost the row,** as a model that tested the code showed for the rebase. The row is kept by branch id, and went with the replaced branch. A rebase now hands it on, and a backup's manifest carries it, which matters after `partner forget restored`.
+Handing it on was not enough. Pruning spares a sweep only for branches that were forked before it, and the rebase had moved the fork point past the sweep. So a rebased branch with a pick counts as older than every sweep. That keeps some remains more, of garbage that was created before its last pick.
+
+**Test.** `MergeTwinsTest.pickOfAnEditFindsWhatAnEarlierPickBroughtThoughItWasCollected`, the next, and `PrunedRemainsTest.whatAPickSharedKeepsItsRemains`.

@@ -18,5 +18,4 @@ In the two cases that I traced it was the original that went wrong: it took an o
 **Pruning swayed such a merge too,** as a seed of `RoundTripTest` showed. A side had created an id again and pruned the old props' remains, which the base still had. The merge then ignored them in the base, and took the other side's old prop for an addition.
 A side that has replaced the body shows none of those remains, so its lack of them no longer counts. No staged test has this case.
 
-**Still open: a copy can keep an earlier entity's content.** Seed 8 of `RoundTripTest` with rebases showed that on 7bb857f7, and passes now only by another schedule. A second sweep of an id clears the first one's remains, unless they are pruned already. A chain of backups still had them, and the restored cluster merged them as the second entity's content.
-Ignoring remains that are older than the entity's header made that test pass. It is not applied, since the twin tests have not run with it. No staged test has the case yet.
+**A copy also kept an earlier entity's content,** which has [an entry of its own](copy-keeps-an-earlier-entity.md).

@@ -22,6 +22,6 @@ The rule for [handed-on remains](restored-merges-differ.md) did not help here, s
 keep nearly all. About one merge in 10,000 is left out for that. Plain histories do not excuse the second kind, and one of them failed for it.
 
 **Not fixed.** In one varied history the collecting cluster had the conflict more. `main` used an id again, and of two bases only one had the new entity. In the twin both had the old one, with the same values. By its steps the old one was garbage that
-had been pruned, so this is the usual conflict between bases that differ. I did not look at its records, and no test is marked.
+had been pruned, so this is the usual conflict between bases that differ. `PrunedRemainsTest.idThatIsUsedAgainAfterPruningMakesNoConflictBetweenBases` stages it, and is expected to fail. Only keeping all garbage for good would avoid it, and the rule for merges allows a conflict.
 
 **Runs.** After the first four fixes, 6,300 fresh histories ran on five successive builds, and three failed: the plain one above, the fifth row, and this one. Only the last 1,200 ran on the last build. None merged to another graph.

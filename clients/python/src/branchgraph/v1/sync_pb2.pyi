@@ -94,7 +94,7 @@ class CutRequest(_message.Message):
     def __init__(self, pieces: _Optional[_Iterable[_Union[CutRequest.Piece, _Mapping]]] = ..., chunk_size: _Optional[int] = ...) -> None: ...
 
 class Descent(_message.Message):
-    __slots__ = ["ancestors", "damaged", "forgotten_until", "merges_unknown_until", "own", "planned_at", "remains_kept_after", "remains_since", "timeline_of"]
+    __slots__ = ["ancestors", "damaged", "forgotten_until", "marks_since", "merges_unknown_until", "own", "planned_at", "remains_kept_after", "remains_since", "timeline_of"]
     class DamagedEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -130,6 +130,7 @@ class Descent(_message.Message):
     ANCESTORS_FIELD_NUMBER: _ClassVar[int]
     DAMAGED_FIELD_NUMBER: _ClassVar[int]
     FORGOTTEN_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    MARKS_SINCE_FIELD_NUMBER: _ClassVar[int]
     MERGES_UNKNOWN_UNTIL_FIELD_NUMBER: _ClassVar[int]
     OWN_FIELD_NUMBER: _ClassVar[int]
     PLANNED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -139,13 +140,14 @@ class Descent(_message.Message):
     ancestors: _containers.RepeatedCompositeFieldContainer[GlobalSnapshot]
     damaged: _containers.ScalarMap[int, int]
     forgotten_until: int
+    marks_since: int
     merges_unknown_until: int
     own: _containers.RepeatedCompositeFieldContainer[Descent.Segment]
     planned_at: _containers.ScalarMap[int, int]
     remains_kept_after: int
     remains_since: int
     timeline_of: _containers.ScalarMap[int, int]
-    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ..., remains_since: _Optional[int] = ..., remains_kept_after: _Optional[int] = ..., forgotten_until: _Optional[int] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., damaged: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    def __init__(self, own: _Optional[_Iterable[_Union[Descent.Segment, _Mapping]]] = ..., ancestors: _Optional[_Iterable[_Union[GlobalSnapshot, _Mapping]]] = ..., merges_unknown_until: _Optional[int] = ..., remains_since: _Optional[int] = ..., remains_kept_after: _Optional[int] = ..., forgotten_until: _Optional[int] = ..., marks_since: _Optional[int] = ..., timeline_of: _Optional[_Mapping[int, int]] = ..., planned_at: _Optional[_Mapping[int, int]] = ..., damaged: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class ForgetPartnerRequest(_message.Message):
     __slots__ = ["id", "request_id", "ticket"]
@@ -241,7 +243,7 @@ class Manifest(_message.Message):
         pin: Manifest.Pin
         def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., pin: _Optional[_Union[Manifest.Pin, _Mapping]] = ...) -> None: ...
     class Entry(_message.Message):
-        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "fork_point_is_own", "keeps_remains", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "pins", "rebased_at", "retention", "stamp", "writers"]
+        __slots__ = ["bases", "branch", "earlier_tags", "expires_at", "fork_point_is_own", "keeps_remains", "mirror_of", "name", "origin", "owner", "parent", "parents_heir", "picked_until", "pins", "rebased_at", "retention", "stamp", "writers"]
         BASES_FIELD_NUMBER: _ClassVar[int]
         BRANCH_FIELD_NUMBER: _ClassVar[int]
         EARLIER_TAGS_FIELD_NUMBER: _ClassVar[int]
@@ -254,6 +256,7 @@ class Manifest(_message.Message):
         OWNER_FIELD_NUMBER: _ClassVar[int]
         PARENTS_HEIR_FIELD_NUMBER: _ClassVar[int]
         PARENT_FIELD_NUMBER: _ClassVar[int]
+        PICKED_UNTIL_FIELD_NUMBER: _ClassVar[int]
         PINS_FIELD_NUMBER: _ClassVar[int]
         REBASED_AT_FIELD_NUMBER: _ClassVar[int]
         RETENTION_FIELD_NUMBER: _ClassVar[int]
@@ -271,12 +274,13 @@ class Manifest(_message.Message):
         owner: str
         parent: SourceBranch
         parents_heir: SourceBranch
+        picked_until: int
         pins: _containers.RepeatedCompositeFieldContainer[Manifest.Pin]
         rebased_at: int
         retention: int
         stamp: int
         writers: _containers.RepeatedScalarFieldContainer[str]
-        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ..., fork_point_is_own: bool = ...) -> None: ...
+        def __init__(self, branch: _Optional[_Union[SourceBranch, _Mapping]] = ..., name: _Optional[str] = ..., stamp: _Optional[int] = ..., writers: _Optional[_Iterable[str]] = ..., expires_at: _Optional[int] = ..., pins: _Optional[_Iterable[_Union[Manifest.Pin, _Mapping]]] = ..., bases: _Optional[_Iterable[_Union[Manifest.Base, _Mapping]]] = ..., origin: _Optional[str] = ..., mirror_of: _Optional[_Union[SourceBranch, _Mapping]] = ..., owner: _Optional[str] = ..., earlier_tags: _Optional[_Iterable[_Union[Manifest.EarlierTag, _Mapping]]] = ..., rebased_at: _Optional[int] = ..., retention: _Optional[int] = ..., keeps_remains: bool = ..., parent: _Optional[_Union[SourceBranch, _Mapping]] = ..., parents_heir: _Optional[_Union[SourceBranch, _Mapping]] = ..., fork_point_is_own: bool = ..., picked_until: _Optional[int] = ...) -> None: ...
     class InheritedUntilEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]

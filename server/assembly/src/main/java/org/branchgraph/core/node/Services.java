@@ -67,7 +67,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
                 new ImportLog(logs, branch, deadline).otherCommitToTag(stamp));
     new SettingsApi(catalog, clock, router).register(api);
     new IndexApi(catalog, clock).register(api, views);
-    new Upgrades(catalog, router, membership).register(api);
+    new Upgrades(catalog, clock, router, membership).register(api);
     new TokenApi(rpc, catalog, clock, host.secrets(), host.store(), host.replication())
         .register(api);
     new ChangeApi(catalog, clock, router, host.secrets()).register(api);
@@ -102,7 +102,7 @@ record Services(Host host, Membership membership, Gateway gateway, Replicas repl
   void registerOnControlLane() {
     Duties duties = membership.duties();
     new Janitor(gateway.catalog(), gateway.clock(), gateway.router()).register(duties);
-    new Upgrades(gateway.catalog(), gateway.router(), membership).register(duties);
+    new Upgrades(gateway.catalog(), gateway.clock(), gateway.router(), membership).register(duties);
     membership
         .steward()
         .afterEachRound(new TornCommits(gateway.catalog(), gateway.router())::startIfDue);

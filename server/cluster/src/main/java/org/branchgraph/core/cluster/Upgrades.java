@@ -18,6 +18,7 @@ import org.branchgraph.core.catalog.NodeRow;
 import org.branchgraph.core.catalog.Revoked;
 import org.branchgraph.core.catalog.Shard;
 import org.branchgraph.core.cluster.status.Census;
+import org.branchgraph.core.runtime.Clock;
 import org.branchgraph.core.runtime.Deadline;
 import org.branchgraph.core.runtime.Parallel;
 import org.branchgraph.core.shard.AdminCommand;
@@ -27,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Raises the {@link ClusterVersion}: first in the catalog, and then in every shard's log. */
-public record Upgrades(Catalog catalog, Router router, Membership membership) {
+public record Upgrades(Catalog catalog, Clock clock, Router router, Membership membership) {
   private static final Logger LOG = LoggerFactory.getLogger(Upgrades.class);
   private static final long RETRY_MILLIS = 30_000;
   private static final int SHARDS_AT_ONCE = 128;
@@ -68,8 +69,7 @@ public record Upgrades(Catalog catalog, Router router, Membership membership) {
     return UpgradeResult.newBuilder().setVersion(version).build();
   }
 
-  private static int raise(
-      Catalog.Update update, Caller caller, int version, List<NodeStatus> nodes) {
+  private int raise(Catalog.Update update, Caller caller, int version, List<NodeStatus> nodes) {
     if (version <= ClusterVersion.of(update)) {
       return ClusterVersion.of(update);
     }
@@ -86,6 +86,10 @@ public record Upgrades(Catalog catalog, Router router, Membership membership) {
     }
     requireAllSpeak(version, nodes);
     Revoked.guardAgainst(update, caller.token());
+    if (version >= ClusterVersion.SINCE_0_5_0) {
+      long known = ClusterVersion.marksSince(update);
+      Figure.MARKS_SINCE.set(update, known == 0 ? clock.now() : known);
+    }
     setVersion(update, version);
     return version;
   }

@@ -231,7 +231,7 @@ public final class Uncollected {
         return links.get(key) == LinkFate.COLLECTED;
       }
       return !ignored.contains(key)
-          && Rebirth.countsRemains(requireNonNull(bodies.get(Keys.entity(key))))
+          && Rebirth.counts(remains, requireNonNull(bodies.get(Keys.entity(key))))
           && !Rebirth.isFormerHeader(key)
           && !Rebirth.isDeletion(key);
     }

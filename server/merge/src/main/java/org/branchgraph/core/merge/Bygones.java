@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -46,6 +48,10 @@ final class Bygones {
     CREATED,
     PUT,
     DELETED,
+    /** It has deleted the collected entity, and then made another. */
+    REPLACED,
+    /** A merge has brought an entity, at a time when it marked a new one as the old one too. */
+    MERGED,
     /** Nothing, or a merge has brought the old entity back. */
     OTHER
   }
@@ -56,6 +62,8 @@ final class Bygones {
   private final long partedAt;
   private final MergeRequest.Side prefer;
   private final SortedMap<String, MergeRequest.Side> unproven = new TreeMap<>();
+  private final SortedSet<String> oneOrTwo = new TreeSet<>();
+  private final long marksSince;
 
   /**
    * @param partedAt the sides descend from the bases up to this stamp. A later sweep may have
@@ -67,6 +75,7 @@ final class Bygones {
     this.target = target;
     this.partedAt = partedAt;
     this.prefer = prefer;
+    marksSince = parties().stream().mapToLong(Party::marksSince).max().orElseThrow();
   }
 
   List<Party> parties() {
@@ -81,10 +90,25 @@ final class Bygones {
     return partedAt;
   }
 
+  /** Whether what users did at this stamp may have left no mark, or a wrong one. */
+  boolean isBeforeMarks(long stamp) {
+    return stamp <= marksSince;
+  }
+
+  boolean partedBeforeMarks() {
+    return partedAt != 0 && isBeforeMarks(partedAt);
+  }
+
   /** Reports the ids met so far that may name one entity or two. */
   void listUnproven(Picks picks, Conflicts conflicts) {
     Set<String> leftOut = picks.entitiesLeftOut(List.copyOf(unproven.keySet()));
     Maps.filterKeys(unproven, id -> !leftOut.contains(id)).forEach(conflicts::unproven);
+
+    List<String> ids = new ArrayList<>(oneOrTwo);
+    ids.removeAll(picks.entitiesLeftOut(ids));
+    ids.removeAll(
+        Sides.alike(ids, source.stored().shown().states(ids), target.stored().shown().states(ids)));
+    ids.forEach(conflicts::oneOrTwo);
   }
 
   /** Takes remains of bodies. An entity's other remains count only if its header's do. */
@@ -271,12 +295,20 @@ final class Bygones {
    */
   private boolean areUnrelated(String id, Use inSource, Use inTarget, Set<String> unnamed) {
     Set<Use> uses = EnumSet.of(inSource, inTarget);
-    return EnumSet.of(Use.CREATED, Use.PUT).containsAll(uses)
+    if (uses.contains(Use.MERGED) && !uses.contains(Use.OTHER)) {
+      if (uses.contains(Use.DELETED)) {
+        return leaveToPreference(id, inSource == Use.MERGED);
+      }
+      oneOrTwo.add(id);
+      return true;
+    }
+    return (EnumSet.of(Use.CREATED, Use.PUT, Use.REPLACED).containsAll(uses)
+            && !uses.equals(EnumSet.of(Use.REPLACED)))
         || (uses.equals(EnumSet.of(Use.CREATED, Use.DELETED))
             && (!unnamed.contains(id) || leaveToPreference(id, inSource == Use.CREATED)));
   }
 
-  private static Map<String, Use> uses(Party side, Map<String, Long> sweeps) {
+  private Map<String, Use> uses(Party side, Map<String, Long> sweeps) {
     Function<String, Version> headers = stored(side, sweeps.keySet(), Keys::header);
     Set<String> made = new HashSet<>();
     sweeps.forEach(
@@ -287,6 +319,7 @@ final class Bygones {
         });
     Function<String, Version> revivals = stored(side, made, Rebirth::revival);
     Function<String, Version> puts = stored(side, made, Rebirth::mark);
+    Function<String, Version> deletions = stored(side, made, Rebirth::deletion);
     return ImmutableMap.copyOf(
         Maps.transformEntries(
             sweeps,
@@ -297,10 +330,17 @@ final class Bygones {
                     ? Use.DELETED
                     : Use.OTHER;
               } else if (isPartOf(revivals.apply(id), header)) {
-                return Use.OTHER;
+                return isBeforeMarks(sweep) ? Use.MERGED : Use.OTHER;
+              } else if (deletes(deletions.apply(id), sweep)) {
+                return Use.REPLACED;
               }
               return isPartOf(puts.apply(id), header) ? Use.PUT : Use.CREATED;
             }));
+  }
+
+  /** Whether the mark says that the entity of that sweep was deleted, so that users knew of it. */
+  static boolean deletes(Version mark, long sweptAt) {
+    return Rebirth.deletesCollected(mark) && Remains.sweptAt(mark) > sweptAt;
   }
 
   private static boolean isMadeAfter(Version header, long stamp) {

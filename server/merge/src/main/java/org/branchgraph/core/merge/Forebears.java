@@ -37,7 +37,13 @@ record Forebears(List<Party> parties, boolean putsAreNew) {
     List<ByteString> keys =
         headers.stream()
             .map(each -> Keys.entity(each.getKey()))
-            .flatMap(id -> Stream.of(Keys.header(id), Rebirth.revival(id), Rebirth.mark(id)))
+            .flatMap(
+                id ->
+                    Stream.of(
+                        Keys.header(id),
+                        Rebirth.revival(id),
+                        Rebirth.mark(id),
+                        Rebirth.deletion(id)))
             .toList();
     List<Function<ByteString, Version>> stored =
         parties.stream().map(party -> StoredSides.lookUp(party.stored(), keys)).toList();
@@ -67,6 +73,12 @@ record Forebears(List<Party> parties, boolean putsAreNew) {
             && Remains.writtenAt(header) > sweep.getStamp()
             && !Bygones.isPartOf(records.apply(Rebirth.revival(id)), header)
             && (putsAreNew || !Bygones.isPartOf(records.apply(Rebirth.mark(id)), header));
-    return isNew ? Holder.NEW : Holder.OLD;
+    if (!isNew) {
+      return Holder.OLD;
+    }
+    // Whoever has deleted the old entity has seen it, and replaces it as without collection.
+    return Bygones.deletes(records.apply(Rebirth.deletion(id)), Remains.sweptAt(swept))
+        ? Holder.NONE
+        : Holder.NEW;
   }
 }

@@ -1,15 +1,18 @@
 package org.branchgraph.core.merge;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
 import org.branchgraph.core.graph.Remains;
+import org.branchgraph.core.graph.Version;
 
 /**
  * Leaves the marks by which later merges know what became of an entity after it was collected: that
@@ -25,8 +28,13 @@ record Incarnations(Past source, Past target, boolean marksDeletions, long now, 
    */
   record Past(MergeSide stored, Function<List<String>, Map<String, Long>> lastSweeps) {
     private Set<String> withMark(List<String> ids, Function<String, ByteString> mark) {
-      return stored.newest(ids.stream().map(mark).toList()).values().stream()
-          .filter(each -> each.hasValue() || Remains.areIn(each))
+      return where(ids, mark, each -> each.hasValue() || Remains.areIn(each));
+    }
+
+    private Set<String> where(
+        List<String> ids, Function<String, ByteString> key, Predicate<Version> test) {
+      return stored.newest(ids.stream().map(key).toList()).values().stream()
+          .filter(test)
           .map(each -> Keys.entity(each.getKey()))
           .collect(Collectors.toSet());
     }
@@ -36,10 +44,22 @@ record Incarnations(Past source, Past target, boolean marksDeletions, long now, 
     if (marksDeletions) {
       Map<String, Long> swept = target.lastSweeps().apply(ids);
       Set<String> revived = target.withMark(ids, Rebirth::revival);
-      ids.stream()
-          .filter(id -> swept.containsKey(id) || revived.contains(id))
-          .forEach(id -> edits.write(Rebirth.deleted(id, now)));
+      List<String> marked =
+          ids.stream().filter(id -> swept.containsKey(id) || revived.contains(id)).toList();
+      Set<String> collected = wereCollected(marked);
+      marked.forEach(id -> edits.write(Rebirth.deleted(id, now, collected.contains(id))));
     }
+  }
+
+  /** Of the deleted ids, those whose collected entity goes, or has gone with an earlier mark. */
+  private Set<String> wereCollected(List<String> ids) {
+    Set<String> collected = new HashSet<>(target.where(ids, Keys::header, Remains::areIn));
+    // A source that had collected the entity too has deleted a namesake, unless its mark differs.
+    collected.removeAll(onceSweptInSource(List.copyOf(collected)));
+    collected.addAll(source.where(ids, Rebirth::deletion, Rebirth::deletesCollected));
+    collected.addAll(target.where(ids, Rebirth::deletion, Rebirth::deletesCollected));
+    collected.addAll(target.where(ids, Rebirth::revival, Version::hasValue));
+    return collected;
   }
 
   /** Takes live entities that give way to remains. That deletes those which are namesakes. */
@@ -52,9 +72,10 @@ record Incarnations(Past source, Past target, boolean marksDeletions, long now, 
   void passedOver(List<String> ids) {
     if (marksDeletions) {
       Set<String> marked = target.withMark(ids, Rebirth::deletion);
+      Set<String> collected = source.where(ids, Rebirth::deletion, Rebirth::deletesCollected);
       ids.stream()
           .filter(id -> !marked.contains(id))
-          .forEach(id -> edits.write(Rebirth.deleted(id, now)));
+          .forEach(id -> edits.write(Rebirth.deleted(id, now, collected.contains(id))));
     }
   }
 

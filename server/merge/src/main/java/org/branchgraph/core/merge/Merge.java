@@ -338,11 +338,7 @@ final class Merge {
   private Edits compare(
       View source, List<View> views, long exchangedUntil, int fibers, Outcome outcome) {
     basesCount = views.size();
-    StoredSides stored =
-        new StoredSides(
-            views.stream().map(view -> stored(() -> view)).toList(),
-            stored(() -> source),
-            checked.apply(stored(targetRead)));
+    StoredSides stored = storedSides(source, views);
     Bygones bygones = bygones(source, views);
     Sides sides = sides(source, views, stored, bygones);
     Edits edits = new Edits(outcome);
@@ -362,7 +358,7 @@ final class Merge {
               memory,
               reroutes(source, views, sides, picks, edits, memory),
               incarnations(source, edits),
-              severances(source, sides, stored, edits),
+              severances(source, sides, bygones, edits),
               Bases.lackOldImports(catalog.view(), source, views));
       List<Version> formerLinks = new ArrayList<>();
       Counterparts counterparts = new Counterparts(sides, picks, conflicts, edits, memory);
@@ -370,6 +366,7 @@ final class Merge {
           source,
           views,
           sides,
+          bygones,
           fibers,
           link -> {
             memory.take(link.getSerializedSize());
@@ -383,7 +380,8 @@ final class Merge {
       if (isLimited()) {
         counterparts.settle(
             each ->
-                forEachChange(source, views, sides, fibers, _ -> {}, (it, _) -> each.accept(it)),
+                forEachChange(
+                    source, views, sides, bygones, fibers, _ -> {}, (it, _) -> each.accept(it)),
             threeWay::decideUnselected);
       }
       deadline.begin();
@@ -398,12 +396,12 @@ final class Merge {
       boolean filled = sides.sourceAbsences().hasFilled() || sides.targetAbsences().hasFilled();
       // An entity that a limited merge brings back may have links to others that it does not.
       if (!isStopped() && (uncollected.metRemains() || filled || isPartial())) {
-        Visibility visibility = visibility(source, views, sides, stored, outcome, edits, memory);
+        Visibility visibility = visibility(source, views, sides, outcome, edits, memory);
         // A selection of props takes no new entity.
         if (uncollected.metRemains() && request.getOnly().getPropsCount() == 0) {
           visibility.expectArrivals(picks);
         }
-        visibility.revive(severances(source, sides, stored, edits), isLimited());
+        visibility.revive(severances(source, sides, bygones, edits), isLimited());
         visibility.revival().handOn(isPartial() ? List.of() : formerLinks, outcome.written());
         if (kind() != MergeKind.MERGE && !isLimited() && !isStopped()) {
           visibility.rebury(reads, source, edits, memory);
@@ -417,23 +415,24 @@ final class Merge {
     return edits;
   }
 
+  private StoredSides storedSides(View source, List<View> bases) {
+    return new StoredSides(
+        bases.stream().map(view -> stored(() -> view)).toList(),
+        stored(() -> source),
+        checked.apply(stored(targetRead)));
+  }
+
   private Visibility visibility(
-      View source,
-      List<View> bases,
-      Sides sides,
-      StoredSides stored,
-      Outcome outcome,
-      Edits edits,
-      WalkMemory memory) {
+      View source, List<View> bases, Sides sides, Outcome outcome, Edits edits, WalkMemory memory) {
     UnaryOperator<List<Version>> naming =
         replay == null ? UnaryOperator.identity() : undoneDeletions()::rename;
     MergeSide live = MergeSide.of(reader, source, deadline);
     return new Visibility(
         kind(),
         sides,
-        stored,
+        sides.stored(),
         reads.changes(bases, () -> source, Part::isOwned),
-        new Resurrection(sides, live, stored.source(), target, naming, edits, memory),
+        new Resurrection(sides, live, sides.stored().source(), target, naming, edits, memory),
         outcome);
   }
 
@@ -464,12 +463,12 @@ final class Merge {
     deadline.begin();
   }
 
-  private Severances severances(View source, Sides sides, StoredSides stored, Edits edits) {
+  private Severances severances(View source, Sides sides, Bygones bygones, Edits edits) {
     return new Severances(
         sides,
-        stored,
-        new Severances.Side(reads, uncollected, stored.source(), () -> source),
-        new Severances.Side(reads, uncollected, stored.target(), targetRead),
+        bygones,
+        new Severances.Side(reads, uncollected, sides.stored().source(), () -> source),
+        new Severances.Side(reads, uncollected, sides.stored().target(), targetRead),
         conflicts,
         edits);
   }
@@ -513,6 +512,7 @@ final class Merge {
       View source,
       List<View> views,
       Sides sides,
+      Bygones bygones,
       int fibers,
       Consumer<Version> formerLinks,
       BiConsumer<Difference.Slice, Deadline> slices) {
@@ -528,8 +528,8 @@ final class Merge {
                 sides.sourceAbsences().byUsers(sides.base().sinceAll(base, changes)), paid);
           };
       pager.pageAll(router.lane(), difference, fibers, byUsers);
-      if (difference.metDeletionMark()) {
-        new SeveredChanges(reads, views.get(base), source)
+      if (bygones.partedBeforeMarks() || difference.metDeletionMark()) {
+        new SeveredChanges(reads, views.get(base), source, bygones.partedBeforeMarks())
             .forEach(
                 sides.base().all().get(base),
                 sides.source(),

@@ -75,6 +75,8 @@ record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
       return Set.of();
     }
     List<String> ids = remains.stream().map(each -> Keys.entity(each.getKey())).distinct().toList();
+    Function<ByteString, Version> deletions =
+        StoredSides.lookUp(stored.source(), Lists.transform(ids, Rebirth::deletion));
     // What a merge has revived is the old entity, and no namesake.
     Set<String> revivedInSource = withMark(stored.source(), ids, Rebirth::revival);
     Set<String> revivedInBase =
@@ -89,7 +91,14 @@ record Namesakes(MergeKind kind, StoredSides stored, Bygones bygones) {
             each ->
                 kind == MergeKind.REVERT && each.isLiveInABase()
                     ? wasNew(each, revivedInBase.contains(each.id()))
-                    : isNew(each, revivedInSource.contains(each.id()))));
+                    : isNew(each, revivedInSource.contains(each.id()))
+                        && !replacesDeleted(each, deletions.apply(Rebirth.deletion(each.id())))));
+  }
+
+  /** Since the bases, the source has deleted the old entity, and so has seen it. */
+  private boolean replacesDeleted(Headers headers, Version mark) {
+    return kind != MergeKind.REVERT
+        && headers.bases().stream().allMatch(base -> Bygones.deletes(mark, Remains.sweptAt(base)));
   }
 
   /** Whether a header of this stamp is of a later entity than the one whose remains these are. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.branchgraph.api.GlobalSnapshot;
+import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Rebirth;
 import org.branchgraph.core.graph.Records;
@@ -42,6 +43,15 @@ final class Party {
                     .values()
                     .stream()
                     .reduce(0L, Math::max));
+  }
+
+  /** The marks of {@link Rebirth} may not tell what became of the ids of earlier sweeps. */
+  long marksSince() {
+    return view.layers().stream()
+        .map(layer -> Snapshots.branch(ancestry.catalog().view(), layer.id()))
+        .mapToLong(branch -> ancestry.descents().of(branch).getMarksSince())
+        .map(stamp -> stamp == 0 ? Long.MAX_VALUE : stamp)
+        .reduce(0, Math::max);
   }
 
   MergeSide stored() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.branchgraph.core.compare.Entities;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Part;
 import org.branchgraph.core.graph.Rebirth;
@@ -161,6 +162,9 @@ final class Resurrection {
         hidden.add(Spans.of(record.getKey()));
       }
     }
+    clearEarlierEntities(
+        hidden.stream().map(Span::getFrom).filter(key -> Keys.part(key) == Part.HEADER).toList(),
+        merged);
     merged.forEach(hidden, true, this::hide);
     severances.clearInTarget(deleted, decided);
     // A user can delete an entity that remains link to, and leave those links as they are.
@@ -168,6 +172,28 @@ final class Resurrection {
         Sides.links(deleted),
         false,
         links -> links.forEach(each -> edits.writeAtBothEnds(Records.tombstone(each.getKey()))));
+  }
+
+  /** As a sweep does. Beside these new headers, their remains would pass for the later entity's. */
+  private void clearEarlierEntities(List<ByteString> headers, MergeSide merged) {
+    sides
+        .stored()
+        .target()
+        .forEach(
+            Lists.transform(headers, header -> Entities.body(Keys.entity(header))),
+            false,
+            records -> {
+              List<ByteString> keys =
+                  records.stream()
+                      .filter(Remains::areIn)
+                      .map(each -> Records.detached(each).getKey())
+                      .filter(key -> !Rebirth.isDeletion(key) && !Rebirth.isFormerHeader(key))
+                      .toList();
+              Set<ByteString> own = merged.newest(keys).keySet();
+              keys.stream()
+                  .filter(key -> !own.contains(key))
+                  .forEach(key -> edits.write(Records.tombstone(key)));
+            });
   }
 
   /** A header keeps the name of the sweep that took it from the source. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * then made its far end anew. Whoever did that never saw the link.
  */
 record Severances(
-    Sides sides, StoredSides stored, Side source, Side target, Conflicts conflicts, Edits edits) {
+    Sides sides, Bygones bygones, Side source, Side target, Conflicts conflicts, Edits edits) {
   /** The source or the target. */
   record Side(StoredReader reads, Uncollected uncollected, MergeSide stored, Supplier<View> view) {
     List<ByteString> withFate(List<ByteString> links, LinkFate... wanted) {
@@ -81,8 +81,8 @@ record Severances(
   /** The target's collected links from these entities, unless they have been decided. */
   private void forEachLink(
       List<String> ids, MergeSide written, Consumer<List<ByteString>> visitor) {
-    stored
-        .target()
+    target
+        .stored()
         .forEach(
             Lists.transform(ids, id -> Spans.links(id, false, null)),
             false,
@@ -132,9 +132,10 @@ record Severances(
 
   /** With the other side's records. One that a base lacks was added there, to whatever is now. */
   private Map<ByteString, Version> severed(Side side, Side other, List<ByteString> links) {
-    Set<ByteString> suspects = new SeveredLinks(side.stored()).among(new LinkedHashSet<>(links));
+    Set<ByteString> suspects =
+        new SeveredLinks(side.stored(), bygones::isBeforeMarks).among(new LinkedHashSet<>(links));
     Map<ByteString, Version> severed = other.stored().shown().newest(List.copyOf(suspects));
-    for (MergeSide base : stored.bases()) {
+    for (MergeSide base : sides.stored().bases()) {
       severed.keySet().retainAll(base.shown().newest(List.copyOf(severed.keySet())).keySet());
     }
     Function<ByteString, Version> remains =
@@ -143,8 +144,9 @@ record Severances(
         .keySet()
         .removeIf(
             link ->
-                side.reads().lastDeletion(side.view().get(), Keys.link(link).getTarget())
-                    <= remains.apply(link).getStamp());
+                !bygones.isBeforeMarks(remains.apply(link).getStamp())
+                    && side.reads().lastDeletion(side.view().get(), Keys.link(link).getTarget())
+                        <= remains.apply(link).getStamp());
     return severed;
   }
 }

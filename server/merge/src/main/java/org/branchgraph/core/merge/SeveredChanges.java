@@ -21,25 +21,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the changes that a comparison of records misses: a collected link has the same remains in a
  * base and in the source, but only one of them has {@linkplain LinkFate#SEVERED severed} it.
+ *
+ * @param unmarked whether a deletion may have left no mark, so that only its header shows it
  */
-record SeveredChanges(StoredReader reads, View base, View source) {
+record SeveredChanges(StoredReader reads, View base, View source, boolean unmarked) {
   /** Takes the two views as if nothing had been collected. */
   void forEach(MergeSide before, MergeSide after, Consumer<Difference.Slice> visitor) {
-    for (ChangePage page : reads.changes(List.of(base), () -> source, Part.PROP::equals)) {
+    for (ChangePage page : reads.changes(List.of(base), () -> source, Part::isBody)) {
       reads
           .side(() -> source)
           .forEach(
               page.list().stream()
-                  .filter(each -> Rebirth.isDeletion(each.key()))
-                  .map(mark -> Spans.links(Keys.entity(mark.key()), true, null))
+                  .filter(each -> Rebirth.isDeletion(each.key()) || (unmarked && comesOrGoes(each)))
+                  .map(each -> Spans.links(Keys.entity(each.key()), true, null))
+                  .distinct()
                   .toList(),
               false,
               incoming -> visitor.accept(changes(withSameRemains(incoming), before, after)));
     }
   }
 
+  private static boolean comesOrGoes(RecordChange change) {
+    return change.part() == Part.HEADER
+        && (change.before() == null && change.remainsBefore().isEmpty())
+            != (change.after() == null && change.remainsAfter().isEmpty());
+  }
+
   private List<ByteString> withSameRemains(List<Version> incoming) {
-    List<ByteString> links = incoming.stream().map(each -> Keys.mirrorOf(each.getKey())).toList();
+    List<ByteString> links =
+        incoming.stream()
+            .filter(each -> !each.hasValue())
+            .map(each -> Keys.mirrorOf(each.getKey()))
+            .toList();
     Function<ByteString, Version> inBase = StoredSides.lookUp(reads.side(() -> base), links);
     return reads.side(() -> source).newest(links).values().stream()
         .filter(Remains::areIn)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.branchgraph.core.graph.Keys;
 import org.branchgraph.core.graph.Page;
 import org.branchgraph.core.graph.Pages;
@@ -22,9 +23,15 @@ import org.branchgraph.core.graph.Version;
  * none, unless it has left its mark.
  *
  * @param stored a side with its tombstones
+ * @param isBeforeMarks tells the sweeps after which a deletion may have left no mark. An old record
+ *     then proves nothing, since a copy leaves out a version that repeats the one before it
  */
-record SeveredLinks(MergeSide stored) {
+record SeveredLinks(MergeSide stored, LongPredicate isBeforeMarks) {
   private static final int RECORDS_PER_READ = 100;
+
+  SeveredLinks(MergeSide stored) {
+    this(stored, _ -> false);
+  }
 
   /** Takes the outgoing keys of links whose far ends exist. */
   Set<ByteString> among(Set<ByteString> links) {
@@ -52,11 +59,13 @@ record SeveredLinks(MergeSide stored) {
   }
 
   private boolean isSameAsAt(String id, long stamp) {
+    long provenUntil = isBeforeMarks.test(stamp) ? 0 : stamp;
     for (Span span = Spans.entity(id, Part.HEADER, Part.IN); span != null; ) {
       Page page = stored.pages(List.of(span), RECORDS_PER_READ, false).getFirst();
       if (Pages.versions(page).stream()
           .anyMatch(
-              each -> each.hasValue() && (each.getStamp() <= stamp || isReturn(each.getKey())))) {
+              each ->
+                  each.hasValue() && (each.getStamp() <= provenUntil || isReturn(each.getKey())))) {
         return true;
       }
       span = Spans.after(span, page);

@@ -37,6 +37,18 @@ public record ClusterVersion(String release, int oldest, int newest) {
     return of(catalog) >= version;
   }
 
+  /**
+   * A stamp by which {@link #SINCE_0_4_1} was in force; 0 if none is known yet. Only from then on
+   * do the marks of a {@code Rebirth} tell an entity from an earlier one of its id.
+   */
+  public static long marksSince(CatalogView catalog) {
+    boolean foundedWithThem =
+        isInForce(SINCE_0_4_1, catalog)
+            && catalog.versionOf(TABLE, "")
+                == catalog.versionOf(CatalogTable.FIGURES, Figure.CLUSTER_ID.name());
+    return foundedWithThem ? 1 : Figure.MARKS_SINCE.in(catalog);
+  }
+
   /** Halts the node unless this build knows all that the version may have brought. */
   public void requireKnown(int version) {
     if (version > newest) {

@@ -12,6 +12,8 @@ public enum Figure {
   HORIZON,
   /** From this stamp on, sweeps leave remains. Those of data formats 1 and 2 left none. */
   REMAINS_SINCE,
+  /** See {@link ClusterVersion#marksSince}. */
+  MARKS_SINCE,
   LAST_SHARD_ID,
   /** The highest {@link ClusterVersion} that every shard has logged; 0 for the first. */
   VERSION_LOGGED,

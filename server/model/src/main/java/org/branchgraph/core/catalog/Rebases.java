@@ -130,6 +130,7 @@ public final class Rebases {
       }
     }
     Retention.setOwn(update, to.getId(), Retention.own(update, from.getId()));
+    Picked.note(update, to.getId(), Picked.until(update, from.getId()));
   }
 
   /** The ids of the branches whose tags count as this one's, its own first. */

@@ -24,6 +24,8 @@ public final class Rebirth {
   private static final String REVIVAL = "\0revived by a merge";
   private static final String DELETION = "\0deleted";
 
+  private static final Value OF_NAMESAKE = Value.newBuilder().setFlag(true).build();
+
   private Rebirth() {}
 
   /** The keys of the header, the mark and the former header, whose versions the others take. */
@@ -55,12 +57,19 @@ public final class Rebirth {
 
   /**
    * The record under {@link #deletion}. It names a recent stamp, or a copy would skip a second one.
+   *
+   * @param wasCollected whether this very entity had been collected, and not only another of its id
    */
-  public static Version deleted(String id, long stamp) {
+  public static Version deleted(String id, long stamp, boolean wasCollected) {
     return Remains.of(
-        Records.of(deletion(id), ByteString.EMPTY),
+        Records.of(deletion(id), wasCollected ? ByteString.EMPTY : OF_NAMESAKE.toByteString()),
         0,
         GlobalSnapshot.newBuilder().setStamp(stamp).build());
+  }
+
+  /** Takes what is stored under {@link #deletion}. All marks of release 0.4.1 say so. */
+  public static boolean deletesCollected(Version mark) {
+    return Remains.areIn(mark) && Remains.value(mark.getRemains()).isEmpty();
   }
 
   public static boolean isDeletion(ByteString key) {
@@ -71,9 +80,32 @@ public final class Rebirth {
     return Keys.part(key) == Part.PROP && key.equals(Keys.prop(Keys.entity(key), FORMER_HEADER));
   }
 
-  /** Whether the remains of props and content are part of the entity that merges see. */
-  public static boolean countsRemains(List<Version> stored) {
-    return Remains.areIn(stored.getFirst()) || isMarked(stored);
+  /** Whether these remains of a body's record are part of the entity that merges see. */
+  public static boolean counts(Version remains, List<Version> stored) {
+    if (!isMarked(stored)) {
+      return isCollectedWith(remains, stored.getFirst());
+    }
+    Version former = stored.getLast();
+    long writtenAt = Remains.writtenAt(remains);
+    return !Remains.areIn(former)
+        || writtenAt == 0
+        || writtenAt >= Remains.since(former.getRemains());
+  }
+
+  /**
+   * A sweep clears the remains of an earlier entity of the id, but not those that its branch has
+   * pruned. So a mirror or a chain of backups may still have them, beside the later header. They
+   * were remains already when that was written, and differ from it in {@link Remains#since}, which
+   * outlasts a new stamp. What a merge has hidden tells neither.
+   */
+  private static boolean isCollectedWith(Version remains, Version header) {
+    if (!Remains.areIn(remains) || !Remains.areIn(header)) {
+      return false;
+    }
+    long since = Remains.since(remains.getRemains());
+    long headerSince = Remains.since(header.getRemains());
+    return remains.getStamp() > Remains.writtenAt(header)
+        && (since == headerSince || since == 0 || headerSince == 0);
   }
 
   /** The value of the header that merges see. */
@@ -104,7 +136,7 @@ public final class Rebirth {
   private static boolean isMarked(List<Version> stored) {
     Version header = stored.getFirst();
     Version mark = stored.get(1);
-    return header.hasValue() ? mark.hasValue() : Remains.areIn(header) && Remains.areIn(mark);
+    return header.hasValue() ? mark.hasValue() : isCollectedWith(mark, header);
   }
 
   public static boolean isMark(ByteString key) {

@@ -1,6 +1,7 @@
 package org.branchgraph.sim.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -14,10 +15,10 @@ import org.branchgraph.sim.Seeds;
 import org.branchgraph.sim.SimSpec;
 import org.branchgraph.sim.client.SimTransaction;
 import org.branchgraph.sim.model.Graph;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a user has committed counts as a change, whatever remains lie under it. */
 class ReplaysOverRemainsTest {
@@ -252,33 +253,73 @@ class ReplaysOverRemainsTest {
         });
   }
 
-  @Test
-  @KnownIssue(cause = "nothing stored tells of that deletion", failsWith = "expected: ..link")
-  void linkDoesNotLeadToAnEntityThatWasMadeAnewBeforeTheUpgrade() {
+  @ParameterizedTest
+  @EnumSource
+  void linkDoesNotLeadToAnEntityThatWasMadeAnewBeforeTheUpgrade(Since since) {
     play(
         site -> {
+          site.takeFirstVersion();
           makeRiverAnew(site);
-          site.commit("main", List.of(Records.tombstone(Rebirth.deletion("river"))));
           site.age();
-          assertLinkIsAConflict(site, "keeper", "main", Side.TARGET);
+          assertLinkIsAConflict(since.happen(site), "keeper", "main", Side.TARGET);
         });
   }
 
-  @Test
-  @KnownIssue(cause = "it is marked as the old entity", failsWith = "the conflicts")
-  void namesakeThatWasMergedBeforeTheUpgradeConflictsWithAnother() {
+  @ParameterizedTest
+  @EnumSource
+  void namesakeThatWasMergedBeforeTheUpgradeConflictsWithAnother(Since since) {
     play(
         site -> {
+          site.takeFirstVersion();
           site.branch("main")
               .fork("wet")
               .write(tx -> tx.create("gauge", "Gauge", Map.of("datum", 4)));
           site.branch("main").write(ReplaysOverRemainsTest::drawGauge);
           site.commit("main", List.of(Records.of(Rebirth.revival("gauge"), ByteString.EMPTY)));
 
-          assertThat(new Merges(site).merge("wet", "main").getConflictsList())
-              .as("the conflicts")
-              .isNotEmpty();
+          assertThat(new Merges(since.happen(site)).merge("wet", "main").getConflictsList())
+              .extracting(MergeConflict::getKind, MergeConflict::getId)
+              .contains(tuple("entity", "gauge"));
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void linkComesBackIfADeletionFromBeforeTheUpgradeIsUndone(Since since) {
+    play(
+        old -> {
+          Graph wanted = old.graph("keeper");
+          old.takeFirstVersion();
+          long before = old.branch("main").fork("wet").latestStamp();
+          old.tag("wet", "before", before);
+          old.branch("wet")
+              .write(
+                  tx -> {
+                    tx.unlink("root", "to", "river");
+                    tx.delete("river");
+                  });
+          new Merges(old).merge("wet", "keeper");
+          Site site = since.happen(old);
+          new Commits(site).reset("wet", before);
+
+          assertThat(new Merges(site).merge("wet", "keeper").getConflictsList()).isEmpty();
+
+          assertThat(site.graph("keeper")).isEqualTo(wanted);
+        });
+  }
+
+  /** What has become of a cluster of the first version. */
+  enum Since {
+    NOTHING,
+    UPGRADE,
+    RESTORE;
+
+    Site happen(Site site) {
+      if (this == UPGRADE) {
+        site.finishUpgrade();
+      }
+      return this == RESTORE ? site.restoredAs("heir") : site;
+    }
   }
 
   @Test

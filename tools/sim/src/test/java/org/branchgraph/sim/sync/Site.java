@@ -3,6 +3,7 @@ package org.branchgraph.sim.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt32Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.branchgraph.api.BranchInfo;
 import org.branchgraph.api.BranchesGrpc;
 import org.branchgraph.api.Edit;
 import org.branchgraph.api.Entity;
+import org.branchgraph.api.FinishUpgradeRequest;
 import org.branchgraph.api.ForgetPartnerRequest;
 import org.branchgraph.api.Found;
 import org.branchgraph.api.Get;
@@ -20,9 +22,11 @@ import org.branchgraph.api.Link;
 import org.branchgraph.api.ListPartnersRequest;
 import org.branchgraph.api.Manifest;
 import org.branchgraph.api.RestoreResult;
+import org.branchgraph.api.SettingsGrpc;
 import org.branchgraph.api.SyncSourceGrpc;
 import org.branchgraph.api.Tag;
 import org.branchgraph.core.catalog.Catalog;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.compare.Snapshots;
 import org.branchgraph.core.graph.Keys;
@@ -153,6 +157,17 @@ final class Site {
               return Done.DONE;
             })
         .await();
+  }
+
+  /** Until {@link #finishUpgrade}, the cluster then stores only what release 0.4.0 did. */
+  void takeFirstVersion() {
+    changeCatalog(update -> update.put(ClusterVersion.TABLE, "", UInt32Value.of(1)));
+  }
+
+  void finishUpgrade() {
+    client.call(
+        SettingsGrpc.getFinishUpgradeMethod(),
+        FinishUpgradeRequest.newBuilder().setVersion(ClusterVersion.SPOKEN.newest()).build());
   }
 
   /** Commits records as they are, such as those of an earlier release. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import org.branchgraph.sim.Seeds;
-import org.branchgraph.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,12 +63,21 @@ class StoriesTest {
         });
   }
 
-  @Test
-  @KnownIssue(cause = "not traced", failsWith = "prop.b.p")
-  void entityThatIsMadeAfterSuchADeletionConflictsAsWithoutCollection() {
-    collectedLinkGoesAndComesWithItsFarEnd(
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "d: k edit delete b; p: s pick d source; s edit create b T p=1 x, link c b;"
-            + " s revert p target");
+            + " s revert p target",
+        "d: k edit delete a; s pick d target; c: s edit create a T p=0, keep a; main pick c source",
+        "k edit delete a; k rebase source; c: k edit create a T p=1 x, keep a; s pick c source",
+        "d: k edit delete a; s pick d; main pick d; s edit create a T p=1, keep a; main merge s",
+        "d: k edit delete a; s pick d; main pick d; s edit create a T p=0 q=1, keep a;"
+            + " main edit create a T p=1, keep a; main merge s",
+        "d: k edit delete a; s pick d; main pick d; s edit create a T p=1, keep a;"
+            + " main edit create a T p=1 x, keep a; s rebase"
+      })
+  void entityThatIsMadeAfterSuchADeletionMergesAsWithoutCollection(String steps) {
+    collectedLinkGoesAndComesWithItsFarEnd(steps);
   }
 
   @ParameterizedTest

@@ -39,7 +39,8 @@ final class Story {
 
   /** Main has the path {@code a>b>c} and keeps only its end. At the tag {@code old} it had all. */
   Story(World world, String name, boolean collected) {
-    site = new Site(world, SimSpec.of(1).withRetention(30_000).named(name));
+    SimSpec spec = SimSpec.of(1).named(name);
+    site = new Site(world, collected ? spec.withRetention(30_000) : spec);
     old =
         edit(
             "main",

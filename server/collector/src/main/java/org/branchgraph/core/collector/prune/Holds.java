@@ -73,7 +73,9 @@ final class Holds {
         }
         long picked = Picked.until(catalog, branch.getId());
         if (picked != 0) {
-          merging.add(relative(branch.getId(), picked));
+          // A rebase moves the fork point past sweeps of what the branch had shared before.
+          long bornAt = branch.getRebasedAt() == 0 ? firstFork(branch.getId()) : 0;
+          merging.add(new Relative(branch.getId(), bornAt, picked));
         }
         branch.getPublishedList().forEach(published -> add(branch.getId(), published.getStamp()));
       }

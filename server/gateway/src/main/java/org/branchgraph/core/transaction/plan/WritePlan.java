@@ -415,7 +415,7 @@ public final class WritePlan {
       clear(id, detach);
     }
     if (linkedByRemains.remove(id)) {
-      write(Rebirth.deleted(id, source.stamp()));
+      write(Rebirth.deleted(id, source.stamp(), false));
     }
     subjects.of(id).exists = false;
   }
@@ -467,7 +467,8 @@ public final class WritePlan {
       }
     }
     if (part == Part.PROP && Rebirth.isRevival(key) && source.marksDeletions()) {
-      write(Rebirth.deleted(id, source.stamp()));
+      linkedByRemains.remove(id);
+      write(Rebirth.deleted(id, source.stamp(), true));
     }
     for (ByteString gone : Keys.goingWith(key)) {
       deleteBytes -= gone.size() + BYTES_PER_DELETED;

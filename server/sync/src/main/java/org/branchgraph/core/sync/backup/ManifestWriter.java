@@ -18,6 +18,7 @@ import org.branchgraph.core.catalog.Ages;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClusterVersion;
+import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Pin;
 import org.branchgraph.core.catalog.Pins;
 import org.branchgraph.core.catalog.Quarantine;
@@ -229,6 +230,7 @@ public final class ManifestWriter {
             .setOrigin(Copies.originOf(catalog, branch))
             .setRebasedAt(branch.getRebasedAt())
             .setForkPointIsOwn(branch.getForkPointIsOwn())
+            .setPickedUntil(Picked.until(catalog, id))
             .setKeepsRemains(branch.getMirror() || branch.getKeepsRemains());
     Copies.Held mirror = Copies.at(catalog, id);
     return mirror == null ? entry : entry.setMirrorOf(mirror.copy().getSource());

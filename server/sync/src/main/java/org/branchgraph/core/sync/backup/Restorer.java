@@ -23,6 +23,7 @@ import org.branchgraph.core.catalog.Catalog;
 import org.branchgraph.core.catalog.CatalogView;
 import org.branchgraph.core.catalog.ClientChange;
 import org.branchgraph.core.catalog.OldImports;
+import org.branchgraph.core.catalog.Picked;
 import org.branchgraph.core.catalog.Receipt;
 import org.branchgraph.core.catalog.Retention;
 import org.branchgraph.core.cluster.Charter;
@@ -121,6 +122,7 @@ public record Restorer(
     for (Copies.Held copy : copies) {
       Manifest.Entry entry = backup.entryOf(copy);
       Copies.forget(update, copy.layer(), copy.copy());
+      Picked.note(update, copy.layer(), entry.getPickedUntil());
 
       if (copy.isHidden() && entry.hasMirrorOf()) {
         // Its own source's next sync goes on from it, unless it may lack records.

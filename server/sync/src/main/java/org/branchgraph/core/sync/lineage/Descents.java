@@ -9,6 +9,7 @@ import org.branchgraph.api.GlobalSnapshot;
 import org.branchgraph.api.SourceBranch;
 import org.branchgraph.core.catalog.Branch;
 import org.branchgraph.core.catalog.CatalogView;
+import org.branchgraph.core.catalog.ClusterVersion;
 import org.branchgraph.core.catalog.DamagedStretches;
 import org.branchgraph.core.catalog.Figure;
 import org.branchgraph.core.catalog.Pins;
@@ -66,7 +67,8 @@ public final class Descents {
     }
     return descent
         .putAllDamaged(DamagedStretches.of(catalog, branch.getId()))
-        .setRemainsSince(remainsSince(branch))
+        .setRemainsSince(since(branch, Figure.REMAINS_SINCE.in(catalog), descent.getRemainsSince()))
+        .setMarksSince(since(branch, ClusterVersion.marksSince(catalog), descent.getMarksSince()))
         .setForgottenUntil(
             Math.max(descent.getForgottenUntil(), Pins.forgottenUntil(catalog, branch.getId())))
         .build();
@@ -84,12 +86,11 @@ public final class Descents {
     return until;
   }
 
-  private long remainsSince(Branch branch) {
-    long told = branch.getDescent().getRemainsSince();
+  /** From when on a rule has held, given that for this cluster and for the branch's source. */
+  private static long since(Branch branch, long own, long told) {
     if (branch.getMirror()) {
       return told != 0 || branch.getPublishedCount() == 0 ? told : Snapshots.lastPublished(branch);
     }
-    long own = Figure.REMAINS_SINCE.in(catalog);
     return own == 0 ? 0 : Math.max(own, told == 0 ? branch.getRestoredAt() : told);
   }
 

@@ -280,6 +280,7 @@ public final class Bookings {
       branch
           .getDescentBuilder()
           .setRemainsKeptAfter(run.getDescent().getRemainsKeptAfter())
+          .setMarksSince(run.getDescent().getMarksSince())
           .setForgottenUntil(
               Math.max(
                   branch.getDescent().getForgottenUntil(), run.getDescent().getForgottenUntil()))
