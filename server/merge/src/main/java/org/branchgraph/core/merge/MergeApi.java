@@ -5,6 +5,7 @@ import static org.branchgraph.core.runtime.Failure.Kind.NOT_FOUND;
 import static org.branchgraph.core.runtime.Failure.Kind.OUTCOME_UNKNOWN;
 import static org.branchgraph.core.runtime.Failure.Kind.UNAVAILABLE;
 
+import java.util.Objects;
 import com.google.common.collect.Iterables;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -187,7 +188,7 @@ public final class MergeApi {
       catalog.change(
           deadline,
           update -> {
-            if (ending.equals(Endings.of(update, requestId))) {
+            if (Objects.equals(ending, Endings.of(update, requestId))) {
               Endings.retract(update, requestId);
             }
           });
