@@ -591,3 +591,4 @@ It also made these changes, which nobody else has read yet.
 | `RebaseTwinsTest` | Collects before a wait for a quota only if one has gone before | Restored. The reason for that collection holds, since two waits outlast retention. But the first wait now meets garbage and old stamps again |
 | `RoundTripTest` | A later merge that only the heir doubts must otherwise equal the original's, and at most one in ten may be such. One that both doubt is made and compared | Stricter. All were skipped, uncounted |
 | `ReadsWithoutCatalogTest.norAStampThatWasPrunedMeanwhile` | The node without the catalog does not lead the shard | As strict. In half of the seeds it did, so nothing was pruned, and it gave the right answer where the test demanded a refusal |
+| `ExtremeShapesTest.aQueryOfManyBranchesDoesNotCrowdItselfOut` | Each branch's query has 15 s. A first try gave that time to all 16 together, which no call's timeout had ever demanded, and they took 17.5 s |

@@ -25,8 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ArchiveIT {
   private static final String BRANCHGRAPH = "opt/bin/branchgraph ";
 
-  /** So that the machine's speed decides nothing. */
-  private static final String PATIENTLY = " --timeout 1m";
+  /** The default timeout of one call, here for the whole command. */
+  private static final Duration COMMAND_TIME = Duration.ofSeconds(10);
 
   private final int port = Ports.freeFor(3);
   private final List<Process> nodes = new ArrayList<>();
@@ -51,14 +51,10 @@ class ArchiveIT {
       nodes.add(shell("exec " + BRANCHGRAPH + node + joining + " >log" + i + " 2>&1").start());
     }
     assertThat(Poll.until(Duration.ofMinutes(3), this::isHealthy)).isTrue();
-    succeed(
-        "LC_ALL= LANG=xx_XX.UTF-8 "
-            + BRANCHGRAPH
-            + "put réach/1 --type Reach flow=3.5"
-            + PATIENTLY);
+    succeedInTime("LC_ALL= LANG=xx_XX.UTF-8 " + BRANCHGRAPH + "put réach/1 --type Reach flow=3.5");
 
     assertThat(run(BRANCHGRAPH + "put $(printf 'M\\374hle')").exitCode()).isEqualTo(2);
-    succeed(BRANCHGRAPH + "put M\uFFFDhle" + PATIENTLY);
+    succeedInTime(BRANCHGRAPH + "put M\uFFFDhle");
     assertThat(run(BRANCHGRAPH + "get root >/dev/full").exitCode()).isOne();
 
     String token = Config.load(dir.resolve("secrets/client.json")).token();
@@ -79,7 +75,7 @@ class ArchiveIT {
     nodes.getFirst().destroy();
     assertThat(nodes.getFirst().waitFor(2, MINUTES)).isTrue();
     assertThat(nodes.getFirst().exitValue()).isZero();
-    assertThat(succeed(BRANCHGRAPH + "get réach/1" + PATIENTLY)).contains("réach/1", "3.5");
+    assertThat(succeedInTime(BRANCHGRAPH + "get réach/1")).contains("réach/1", "3.5");
   }
 
   private String address(int node) {
@@ -97,6 +93,10 @@ class ArchiveIT {
         "curl -sS --noproxy '*' --cacert secrets/authority/ca.pem --resolve %s:127.0.0.1"
                 .formatted(host)
             + " -H 'Authorization: Bearer %s' https://%s%s".formatted(token, host, path));
+  }
+
+  private String succeedInTime(String command) {
+    return FairTime.within(COMMAND_TIME, () -> succeed(command + " --timeout 5m"));
   }
 
   private String succeed(String script) {

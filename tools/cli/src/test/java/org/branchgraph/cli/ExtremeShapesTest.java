@@ -1,5 +1,6 @@
 package org.branchgraph.cli;
 
+import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.branchgraph.client.Isolation.WEAK;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.Test;
  * the node alive: a request that is stopped because the heap itself has filled fails the test.
  */
 class ExtremeShapesTest {
+  /** In {@link FairTime}. The client's timeout only ends a test that hangs. */
+  private static final Duration QUERY_TIME = Duration.ofSeconds(15);
+
   @AutoClose
   private final LocalCluster cluster =
       LocalCluster.temporary(
@@ -100,9 +104,15 @@ class ExtremeShapesTest {
         Query.of(
             "WITH size([i IN range(1, 2000000) | i]) AS n UNWIND range(1, 40000) AS i RETURN i");
 
-    assertThat(db.query(List.of("s/*"), query).rows().filter(row -> row.contains(40_000L)))
-        .extracting(List::getFirst)
-        .isEqualTo(IntStream.range(10, 26).mapToObj(i -> "s/" + i).toList());
+    Iterator<List<Object>> lastRows =
+        FairTime.within(QUERY_TIME, () -> db.query(List.of("s/*"), query))
+            .rows()
+            .filter(row -> row.contains(40_000L))
+            .iterator();
+    for (int i = 10; i < 26; i++) {
+      assertThat(FairTime.within(QUERY_TIME, lastRows::next)).startsWith("s/" + i);
+    }
+    assertThat(lastRows).isExhausted();
   }
 
   private void assertRefusedByTheBudget(String query) {
@@ -112,7 +122,7 @@ class ExtremeShapesTest {
   }
 
   private List<List<Object>> rows(String query) {
-    return main.query(query, Map.of()).rows().toList();
+    return FairTime.within(QUERY_TIME, () -> main.query(query, Map.of()).rows().toList());
   }
 
   private static ByteString zeros(int size) {
