@@ -1,12 +1,12 @@
 package org.branchgraph.cli;
 
-import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.branchgraph.client.Isolation.WEAK;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
