@@ -9,6 +9,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -193,8 +194,10 @@ class CarrierTest {
                     }
                   });
 
-          assertThat(atSecondChunk.stream().map(CarrierTest::nodesOf).distinct())
-              .hasSizeBetween(4 - nodesDown, 4);
+          Map<Set<String>, Long> shards = atSecondChunk.stream().collect(Collectors.groupingBy(CarrierTest::nodesOf, Collectors.counting()));
+          assertThat(shards.values()).as("%s", shards).filteredOn(count -> count > 1).hasSizeBetween(4 - nodesDown, 4);
+          // The balancer may have begun to move one, while the copysets were still uneven.
+          assertThat(shards.values()).as("%s", shards).filteredOn(count -> count == 1).hasSizeLessThan(2);
           pair.target.cluster.nodes().forEach(SimNode::start);
           pair.target.cluster.awaitHealthy();
           pair.assertMirrored("main");
