@@ -194,10 +194,18 @@ class CarrierTest {
                     }
                   });
 
-          Map<Set<String>, Long> shards = atSecondChunk.stream().collect(Collectors.groupingBy(CarrierTest::nodesOf, Collectors.counting()));
-          assertThat(shards.values()).as("%s", shards).filteredOn(count -> count > 1).hasSizeBetween(4 - nodesDown, 4);
+          Map<Set<String>, Long> shards =
+              atSecondChunk.stream()
+                  .collect(Collectors.groupingBy(CarrierTest::nodesOf, Collectors.counting()));
+          assertThat(shards.values())
+              .as("%s", shards)
+              .filteredOn(count -> count > 1)
+              .hasSizeBetween(4 - nodesDown, 4);
           // The balancer may have begun to move one, while the copysets were still uneven.
-          assertThat(shards.values()).as("%s", shards).filteredOn(count -> count == 1).hasSizeLessThan(2);
+          assertThat(shards.values())
+              .as("%s", shards)
+              .filteredOn(count -> count == 1)
+              .hasSizeLessThan(2);
           pair.target.cluster.nodes().forEach(SimNode::start);
           pair.target.cluster.awaitHealthy();
           pair.assertMirrored("main");
