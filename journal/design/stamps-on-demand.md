@@ -27,6 +27,25 @@ The night would also pay six packets for each of its 4,000 commits a second on `
 
 **A wrong guess.** I thought that a look after the end could always be answered, with the stamp just below the next change of what was read. But that change may itself be stamped below an earlier commit of another shard, and afterwards nothing tells whether it was. So the look raises `Conflict`.
 
+## Measured
+
+One Python client ran one transaction at a time on `main`, with 2,000 entities, for 4 s each and in two turns. All nodes shared eight cores of a badly overloaded machine, and were half warm.
+So trust the packets, which are TCP segments of the whole cluster less those of an idle one, and only large differences in time. The last row is the same build with the round beside the first read, as in 0.4.1.
+Cells are median ms / processor ms / packets, for the first turn; the second.
+
+| | 3 nodes, 16 shards | 3 nodes, 1,024 shards | 24 nodes, 96 shards |
+| --- | --- | --- | --- |
+| Read and write, in `run` | 19/11/19; 12/5/17 | 11/10/16; 9/9/21 | 59/25/45; 13/14/24 |
+| Read, in `run` | 5/3/10; 3/1/9 | 5/5/11; 6/7/12 | 26/15/25; 4/4/13 |
+| Read, in a `with` block | 30/25/64; 22/12/65 | 5/4/10; 5/4/12 | 23/8/24; 5/5/14 |
+| A lone query by id | 23/18/63; 21/13/63 | 8/7/10; 10/10/11 | 13/9/16; 6/6/12 |
+| Read and `snapshot`, in `run` | 13/6/40; 7/3/39 | 46/67/45; 70/80/52 | 67/67/189; 16/49/126 |
+| Read and write, with the round | 13/8/39; 14/6/42 | 26/50/46; 69/62/48 | 68/65/199; 16/45/129 |
+
+The aim was 30 packets on 24 nodes, and a median on 1,024 shards within 10% of that on 16. Transactions that do not look meet the first, except the writers' first turn, when the machine let only 13 run a second.
+Their packets do not grow with the shards, but the times are too noisy to judge 10%. **A look misses both aims.**
+On 16 shards a `with` block and a lone query are the dearest of all, because they still pass the barrier that spares them conflicts. A stalled node also still delays those.
+
 ## What it costs
 
 - A look still calls every shard, and fails while one has no majority. It no longer logs an entry on each, as `snapshot` did.
