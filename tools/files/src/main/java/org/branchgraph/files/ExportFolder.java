@@ -1,6 +1,9 @@
 package org.branchgraph.files;
 
-import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.ArrayList;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -30,6 +33,7 @@ final class ExportFolder {
   private static final String ENTITIES = "entities";
   private static final String LINKS = "links";
   private static final String MARKS = "marks";
+  private static final Pattern PART = Pattern.compile("(?!0000)\\d{4}");
   private static final Pattern JOB = Pattern.compile("\\d{1,4}-parts-of-branch-\\d+-at-\\d+");
 
   private final Path dir;
@@ -42,7 +46,11 @@ final class ExportFolder {
     this.job = dir.resolve(MARKS, part.count() + "-parts-of-branch-" + branch + "-at-" + stamp);
     this.part = name(part.number());
     refuseOtherJobs();
+    refuseUnmarkedRows();
     Files.createDirectories(job.resolve(this.part));
+    // The part's rows must not outlast this folder in a power cut, or it could not resume.
+    sync(job);
+    sync(dir.resolve(MARKS));
     refuseOtherJobs(); // Two may have begun at once.
     for (String kind : List.of(ENTITIES, LINKS)) {
       Files.createDirectories(dir.resolve(kind, this.part));
@@ -51,40 +59,87 @@ final class ExportFolder {
     sync(dir);
   }
 
-  /** Refuses the entities or links of an export that lacks a part. Any other path passes. */
-  static void requireWhole(Path path) throws IOException {
-    Path folder = path.toAbsolutePath().normalize();
-    Path dir = folder.getParent();
-    if (dir == null || exportsAt(path).isEmpty()) {
-      return;
-    }
-    List<Path> jobs = jobs(dir);
-    if (jobs.size() > 1) {
-      throw new BadFileException(dir, "it holds the parts of several exports; export again");
-    }
-    for (Path job : jobs) {
-      String name = String.valueOf(job.getFileName());
-      int parts = Integer.parseInt(name.substring(0, name.indexOf('-')));
-      for (int part = 1; part <= parts; part++) {
-        Path pieces = folder.resolve(name(part));
-        if (!(ExportMark.in(job.resolve(name(part) + ".done")) instanceof ExportMark mark
-            && holds(pieces, folder.endsWith(LINKS) ? mark.linkBytes() : mark.entityBytes()))) {
-          throw new BadFileException(
-              dir,
-              ("part %s of this export is not there as it was written; run it again, or copy its files here."
-                      + " If you have changed them on purpose, delete the folder marks")
-                  .formatted(new Part(part, parts)));
+  /** Refuses an export's entities or links, or one part of them, unless they are as written. */
+  static void requireWhole(Path folder) throws IOException {
+    for (Path name : names(folder)) {
+      Path above = name.resolveSibling("");
+      for (Path job : jobsOf(name)) {
+        requireOnly(job, name);
+      }
+      if (partOf(name) instanceof Integer part) {
+        for (Path job : jobsOf(above)) {
+          requirePart(job, above, part);
         }
       }
     }
   }
 
-  /** The names of the exports whose entities or links the path is. They tell the snapshot. */
-  static List<String> exportsAt(Path path) throws IOException {
-    Path folder = path.toAbsolutePath().normalize();
-    return folder.endsWith(ENTITIES) || folder.endsWith(LINKS)
-        ? Lists.transform(jobs(folder.resolveSibling("")), job -> String.valueOf(job.getFileName()))
-        : List.of();
+  /** The names of the exports whose entities or links the path leads to. They tell the snapshot. */
+  static Set<String> exportsAt(Path path) throws IOException {
+    Set<String> exports = new TreeSet<>();
+    for (Path folder : Files.isDirectory(path) ? Partition.folders(path) : List.<Path>of()) {
+      for (Path name : names(folder)) {
+        jobsOf(name).forEach(job -> exports.add(String.valueOf(job.getFileName())));
+      }
+    }
+    return exports;
+  }
+
+  /** The marks may lie beside the folder itself, or beside any symbolic link on the way to it. */
+  private static List<Path> names(Path folder) throws IOException {
+    List<Path> names = new ArrayList<>(List.of(folder.toRealPath()));
+    for (Path link = folder.toAbsolutePath().normalize();
+        Files.isSymbolicLink(link);
+        link = link.resolveSibling(Files.readSymbolicLink(link))) {
+      names.add(link);
+    }
+    return names;
+  }
+
+  private static List<Path> jobsOf(Path rows) throws IOException {
+    Path dir = rows.resolveSibling("");
+    List<Path> jobs = rows.endsWith(ENTITIES) || rows.endsWith(LINKS) ? jobs(dir) : List.of();
+    if (jobs.size() > 1) {
+      throw new BadFileException(dir, "it holds the parts of several exports; export again");
+    }
+    return jobs;
+  }
+
+  private static void requireOnly(Path job, Path rows) throws IOException {
+    for (int part = 1; part <= partCount(job); part++) {
+      requirePart(job, rows, part);
+    }
+    for (Path entry : Partition.visibleIn(rows)) {
+      if (!(partOf(entry) instanceof Integer part && part <= partCount(job))) {
+        throw new BadFileException(
+            entry,
+            "it is no part of the export %s, and may hold an earlier one's rows; move it away"
+                .formatted(job.getFileName()));
+      }
+    }
+  }
+
+  private static void requirePart(Path job, Path rows, int part) throws IOException {
+    if (!(ExportMark.in(job.resolve(name(part) + ".done")) instanceof ExportMark mark
+        && holds(
+            rows.resolve(name(part)),
+            rows.endsWith(LINKS) ? mark.linkBytes() : mark.entityBytes()))) {
+      throw new BadFileException(
+          rows.resolveSibling(""),
+          ("part %s/%s of this export is not there as it was written; run it again, or copy its files here."
+                  + " If you have changed them on purpose, delete the folder marks")
+              .formatted(part, partCount(job)));
+    }
+  }
+
+  private static int partCount(Path job) {
+    String name = String.valueOf(job.getFileName());
+    return Integer.parseInt(name.substring(0, name.indexOf('-')));
+  }
+
+  private static @Nullable Integer partOf(Path folder) {
+    String name = String.valueOf(folder.getFileName());
+    return PART.matcher(name).matches() ? Integer.valueOf(name) : null;
   }
 
   /** An interrupted copy leaves a file that is empty or cut short, and may still parse. */
@@ -128,6 +183,19 @@ final class ExportFolder {
             ("it holds another export (%s); give all parts the same branch, tag and number of"
                     + " parts, or choose another folder")
                 .formatted(other.getFileName()));
+      }
+    }
+  }
+
+  /** A part makes its folder of marks before those of its rows. */
+  private void refuseUnmarkedRows() throws IOException {
+    for (Path rows : List.of(dir.resolve(ENTITIES), dir.resolve(LINKS))) {
+      for (Path entry : Files.isDirectory(rows) ? Partition.visibleIn(rows) : List.<Path>of()) {
+        if (!Files.isDirectory(job.resolve(String.valueOf(entry.getFileName())))) {
+          throw new BadFileException(
+              entry,
+              "no mark shows that this export wrote it, and an import would load it too; move it away, or choose another folder");
+        }
       }
     }
   }

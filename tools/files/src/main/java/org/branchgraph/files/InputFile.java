@@ -74,8 +74,7 @@ record InputFile(
     Map<Path, InputFile> files = new LinkedHashMap<>();
     for (Kind kind : List.of(Kind.ENTITIES, Kind.LINKS)) {
       for (Path path : kind == Kind.ENTITIES ? options.entities : options.links) {
-        ExportFolder.requireWhole(path);
-        for (Path part : Files.isDirectory(path) ? Partition.parts(path) : List.of(path)) {
+        for (Path part : Files.isDirectory(path) ? filesIn(path) : List.of(path)) {
           if (Files.exists(part) && !Files.isRegularFile(part)) {
             throw new BadFileException(part, "it is a pipe or a device; name a file or a folder");
           }
@@ -97,6 +96,16 @@ record InputFile(
     }
     List<InputFile> all = List.copyOf(files.values());
     return options.encoding.equals(UTF_8) ? all : withUtf8Apart(all);
+  }
+
+  private static List<Path> filesIn(Path given) throws IOException {
+    List<Path> folders = Partition.folders(given);
+    for (Path folder : folders) {
+      ExportFolder.requireWhole(folder);
+    }
+    List<Path> parts = Partition.parts(given);
+    TableFormats.requireCurrent(folders, parts);
+    return parts;
   }
 
   /** The option is not meant for a file with UTF-8's mark, nor for JSON in UTF-8 beside a table. */

@@ -11,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +31,6 @@ final class Partition {
       Pattern.compile("#(?<autosaved>.+)#|(?<saved>.+?)(\\.~\\d+~|~|\\.bak|\\.BAK|\\.orig)");
   private static final Pattern UNDERSCORED_TABLE =
       Pattern.compile("_[^=]*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz)?");
-  private static final String DELTA_LOG = "_delta_log";
-  private static final Pattern DELTA_FILE =
-      Pattern.compile("\"path\":\\s*\"(?:[^\"]*/)?([^\"/]*)\"");
   private static final Pattern HIDDEN = Pattern.compile("[._][^=]*");
   private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "");
 
@@ -70,45 +66,52 @@ final class Partition {
   }
 
   /** A folder's files in order, without the markers and checksums that lie beside the parts. */
-  static List<Path> parts(Path folder) throws IOException {
+  static List<Path> parts(Path given) throws IOException {
     List<Path> parts = new ArrayList<>();
-    collect(folder, List.of(), parts);
-    if (parts.isEmpty()) {
-      throw new BadFileException(folder, "the folder holds no files");
+    for (Path folder : folders(given)) {
+      for (Path entry : MoreFiles.listFiles(folder)) {
+        String name = String.valueOf(entry.getFileName());
+        if (UNDERSCORED_TABLE.matcher(name).matches()) {
+          throw new BadFileException(
+              entry,
+              "a name with _ in front marks what is no part of the data; rename it, or move it away");
+        } else if (!isHidden(entry) && !Files.isDirectory(entry) && !isBackup(entry, name)) {
+          parts.add(entry);
+        }
+      }
     }
-    Path table = dataSet(folder.resolve(DELTA_LOG));
-    if (!Files.isDirectory(folder.resolve(DELTA_LOG))
-        && Files.isDirectory(table.resolve(DELTA_LOG))) {
-      checkDeltaLog(table.resolve(DELTA_LOG), parts);
+    if (parts.isEmpty()) {
+      throw new BadFileException(given, "the folder holds no files");
     }
     return parts.stream().sorted().toList();
   }
 
-  private static void collect(Path folder, List<Path> above, List<Path> parts) throws IOException {
+  /** The folder, and those in it whose files count. */
+  static List<Path> folders(Path given) throws IOException {
+    List<Path> folders = new ArrayList<>();
+    collect(given, List.of(), folders);
+    return folders;
+  }
+
+  static List<Path> visibleIn(Path folder) throws IOException {
+    return MoreFiles.listFiles(folder).stream().filter(entry -> !isHidden(entry)).toList();
+  }
+
+  static boolean isHidden(Path entry) {
+    return HIDDEN.matcher(String.valueOf(entry.getFileName())).matches();
+  }
+
+  private static void collect(Path folder, List<Path> above, List<Path> folders)
+      throws IOException {
     Path real = folder.toRealPath();
     if (above.stream().anyMatch(each -> each.startsWith(real))) {
       throw new BadFileException(folder, "it is a link to a folder above it; remove the link");
     }
-    int first = parts.size();
-    for (Path entry : MoreFiles.listFiles(folder)) {
-      String name = String.valueOf(entry.getFileName());
-      if (UNDERSCORED_TABLE.matcher(name).matches()) {
-        throw new BadFileException(
-            entry,
-            "a name with _ in front marks what is no part of the data; rename it, or move it away");
-      }
-      if (HIDDEN.matcher(name).matches()) {
-        continue;
-      }
+    folders.add(folder);
+    for (Path entry : visibleIn(folder)) {
       if (Files.isDirectory(entry)) {
-        collect(entry, Stream.concat(above.stream(), Stream.of(real)).toList(), parts);
-      } else if (!isBackup(entry, name)) {
-        parts.add(entry);
+        collect(entry, Stream.concat(above.stream(), Stream.of(real)).toList(), folders);
       }
-    }
-    Path log = folder.resolve(DELTA_LOG);
-    if (Files.isDirectory(log)) {
-      checkDeltaLog(log, parts.subList(first, parts.size()));
     }
   }
 
@@ -126,31 +129,7 @@ final class Partition {
     return true;
   }
 
-  /** Delta Lake leaves a file in place when it changes its rows, or fails to commit it. */
-  private static void checkDeltaLog(Path log, List<Path> parts) throws IOException {
-    boolean onlyAdds = Files.exists(log.resolve("0".repeat(20) + ".json"));
-    Set<String> added = new HashSet<>();
-    for (Path commit : MoreFiles.listFiles(log)) {
-      if (onlyAdds && commit.toString().endsWith(".json")) {
-        String actions = Files.readString(commit);
-        onlyAdds = !actions.contains("\"remove\":");
-        DELTA_FILE.matcher(actions).results().forEach(at -> added.add(unescape(at.group(1))));
-      }
-    }
-    if (!onlyAdds) {
-      throw new BadFileException(
-          log,
-          "the files of this Delta Lake table may hold rows that it has deleted or changed; write the table out as Parquet");
-    }
-    for (Path part : parts) {
-      if (!added.contains(String.valueOf(part.getFileName()))) {
-        throw new BadFileException(
-            part, "the Delta Lake table's log does not add it; move it away");
-      }
-    }
-  }
-
-  private static String unescape(String text) {
+  static String unescape(String text) {
     String escaped = text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B");
     return URLDecoder.decode(escaped, StandardCharsets.UTF_8);
   }

@@ -174,6 +174,92 @@ class FoldersTest {
     assertThatThrownBy(() -> Staged.of(options)).hasMessageContaining("Delta Lake");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Hudi, .hoodie/hoodie.properties, part-0.csv, ''",
+    "Hudi, .hoodie/hoodie.properties, b=1/part-0.csv, b=1",
+    "Hudi, 2030/01/.hoodie_partition_metadata, 2030/01/part-0.csv, 2030",
+    "Iceberg, metadata/00001-5f.metadata.json, data/part-0.csv, ''",
+    "Iceberg, metadata/v2.metadata.json, data/b=1/part-0.csv, data",
+    "Iceberg, metadata/v2.metadata.json.gz, data/b=1/part-0.csv, data/b=1",
+    "Paimon, snapshot/snapshot-2, b=1/bucket-0/data-0.csv, b=1/bucket-0",
+    "Hive, delta_0000001_0000001_0000/000000_0, base_0000001/000000_0, ''",
+    "DuckLake, ducklake-0197-delete.parquet, ducklake-0196.parquet, ''",
+    "_temporary, _temporary/0/task/part-1.csv, part-0.csv, ''",
+    "_commits, _commits/7.log, part-0.csv, ''"
+  })
+  void aTableWhoseFilesMayNotBeItsRowsIsRefusedByName(
+      String name, String marker, String rows, String given) throws IOException {
+    write("table/" + marker, "id\nmarker\n");
+    write("table/" + rows, "id\ng\n");
+    Path folder = dir.resolve("table").resolve(given);
+    for (Path way : List.of(folder, Files.createSymbolicLink(dir.resolve("link"), folder))) {
+      options.entities = List.of(way);
+      assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll(name, "one by one");
+    }
+    options.entities = List.of(dir.resolve("table").resolve(rows));
+
+    assertThat(Staged.of(options).entities()).containsOnlyKeys("g");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "part-0.csv, .git/HEAD",
+    "part-0.csv, .ipynb_checkpoints/look.ipynb",
+    "part-0.csv, _old/part-0.csv",
+    "gauges.csv, _notes/README.md",
+    "base_20300101/gauges.csv, .cache/index"
+  })
+  void aHiddenFolderThatCannotBeATablesLogIsLeftOut(String rows, String other) throws IOException {
+    write(rows, "id\ng\n");
+    write(other, "id\nhidden\n");
+
+    assertThat(Staged.of(options).shown()).isEqualTo("g{}");
+  }
+
+  @Test
+  void aFileThatAStreamOfSparksDidNotCommitIsRefused() throws IOException {
+    write("part-0.csv", "id\ng\n");
+    write("_spark_metadata/0", "v1\n{\"path\":\"file:///t/part-0.csv\",\"action\":\"add\"}\n");
+    assertThat(Staged.of(options).shown()).isEqualTo("g{}");
+    write("part-1.csv", "id\nnever committed\n");
+
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("part-1", "Spark");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          _started_8   |                                                                  | tid-8
+          _committed_8 | {"added":["part-0-tid-8-b.csv"],"removed":["part-0-tid-7-a.csv"]} | tid-7
+          """)
+  void aFileThatDatabricksReplacedOrDidNotCommitIsRefused(String mark, String text, String stale)
+      throws IOException {
+    write("part-0-tid-7-a.csv", "id\ng\n");
+    write("_started_7", "");
+    write("_committed_7", "{\"added\":[\"part-0-tid-7-a.csv\"],\"removed\":[]}");
+    assertThat(Staged.of(options).shown()).isEqualTo("g{}");
+    write("part-0-tid-8-b.csv", "id\nh\n");
+    write(mark, String.valueOf(text));
+
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll(stale, "Databricks");
+  }
+
+  @Test
+  void aDeltaTableThatRenamesItsColumnsIsRefused() throws IOException {
+    write("part-0.csv", "id,col-5f\ng,1\n");
+    write(
+        "_delta_log/00000000000000000000.json",
+        """
+        {"metaData":{"configuration":{"delta.columnMapping.mode":"name"}}}
+        {"add":{"path":"part-0.csv"}}
+        """);
+
+    assertThatThrownBy(() -> Staged.of(options)).hasMessageContainingAll("Delta Lake", "columns");
+  }
+
   private void write(String name, String text) throws IOException {
     Path path = dir.resolve(name);
     Files.createDirectories(path.getParent());
