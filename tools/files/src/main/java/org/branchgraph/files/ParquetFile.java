@@ -45,13 +45,20 @@ final class ParquetFile implements Table {
   /** The library announces itself on standard error. A logger keeps its level only while held. */
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
+  /**
+   * The library fills batches of 100,000 rows, as if each text or geometry had 16 bytes, and only a
+   * property changes that for a reader of rows.
+   */
+  private static final int ROWS_PER_BATCH = 256;
+
   static {
+    System.setProperty("hardwood.internal.batchSize", String.valueOf(ROWS_PER_BATCH));
     LIBRARY_LOG.setLevel(java.util.logging.Level.WARNING);
   }
 
   private final InputFile file;
   private List<Column> columns = List.of();
-  private ArrowDurations durations = new ArrowDurations(Map.of());
+  private @Nullable WriterTypes writerTypes;
 
   /** An index of evenly spaced integers, which pandas keeps in no column. It may hold the ids. */
   private Map<?, ?> range = Map.of();
@@ -140,8 +147,8 @@ final class ParquetFile implements Table {
 
   private Header header(ParquetFileReader parquet) throws IOException {
     Map<String, String> metadata = parquet.getFileMetaData().keyValueMetadata();
-    durations = new ArrowDurations(metadata);
     GroupNode root = parquet.getFileSchema().getRootNode();
+    writerTypes = new WriterTypes(parquet.getFileMetaData(), root);
     List<String> titles = new Trees.Fields(struct(root, null), file).names;
     if (JsonValues.parse(metadata.getOrDefault("pandas", "{}")) instanceof Map<?, ?> pandas
         && pandas.get("index_columns") instanceof List<?> indexes
@@ -203,7 +210,7 @@ final class ParquetFile implements Table {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     for (SchemaNode field : schema.children()) {
       int index = fields.size();
-      Object cell = struct == null || struct.isNull(index) ? null : struct.getValue(index);
+      Object cell = struct == null || struct.isNull(index) ? null : cell(struct, index, field);
       Object value =
           field instanceof GroupNode group && group.isStruct()
               ? struct(group, (StructAccessor) cell)
@@ -220,8 +227,18 @@ final class ParquetFile implements Table {
     return fields;
   }
 
-  /** Dates, times and durations become ISO 8601 text. */
-  private @Nullable Object tree(SchemaNode field, @Nullable Object cell, Supplier<Object> raw) {
+  private Object cell(StructAccessor struct, int index, SchemaNode field) {
+    return requireNonNull(writerTypes).isDurationAsTime(field)
+        ? struct.getRawValue(index)
+        : struct.getValue(index);
+  }
+
+  /** Dates and times become ISO 8601 text. */
+  private @Nullable Object tree(SchemaNode field, @Nullable Object stored, Supplier<Object> raw) {
+    Object cell =
+        stored != null && field instanceof PrimitiveNode leaf
+            ? requireNonNull(writerTypes).meant(leaf, stored)
+            : stored;
     return switch (cell) {
       case null -> null;
       case PqList items ->
@@ -235,7 +252,7 @@ final class ParquetFile implements Table {
               .toList();
       case PqMap map -> map((GroupNode) field, map);
       case PqStruct struct -> struct((GroupNode) field, struct);
-      case Boolean _, Float _, Double _, BigDecimal _ -> cell;
+      case Boolean _, Float _, Double _, BigDecimal _, BadValue _ -> cell;
       case Number integer -> integer((PrimitiveNode) field, integer.longValue());
       case String text when text.contains("\uFFFD") && raw.get() instanceof byte[] bytes ->
           Trees.text(ByteString.copyFrom(bytes));
@@ -259,10 +276,10 @@ final class ParquetFile implements Table {
     return object;
   }
 
-  private Object integer(PrimitiveNode leaf, long bits) {
+  private static Object integer(PrimitiveNode leaf, long bits) {
     if (bits < 0 && leaf.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
       return BigDecimal.valueOf(bits).add(BigDecimal.TWO.pow(type.bitWidth()));
     }
-    return durations.withUnit(leaf.columnIndex(), bits);
+    return bits;
   }
 }

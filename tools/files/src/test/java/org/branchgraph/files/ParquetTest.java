@@ -1,5 +1,9 @@
 package org.branchgraph.files;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashSet;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,6 +135,69 @@ class ParquetTest {
   @Test
   void neo4jsIdsComeBeforeAPropCalledId() throws IOException {
     assertThat(read("neo4j").props("a")).containsOnlyKeys("uid", "id", "km");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          spark       | odd      | variant         | a{count=7, wait='PT1H30M', age='P1Y2M', box.n=1, box.lags=[PT-0.001S]}
+          spark-2     | flood    | Julian          | a{built='1850-01-01'}
+          fastparquet | odd      | period          | a{wait='PT30H', early='PT-1S', noon='12:00'}
+          avro        | odd      | local-timestamp | a{count=7}
+          arrow       | odd seen | lab.fixed_point | a{count=7, dry=true, note='x'}
+          """)
+  void aTypeThatOnlyItsWriterRecordsIsReadOrRefusedByName(
+      String fixture, String unknown, String type, String rest) throws IOException {
+    List<String> refused = List.of(unknown.split(" "));
+    assertThatThrownBy(() -> read(fixture)).hasMessageContainingAll(type, "--ignore-column");
+    for (int i = 0; i < refused.size(); i++) {
+      options.ignoredColumns = refused.subList(0, i);
+      assertThatThrownBy(() -> read(fixture)).hasMessageContaining("'" + refused.get(i));
+    }
+    options.ignoredColumns = refused;
+    assertThat(read(fixture).shown()).isEqualTo(rest);
+  }
+
+  @Test
+  void aDecimalThatIsStoredAsTextIsRefused() throws IOException {
+    for (String fixture : List.of("decimal-cockroach", "decimal-spelled")) {
+      assertThatThrownBy(() -> read(fixture)).hasMessageContainingAll("'km'", "decimal as text");
+    }
+    assertThat(read("decimal-binary").shown()).as("digits by chance").isEqualTo("a{km=125.94}");
+  }
+
+  @Test
+  void aRowGroupMayBeLargerThanTheHeap() throws IOException, InterruptedException {
+    Process reader =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx128m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                RowCounter.class.getName(),
+                copy("geometries", "geometries").toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(reader.inputReader().lines()).contains("30000 rows");
+    assertThat(reader.waitFor()).isZero();
+  }
+
+  static final class RowCounter {
+    private RowCounter() {}
+
+    static void main(String[] arguments) throws IOException {
+      var options = new ImportOptions();
+      options.entities = List.of(Path.of(arguments[0]));
+      var rows = new AtomicLong();
+      InputFile file = InputFile.all(options, new HashSet<>()).getFirst();
+      file.open().read(_ -> rows.incrementAndGet(), _ -> {});
+      System.out.println(rows + " rows");
+    }
   }
 
   private Staged read(String fixture) throws IOException {
