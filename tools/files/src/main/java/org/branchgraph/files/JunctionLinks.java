@@ -156,6 +156,7 @@ final class JunctionLinks {
   private boolean passIfItsLink(Fact row, Link link) {
     LinkTable table = staging.table(row);
     if (table.owns(link, row.name())) {
+      table.hasStoredLinks = true;
       staging.passForReach(link, Tag.OWN, row);
       return true;
     }

@@ -56,6 +56,9 @@ final class LinkPlanner {
     /** The origins that it loses unless a row lists it. */
     final Set<Origin> released = new HashSet<>();
 
+    /** Says that it is another table's, which the files may correct under a new name. */
+    @Nullable Fact ifRenamed;
+
     Stored(Link link) {
       this.link = link;
     }
@@ -89,6 +92,7 @@ final class LinkPlanner {
   private boolean removedAny;
   private @Nullable Fact corrected;
   private @Nullable Link unlisted;
+  private final List<Fact> rivalsIfRenamed = new ArrayList<>();
 
   LinkPlanner(Plan plan) {
     this.plan = plan;
@@ -131,7 +135,9 @@ final class LinkPlanner {
         old.trimmed = true;
       }
       boolean isQuestion = fact.tag() == Tag.FOREIGN || fact.tag() == Tag.RIVAL;
-      if (!(isQuestion && staging.table(fact).isKnownApartFrom(link))) {
+      if (isQuestion && staging.table(fact).needsRenameToOwn(link)) {
+        old.ifRenamed = fact;
+      } else if (!(isQuestion && staging.table(fact).isKnownApartFrom(link))) {
         old.fates.merge(fact.tag(), fact, (one, other) -> one.reach().isEmpty() ? other : one);
       }
       if (fact.tag() == Tag.OWN || fact.tag() == Tag.UNLISTED) {
@@ -301,6 +307,7 @@ final class LinkPlanner {
 
   private void planUpdate(Listed row, Stored old) {
     plan.overlaps = true;
+    old.link.origins().forEach(origin -> staging.table(row.fact).repeatedTables.add(origin.table()));
     Sheet sheet = staging.sheet(row.fact);
     Map<String, Object> before = old.link.props();
     plan.checkNulls(row.fact, sheet.links, before);
@@ -379,6 +386,8 @@ final class LinkPlanner {
       remove(release, link);
     } else if (doubt != null && named.containsKey(link.key())) {
       remove(doubt, link);
+    } else if (release == null && old.ifRenamed != null && named.containsKey(link.key())) {
+      remove(old.ifRenamed, link);
     } else if (doubt != null && !staging.options.decidesDoubts()) {
       plan.linksInDoubt.add(doubt, link);
     } else if (old.fates.containsKey(Tag.BLOCKS)) {
@@ -394,6 +403,12 @@ final class LinkPlanner {
       plan.linksInDoubt.add(doubt, link);
     } else if (old.fates.containsKey(Tag.RIVAL)) {
       noteRival(requireNonNull(old.fates.get(Tag.RIVAL)), link);
+    } else if (old.ifRenamed != null && !staging.table(old.ifRenamed).hasStoredLinks) {
+      if (old.ifRenamed.tag() == Tag.RIVAL) {
+        rivalsIfRenamed.add(old.ifRenamed);
+      } else {
+        plan.linksInDoubt.addIfRenamed(old.ifRenamed);
+      }
     }
   }
 
@@ -460,6 +475,10 @@ final class LinkPlanner {
                   + " pass --update to keep it, or list the unchanged links too")
               .formatted(ends(unlisted)));
     }
+    if (added != null) {
+      rivalsIfRenamed.forEach(plan.linksInDoubt::addIfRenamed);
+    }
+    rivalsIfRenamed.clear();
     corrected = null;
     unlisted = null;
     added = null;

@@ -60,6 +60,9 @@ final class LinkTable {
 
   volatile boolean hasStoredLinks;
 
+  /** The tables of the stored links that its rows list. */
+  final Set<String> repeatedTables = ConcurrentHashMap.newKeySet();
+
   LinkTable(Sheet sheet, int file) {
     String given = sheet.file.options().table;
     this.shape = shapeOf(sheet);
@@ -84,13 +87,23 @@ final class LinkTable {
   }
 
   /**
-   * Whether a link that it does not own may be its own from before it had this name: any if the
-   * name follows the columns, and else one with the name that it would have without {@code
-   * --table}.
+   * Whether a link that it does not own may be its own from before it had this name. A default name
+   * that the user has typed says that it is not.
    */
   boolean mayHaveListed(Link link) {
-    return link.origins().stream()
-        .anyMatch(origin -> !isNameGiven || (isNamed && origin.table().equals(defaultName)));
+    return !link.origins().isEmpty() && (!isNameGiven || isNamed);
+  }
+
+  /**
+   * Whether only other tables have the link, and none of them under the name that this one would
+   * have without {@code --table}. It is then this one's only if the user has renamed the table.
+   */
+  boolean needsRenameToOwn(Link link) {
+    return isNamed
+        && !link.origins().isEmpty()
+        && link.origins().stream()
+            .map(Origin::table)
+            .noneMatch(other -> other.equals(name) || other.equals(defaultName));
   }
 
   /**

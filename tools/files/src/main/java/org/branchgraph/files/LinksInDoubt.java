@@ -1,5 +1,6 @@
 package org.branchgraph.files;
 
+import org.branchgraph.files.ImportOptions.Existing;
 import static org.branchgraph.files.BadValue.quote;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -20,12 +21,14 @@ import org.branchgraph.files.Fact.Tag;
 final class LinksInDoubt {
   private final Staging staging;
   private final Sorter links;
+  private final Sorter linksIfRenamed;
   private final Earliest first = new Earliest();
   private final Earliest unmatched = new Earliest();
 
   LinksInDoubt(Staging staging, Scratch scratch) {
     this.staging = staging;
     this.links = new Sorter(scratch);
+    this.linksIfRenamed = new Sorter(scratch);
   }
 
   /** Passes on the links that the user has named. */
@@ -65,6 +68,10 @@ final class LinksInDoubt {
       cause =
           "which the table %s has too, and the branch does not show whether that is this one under another name"
               .formatted(quote(other));
+    } else if (staging.table(at).needsRenameToOwn(link)) {
+      cause =
+          "which came from the table %s, while %s may be a new name; pass --table with the old name if the files correct that table"
+              .formatted(quote(other), quote(name));
     } else if (staging.table(at).isNamed) {
       cause =
           "which came from the table %s, and the branch does not show whether that is this one before it was named"
@@ -76,6 +83,23 @@ final class LinksInDoubt {
     }
     first.offer(at, subject + ", " + cause);
     links.add(at);
+  }
+
+  /** Takes another table's link, beside the rows of a table that has no link on the branch yet. */
+  void addIfRenamed(Fact link) {
+    linksIfRenamed.add(link);
+  }
+
+  /** A new table has nothing of its own to correct, and seldom repeats another one's links. */
+  private void addIfCorrected(Fact at) {
+    Link link = Link.of(at.link());
+    Existing existing = staging.options.existing;
+    if (existing.replaces()
+        || existing == Existing.UPDATE
+        || link.origins().stream()
+            .anyMatch(origin -> staging.table(at).repeatedTables.contains(origin.table()))) {
+      add(at, link);
+    }
   }
 
   /** Takes a line of the user's list for which no link goes. */
@@ -103,6 +127,7 @@ final class LinksInDoubt {
   }
 
   void refuseIfAny(Progress progress) throws IOException {
+    linksIfRenamed.forEachRange(range -> range.forEachRemaining(this::addIfCorrected));
     if (first.count() == 0) {
       return;
     } else if (staging.options.decidesDoubts()) {

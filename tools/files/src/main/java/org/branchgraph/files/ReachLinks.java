@@ -50,6 +50,7 @@ final class ReachLinks {
   void consider(Link link) {
     if (table.owns(link, "")) {
       own.add(link);
+      table.hasStoredLinks = true;
     } else if (mayHaveMade(link)) {
       withoutOrigin.add(link);
     } else if (staging.mayBeUnderAnotherName(link, table)) {

@@ -24,7 +24,8 @@ import org.branchgraph.files.ImportOptions.Existing;
 /**
  * Several tables link the same few places with one type, and are corrected at random, in part or
  * whole and with crashes. A refusal is answered with --add. No table may lose a link, and no link
- * may stay that no table has, unless --add kept it. Tables with names are never refused.
+ * may stay that no table has, unless --add kept it. A table with a name is refused only
+ * if it could be another one renamed: it has no link at its rows' reaches, and repeats one.
  */
 class SeveralTablesTest {
   private static final int ROUNDS = 14;
@@ -77,6 +78,7 @@ class SeveralTablesTest {
   private Random random = new Random(0);
   private List<String> places = List.of();
   private Start start = Start.PLAIN;
+  private boolean mayBeRenamed;
 
   @Property(tries = 120, shrinking = ShrinkingMode.OFF)
   void noTableLosesALinkToAnother(@ForAll long seed, @ForAll Start start) throws IOException {
@@ -166,10 +168,28 @@ class SeveralTablesTest {
     options.targetColumn = table.target;
     options.table = start == Start.NAMED ? table.name() : null;
     history.add(lines.toString());
+    mayBeRenamed = mayBeRenamed(table, rows);
     load(options, random.nextInt(6));
     load(options, Long.MAX_VALUE);
     history.add(graph.shownLinks() + "\n");
     assertThat(load(options, 0)).as("repeated after %s", history).isZero();
+  }
+
+  private boolean mayBeRenamed(Table table, Map<String, Ends> rows) {
+    for (Link link : visibleLinks()) {
+      for (Link.Origin origin : link.origins()) {
+        String reach =
+            switch (table) {
+              case DOWN, DIVERSION -> link.source();
+              case FEEDER -> link.target();
+              case JUNCTIONS -> origin.row();
+            };
+        if (origin.table().equals(table.name()) && rows.containsKey(reach)) {
+          return false;
+        }
+      }
+    }
+    return visibleLinks().stream().map(Ends::of).anyMatch(rows::containsValue);
   }
 
   private long load(ImportOptions options, long editsMax) throws IOException {
@@ -177,7 +197,12 @@ class SeveralTablesTest {
       return graph.load(options, editsMax);
     } catch (BadFileException e) {
       history.add(e.getMessage());
-      assertThat(start).as("%s", history).isNotEqualTo(Start.NAMED);
+      if (start == Start.NAMED) {
+        assertThat(mayBeRenamed).as("%s", history).isTrue();
+        assertThat(e).hasMessageContainingAll("new name", "--add");
+        options.keepLinksInDoubt = true;
+        return graph.load(options, editsMax);
+      }
       assertThat(e).as("%s", history).hasMessageContaining("--add");
       // A lone table is refused only over the links of an earlier release.
       int earlier = start == Start.BY_AN_EARLIER_RELEASE ? 1 : 0;

@@ -116,6 +116,57 @@ class TableNamesTest extends RiverTables {
     assertThat(graph.notes).anySatisfy(note -> assertThat(note).contains("'a' to 'b'", "'links'"));
   }
 
+  @Test
+  void aRiverThatIsCorrectedUnderANewNameIsAskedAboutItsOldLinks() throws IOException {
+    options.table = "rivers-2030";
+    river("id,to\na,b\nb,c\nc,d\n");
+    options.table = "rivers-2031";
+    String corrected = "id,to\na,c\nb,c\nc,\n";
+    assertInDoubt(corrected, "a link b 0", "c link d 0");
+    assertThatThrownBy(() -> river(corrected)).hasMessageContainingAll("'rivers-2030'", "--table");
+    riverRemovingDoubts(corrected);
+
+    assertThat(links()).containsExactly("a link c 0", "b link c 0");
+  }
+
+  @Test
+  void soIsOneBetweenJunctions() throws IOException {
+    options.sourceColumn = "from";
+    options.table = "pipes-2030";
+    river("id,from,to\np,a,b\nq,b,c\n");
+    options.table = "pipes-2031";
+
+    assertInDoubt("id,from,to\np,a,c\nq,b,c\n", "a link b p");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ASK, 'b,c'", "REPLACE, 'b,c'", "REPLACE, ''"})
+  void soIsATableOfLinks(Existing existing, String unchanged) throws IOException {
+    ImportOptions table = replacing("source,target\na,b\nb,c\n");
+    table.table = "canals-2030";
+    load(table);
+    table.links = files("source,target\na,c\n" + unchanged);
+    table.table = "canals-2031";
+    table.existing = existing;
+    table.removeLinks = MemoryGraph.listInDoubt(catchThrowable(() -> load(table)));
+    load(table);
+
+    assertThat(links()).containsExactly("a link c 0", "b link c 0");
+  }
+
+  @Test
+  void aSecondTableIsNotAskedUnlessItIsNewAndLooksLikeACorrection() throws IOException {
+    options.table = "rivers";
+    river("id,to\na,b\nb,c\nc,d\n");
+    options.table = "canals";
+    river("id,to\na,c\n");
+    options.existing = Existing.REPLACE;
+    river("id,to\na,d\nb,c\nc,a\n");
+
+    assertThat(links())
+        .containsExactly("a link b 0", "a link d 0", "b link c 0", "c link a 0", "c link d 0");
+  }
+
   private ImportOptions replacing(String table) throws IOException {
     var replacing = new ImportOptions();
     replacing.links = files(table);
