@@ -46,6 +46,11 @@ final class Column {
   /** Whether an option says that it holds numbers. */
   boolean numeric;
 
+  // What the format row of an RDB table says. The USGS declares many columns of numbers as text,
+  // so it decides only what the cells leave in doubt.
+  boolean declaredText;
+  boolean declaredNumber;
+
   /** Whether its values are as an export wrote them, and are to keep their types. */
   boolean exported;
 

@@ -52,6 +52,11 @@ final class DelimitedFile implements Table {
             .boxed()
             .toList();
     layout.titles().stream().filter(DelimitedFile::isWord).forEach(words::add);
+    List<String> formats = layout.isRdb() ? layout.formatRow() : null;
+    for (int i = 0; formats != null && i < formats.size(); i++) {
+      columns.get(i).declaredText = formats.get(i).matches("\\d+[sS]");
+      columns.get(i).declaredNumber = formats.get(i).matches("\\d+[nN]");
+    }
     checkForUnsplitIds();
     if (columns.getFirst().title.isEmpty()
         && layout.rows().stream().allMatch(row -> row.cells().getFirst().matches("\\d*"))) {
