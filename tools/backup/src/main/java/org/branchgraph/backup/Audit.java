@@ -1,5 +1,6 @@
 package org.branchgraph.backup;
 
+import java.nio.file.NoSuchFileException;
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -50,7 +51,10 @@ record Audit(ObjectStore store, Workers workers) {
     return Optional.empty();
   }
 
-  /** The indexes that can be read. Their chunks are looked for, but not read. */
+  /**
+   * The indexes that are there and sound. Their chunks are looked for, but not read. A store that
+   * fails to answer says nothing of them, so that is thrown.
+   */
   List<BackupIndex> inspect(List<Backup> backups, Consumer<String> problems) {
     List<BackupIndex> indexes = new ArrayList<>();
     for (Backup backup : backups) {
@@ -59,6 +63,10 @@ record Audit(ObjectStore store, Workers workers) {
         absences(backup, index).forEach(problems);
         indexes.add(index);
       } catch (UncheckedIOException e) {
+        if (!(e.getCause() instanceof NoSuchFileException
+            || e.getCause() instanceof BackupIndex.DamagedException)) {
+          throw e;
+        }
         problems.accept(
             "the index of backup " + backup.stamp() + " cannot be read: " + e.getMessage());
       }

@@ -16,6 +16,15 @@ import org.branchgraph.pump.StoredChunk;
 record BackupIndex(Manifest manifest, List<StoredChunk> chunks) {
   private static final int FORMAT = 1;
 
+  /** The store has delivered the object, and it is no index. */
+  static final class DamagedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DamagedException(String key, IOException cause) {
+      super(key + " is damaged", cause);
+    }
+  }
+
   @SuppressWarnings("ArrayRecordComponent") // Only Jackson handles these three.
   private record Document(int format, byte[] manifest, List<RunEntry> runs) {}
 
@@ -47,7 +56,7 @@ record BackupIndex(Manifest manifest, List<StoredChunk> chunks) {
       }
       return new BackupIndex(Manifest.parseFrom(document.manifest()), chunks);
     } catch (IOException e) {
-      throw new UncheckedIOException(new IOException(backup.indexKey() + " is damaged", e));
+      throw new UncheckedIOException(new DamagedException(backup.indexKey(), e));
     }
   }
 

@@ -15,6 +15,7 @@ public interface ObjectStore extends AutoCloseable {
   /** The object appears whole and durable, or not at all. */
   void put(String key, byte[] bytes);
 
+  /** The failure for an object that is not there has a {@code NoSuchFileException} as its cause. */
   byte[] get(String key);
 
   /** No more than the object's first so many bytes. */

@@ -1,5 +1,7 @@
 package org.branchgraph.backup;
 
+import static java.util.Objects.requireNonNull;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -51,10 +53,29 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
    * @param chainStart a chain that began before this is not continued
    */
   public Pump.Backup backUp(Pump pump, Instant chainStart, Consumer<Moved> progress) {
+    return backUp(pump, chainStart, progress, _ -> {});
+  }
+
+  /** The same, and tells of the damage for which it begins a new chain. */
+  public Pump.Backup backUp(
+      Pump pump, Instant chainStart, Consumer<Moved> progress, Consumer<String> damage) {
     Chains chains = new Chains(store);
     List<Backup> chain = chains.youngest();
     List<String> problems = new ArrayList<>();
-    List<BackupIndex> earlier = audit().inspect(chain, problems::add);
+    boolean mayGoOn = !chain.isEmpty() && chain.getFirst().time().isAfter(chainStart);
+    List<BackupIndex> earlier = List.of();
+    try {
+      earlier = audit().inspect(chain, problems::add);
+    } catch (UncheckedIOException e) {
+      // A full backup is the way out if an index stays unreadable.
+      if (mayGoOn) {
+        throw new IllegalStateException(
+            "cannot read the last chain (%s); run it again, or begin a new chain with --full"
+                .formatted(requireNonNull(e.getCause()).getMessage()),
+            e);
+      }
+    }
+    problems.stream().findFirst().ifPresent(damage);
     Optional<Run> owner =
         earlier.stream()
             .findFirst()
@@ -62,10 +83,9 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
             .or(() -> audit().anyRun(chain))
             .or(() -> audit().anyRun(chains.all().reversed()));
     boolean goesOn =
-        !chain.isEmpty()
+        mayGoOn
             && problems.isEmpty()
             && mayGrow(earlier)
-            && chain.getFirst().time().isAfter(chainStart)
             && chains.isOpen(chain.getLast().stamp());
 
     long since = goesOn ? chain.getLast().stamp() : 0;

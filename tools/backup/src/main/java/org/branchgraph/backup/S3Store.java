@@ -1,5 +1,10 @@
 package org.branchgraph.backup;
 
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -157,13 +162,17 @@ final class S3Store implements ObjectStore {
     var objects = client.listObjectsV2Paginator(in -> in.bucket(bucket).prefix(path + prefix));
     return call(
         prefix,
-        () ->
-            objects.contents().stream()
-                .map(
-                    each ->
-                        new Listed(
-                            each.key().substring(path.length()), each.size(), each.lastModified()))
-                .toList());
+        () -> {
+          Map<String, Listed> found = new LinkedHashMap<>();
+          for (S3Object each : objects.contents()) {
+            String key = each.key().substring(path.length());
+            if (found.put(key, new Listed(key, each.size(), each.lastModified())) != null) {
+              // It ignores the token, so the listing would never end.
+              throw SdkException.create("the server lists " + key + " twice", null);
+            }
+          }
+          return List.copyOf(found.values());
+        });
   }
 
   @Override
@@ -184,6 +193,8 @@ final class S3Store implements ObjectStore {
   private <T> T call(String key, Supplier<T> request) {
     try {
       return request.get();
+    } catch (NoSuchKeyException e) {
+      throw new UncheckedIOException(new NoSuchFileException(this + key));
     } catch (SdkException e) {
       throw new UncheckedIOException(new IOException(this + key + ": " + e.getMessage(), e));
     }

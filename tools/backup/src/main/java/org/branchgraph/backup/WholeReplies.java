@@ -1,5 +1,8 @@
 package org.branchgraph.backup;
 
+import static java.util.Objects.requireNonNullElse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import com.google.common.base.Strings;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -8,8 +11,9 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
- * Has a request repeated whose reply ended within its headers. The JDK takes that for a whole reply
- * without a body, which would pass for an empty listing or object.
+ * Has a request repeated whose reply is not whole. The JDK takes one that ends within its headers
+ * for a reply without a body, which would pass for an empty listing or object. The library ends a
+ * listing at any page without a token, whatever else that page says.
  */
 final class WholeReplies implements ExecutionInterceptor {
   @Override
@@ -24,6 +28,17 @@ final class WholeReplies implements ExecutionInterceptor {
         };
     if (!whole) {
       throw RetryableException.create("the reply was cut short");
+    } else if (reply.response() instanceof ListObjectsV2Response page
+        && leavesOutKeys(page, (ListObjectsV2Request) reply.request())) {
+      throw RetryableException.create(
+          "the server lists only some of the objects, and gives no way to the others; it has to support ListObjectsV2");
     }
+  }
+
+  private static boolean leavesOutKeys(ListObjectsV2Response page, ListObjectsV2Request request) {
+    String next = Strings.nullToEmpty(page.nextContinuationToken());
+    return (next.isEmpty() ? page.isTruncated() : next.equals(request.continuationToken()))
+        || !page.commonPrefixes().isEmpty()
+        || requireNonNullElse(page.keyCount(), 0) > page.contents().size();
   }
 }

@@ -93,7 +93,7 @@ final class BackupCommand extends BulkCommand {
     if (keep != null) {
       opened.removeLeftovers();
     }
-    Pump.Backup made = opened.backUp(pump, full ? Instant.MAX : limit, transfer::progress);
+    Pump.Backup made = opened.backUp(pump, full ? Instant.MAX : limit, transfer::progress, damage -> output.progress("Making a full backup: " + damage + "."));
     int removed = 0;
     if (keep != null) {
       try {

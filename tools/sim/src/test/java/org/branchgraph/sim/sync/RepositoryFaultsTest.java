@@ -1,5 +1,7 @@
 package org.branchgraph.sim.sync;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -130,6 +132,31 @@ class RepositoryFaultsTest {
           assertThatThrownBy(() -> backUp(other, store, false))
               .hasMessageContaining("another cluster");
           assertThat(backUp(site, store, false).isFull()).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get indexes/", "list chunks/"})
+  void aStoreThatFailsToAnswerDoesNotEndTheChain(String failing) {
+    play(
+        (site, store) -> {
+          backUp(site, store, true);
+          AtomicBoolean isDown = new AtomicBoolean(true);
+          ObjectStore faulty =
+              with(
+                  store,
+                  (call, real) -> {
+                    if (call.startsWith(failing) && isDown.getAndSet(false)) {
+                      throw new UncheckedIOException(new IOException("status 500"));
+                    }
+                    return real.call();
+                  });
+
+          assertThatThrownBy(() -> backUp(site, faulty, false))
+              .hasMessageContainingAll("status 500", "--full");
+          assertThat(backUp(site, faulty, false).isFull()).isFalse();
+          isDown.set(true);
+          assertThat(backUp(site, faulty, true).isFull()).isTrue();
         });
   }
 
