@@ -1,5 +1,9 @@
 package org.branchgraph.pump;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import org.branchgraph.api.SyncPlan;
+import java.util.Optional;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -24,17 +28,28 @@ import org.branchgraph.api.Run;
 
 /**
  * Chunks as files, named {@code WAVE-STAMP-BRANCH-ID.chunk}. A name only hints at a good order; a
- * file may be renamed.
+ * file may be renamed. A chunk knows only its own run, so the names in an export end in {@code
+ * -setTIME-ofRUNS}, which shows when all the files of a run are missing.
  */
-final class ChunkFiles {
+public final class ChunkFiles {
   private static final String SUFFIX = ".chunk";
   private static final Pattern ORDER = Pattern.compile("(\\d{3})-(\\d{19})-.*");
+  private static final Pattern SET = Pattern.compile(".*-(set\\d+-of(\\d{1,9}))\\.chunk");
   private static final int NAME_CHARACTERS_MAX = 60;
 
   private final Path folder;
+  private final String ending;
 
   ChunkFiles(Path folder) {
     this.folder = folder;
+    this.ending = SUFFIX;
+  }
+
+  /** For the files of one export. */
+  ChunkFiles(Path folder, SyncPlan plan) {
+    int runs = plan.getWavesList().stream().mapToInt(SyncPlan.Wave::getRunsCount).sum();
+    this.folder = folder;
+    this.ending = "-set" + plan.getBegunAt() + "-of" + runs + SUFFIX;
   }
 
   /** The file appears whole and durable, or not at all. */
@@ -53,7 +68,7 @@ final class ChunkFiles {
     try {
       Path partial = Files.createTempFile(Files.createDirectories(folder), ".", ".partial");
       Files.write(partial, bytes, WRITE, SYNC);
-      Files.move(partial, folder.resolve(name + SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(partial, folder.resolve(name + ending), StandardCopyOption.ATOMIC_MOVE);
       try (FileChannel directory = FileChannel.open(folder, READ)) {
         directory.force(true);
       }
@@ -79,6 +94,28 @@ final class ChunkFiles {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Why the files may lack a whole branch of one of their sets. Empty if they lack none. */
+  public static Optional<String> gapIn(List<Path> paths) throws IOException {
+    SetMultimap<String, Run> found = HashMultimap.create();
+    Map<String, Integer> expected = new TreeMap<>();
+    for (Path path : paths) {
+      for (Path file : filesOf(path)) {
+        Matcher set = SET.matcher(file.getFileName().toString());
+        if (!set.matches()) {
+          return Optional.of(
+              file
+                  + " was renamed, or is not from a `sync --export` of release 0.5.0 or later, so nothing shows whether its set lacks a branch");
+        }
+        found.put(set.group(1), StoredChunk.of(file).run());
+        expected.put(set.group(1), Integer.valueOf(set.group(2)));
+      }
+    }
+    return expected.entrySet().stream()
+        .filter(set -> found.get(set.getKey()).size() < set.getValue())
+        .map(set -> "all the files of some branch are missing among *-" + set.getKey() + SUFFIX)
+        .findFirst();
   }
 
   private static List<Path> filesOf(Path path) throws IOException {

@@ -132,14 +132,18 @@ public final class Pump {
   /** Writes the branches' changes since a stamp, or with 0 their whole state, as chunk files. */
   public Result export(
       Path folder, List<String> branches, long since, int chunkSize, Consumer<Moved> progress) {
-    return export(branches, since, chunkSize, progress, new ChunkFiles(folder)::write);
+    SyncPlan plan = planExport(branches, since);
+    return export(plan, chunkSize, progress, new ChunkFiles(folder, plan)::write);
   }
 
   /** As for files, but hands the chunks to the caller, from any worker. */
   public Result export(
       List<String> branches, long since, int chunkSize, Consumer<Moved> progress, Sink sink) {
-    SyncPlan plan = plan(PlanRequest.newBuilder().addAllBranches(branches).setSince(since));
-    return export(plan, chunkSize, progress, sink);
+    return export(planExport(branches, since), chunkSize, progress, sink);
+  }
+
+  private SyncPlan planExport(List<String> branches, long since) {
+    return plan(PlanRequest.newBuilder().addAllBranches(branches).setSince(since));
   }
 
   /** As an export, with the snapshots that tags and merges keep. */

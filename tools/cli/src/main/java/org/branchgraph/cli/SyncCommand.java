@@ -1,5 +1,7 @@
 package org.branchgraph.cli;
 
+import org.branchgraph.pump.ChunkFiles;
+import java.io.IOException;
 import com.google.common.annotations.VisibleForTesting;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +85,11 @@ final class SyncCommand extends BulkCommand {
   @Option(names = "--allow-empty", description = "Let a glob match nothing.")
   private boolean allowEmpty;
 
+  @Option(
+      names = "--require-complete",
+      description = "With --apply: exit with 1 unless the files are whole sets, and all is published.")
+  private boolean requireComplete;
+
   @Mixin private CarryOption carrying;
 
   private final Consumer<Moved> pace;
@@ -98,7 +105,7 @@ final class SyncCommand extends BulkCommand {
   }
 
   @Override
-  void run(Database db) {
+  void run(Database db) throws IOException {
     Transfer transfer = new Transfer(output);
     Pump pump = carrying.of(new Pump(db::call, Transfer.workers(), takeOver), transfer);
     Mirroring mirroring = new Mirroring(db::call, Transfer.workers());
@@ -154,6 +161,8 @@ final class SyncCommand extends BulkCommand {
               : "--apply takes whatever branches the files hold; leave out --branch");
     } else if ((prune || verify) && way.partner == null) {
       throw new Failure("--prune and --verify need the partner itself, so they go with --to");
+    } else if (requireComplete && way.files.isEmpty()) {
+      throw new Failure("--require-complete goes with --apply; nothing else ever waits");
     } else if (chunkSize < 1) {
       throw new Failure("--chunk-size is " + chunkSize + "; give 1 or more");
     } else if (since != 0 && way.folder == null) {
@@ -167,12 +176,18 @@ final class SyncCommand extends BulkCommand {
     }
   }
 
-  private void apply(Partner cluster, Transfer transfer) {
+  private void apply(Partner cluster, Transfer transfer) throws IOException {
     Partner.Applied applied = cluster.applyFiles(way.files, Transfer.workers(), transfer::progress);
     for (RunStatus status : applied.unpublished()) {
       if (status.getState() == RunStatus.State.REFUSED) {
         throw new Failure(status.getReason());
       }
+    }
+    List<String> waiting = applied.unpublished().stream().map(RunStatus::getReason).toList();
+    if (requireComplete
+        && (waiting.isEmpty() ? ChunkFiles.gapIn(way.files).orElse(null) : waiting.getFirst())
+            instanceof String gap) {
+      throw new Failure(gap + ". The cluster keeps what the files hold; apply them again with the rest");
     }
     List<Run> runs = applied.runs();
     transfer.report(
@@ -185,6 +200,6 @@ final class SyncCommand extends BulkCommand {
             .distinct()
             .sorted()
             .toList(),
-        applied.unpublished().stream().map(RunStatus::getReason).toList());
+        waiting);
   }
 }
