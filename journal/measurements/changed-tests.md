@@ -593,3 +593,9 @@ It also made these changes, which nobody else has read yet.
 | `ReadsWithoutCatalogTest.norAStampThatWasPrunedMeanwhile` | The node without the catalog does not lead the shard | As strict. In half of the seeds it did, so nothing was pruned, and it gave the right answer where the test demanded a refusal |
 | `ExtremeShapesTest.aQueryOfManyBranchesDoesNotCrowdItselfOut` | Each branch's query has 15 s. A first try gave that time to all 16 together, which no call's timeout had ever demanded, and they took 17.5 s |
 | `CarrierTest.aNewMirrorIsSpread…` | Each copyset must hold several shards, and one shard may lie between two | Stricter in the first, looser in the second. In seed 2 the balancer began to move a shard while the spreading was half done, which nothing forbids |
+## Import in 0.5.0
+
+| Test | Change | Second reader |
+| --- | --- | --- |
+| `SeveralTablesTest` | It demanded that a named table is never refused, which is what let [a renamed one](../bugs/import/correction-under-a-second-name.md) fork a river. It now allows that one question, only where its model finds no link of the table at the rows' reaches and a row that repeats a stored link. The check of the links is unchanged, and the answer excuses none | None yet |
+| `LateFaultsTest.aSecondHeaderThatLooksLikeTheRowsIsARow` | It was marked as a known issue and demanded a refusal. The file is also a valid table of three rows, so no rule can refuse the one and load the other. It now asserts the rows | None yet |

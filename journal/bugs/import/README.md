@@ -12,6 +12,7 @@
 | [comment-mark-taken-for-delimiter](comment-mark-taken-for-delimiter.md) | EPANET's comment marks were taken for delimiters, and whole rows became ids |
 | [comments-parsed-as-table](comments-parsed-as-table.md) | With `--comment`, a comment became the header or swallowed rows |
 | [correction-under-a-first-name](correction-under-a-first-name.md) | A correction under a table's first name forked the river |
+| [correction-under-a-second-name](correction-under-a-second-name.md) | A correction under a second given name forked the river |
 | [correction-under-another-name](correction-under-another-name.md) | A correction under another table's name forked a river |
 | [corrections-remove-each-others-link](corrections-remove-each-others-link.md) | Two corrections at once could each remove the link that the other listed |
 | [decimal-mark-of-another-file](decimal-mark-of-another-file.md) | Another file's decimal point made 1.240 into 1.24 |
@@ -22,6 +23,8 @@
 | [empty-file-replaces-all-links](empty-file-replaces-all-links.md) | `--replace` with a file of links that has no bytes removes all links of the listed entities |
 | [encoding-garbles-utf8](encoding-garbles-utf8.md) | `--encoding` for one file garbled the others |
 | [end-loses-its-spelling](end-loses-its-spelling.md) | The end 2.10 was stored as 2.1, and its corrected row kept the old link |
+| [export-behind-a-link](export-behind-a-link.md) | An incomplete export behind a symbolic link was imported |
+| [export-keeps-earlier-parts](export-keeps-earlier-parts.md) | An export in fewer parts kept an earlier export's rows |
 | [file-rewritten-with-its-time](file-rewritten-with-its-time.md) | A part missed a change that left the size and time of its file |
 | [first-row-misjudged](first-row-misjudged.md) | A table's first row was dropped as a format row, or loaded although it held units |
 | [folder-parts-skipped](folder-parts-skipped.md) | Parts of a folder were skipped silently |
@@ -75,6 +78,7 @@
 | [pipes-overwrite-junctions](pipes-overwrite-junctions.md) | Pipes overwrote the junctions that had their numbers |
 | [prop-named-bytes](prop-named-bytes.md) | A lone prop named `$bytes` did not survive export and import |
 | [quoted-blanks-dropped](quoted-blanks-dropped.md) | A column of blanks in quotes was dropped |
+| [rdb-format-row-unread](rdb-format-row-unread.md) | The USGS's site file was refused over its altitude accuracy |
 | [rename-hits-renamed-column](rename-hits-renamed-column.md) | `--rename` and `--ignore-column` hit a column that had just been renamed |
 | [repeated-import-retypes-a-list](repeated-import-retypes-a-list.md) | Repeating an import changes a list such as `[1.5, 2]` |
 | [replacements-leave-both-files](replacements-leave-both-files.md) | Two imports with `--replace-all` left the rows of both files |
@@ -92,14 +96,17 @@
 | [sparse-json-field-in-another-case](sparse-json-field-in-another-case.md) | An option took the field `Q` in rows that lacked `q` |
 | [split-ends-keep-their-point](split-ends-keep-their-point.md) | `--split-ends` reads `[2.0, 3.0]` as the ids `2.0` and `3.0` |
 | [stale-files-in-a-folder](stale-files-in-a-folder.md) | A folder gave rows from backups and from files that Delta Lake had removed |
+| [table-formats-keep-old-rows](table-formats-keep-old-rows.md) | A Hudi table was imported with the rows that it had deleted |
 | [thousands-point-in-an-id](thousands-point-in-an-id.md) | With `--decimal-comma`, the id `1.000` overwrites the entity `1` |
 | [two-ends-among-many-missing](two-ends-among-many-missing.md) | A cell with two ends passed after 100,000 missing ends |
 | [two-imports-share-a-mark](two-imports-share-a-mark.md) | Undoing an import undid another import of the same file |
 | [two-rivers-share-a-link](two-rivers-share-a-link.md) | Correcting one river table removed a link that another still named |
 | [typed-default-name](typed-default-name.md) | `--table links` removed the links of other tables |
 | [types-from-a-sample](types-from-a-sample.md) | The type of a rare prop was missed |
+| [types-in-writers-metadata](types-in-writers-metadata.md) | Durations of Spark and fastparquet, and decimals of CockroachDB, loaded as other values |
 | [undo-leaves-the-first-run](undo-leaves-the-first-run.md) | Undoing a resumed import left what its first run wrote |
 | [undo-takes-other-commits](undo-takes-other-commits.md) | Undoing an import undid other users' commits |
 | [unmatched-name-is-silent](unmatched-name-is-silent.md) | A line for `--remove-links` that matched no link was passed over in silence |
 | [whole-double-replaces-a-code](whole-double-replaces-a-code.md) | A column of codes with a gap turns the stored codes into doubles |
 | [wide-csv-refused](wide-csv-refused.md) | A CSV of over 16,384 columns was refused with a false cause |
+| [wide-parquet-rows-fill-the-heap](wide-parquet-rows-fill-the-heap.md) | A Parquet table with a geometry for each reach ran `import` out of memory |

@@ -19,6 +19,6 @@ unless one is a river's and the other is `links`. A link that stays for another 
 
 **Cost.** Two rivers of one link type under default names are refused on each import in which a reach has only the other's link, as they were in 0.3.2. `--table` with the table's own default name ends that, and the error gives it.
 
-**What is left.** A name that the user gives for the first time is a new table, as it must be for a second table to load beside the first. If its first import is already a correction, the old links stay.
+**What is left.** A name that the user gives for the first time is a new table, as it must be for a second table to load beside the first. If its first import is already a correction, the old links stay. That was narrowed later, for [a first name](correction-under-a-first-name.md) and [a second one](correction-under-a-second-name.md).
 
 **Test.** `TableNamesTest`: all 11 cases failed before the fix.

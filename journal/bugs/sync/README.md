@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [apply-of-an-incomplete-set](apply-of-an-incomplete-set.md) | No exit code told a script that a set of files was incomplete |
 | [backup-hides-a-dead-sync](backup-hides-a-dead-sync.md) | A backup reset the metric that shows a dead sync |
 | [backup-makes-lost-stamp-trusted](backup-makes-lost-stamp-trusted.md) | A backup made a lost stamp trusted again |
 | [busy-node-gives-up-on-repository](busy-node-gives-up-on-repository.md) | A busy node gave up on a repository that it could reach |
@@ -42,6 +43,7 @@
 | [linked-folder-hides-backups](linked-folder-hides-backups.md) | A repository whose `indexes` is a symbolic link lists no backups |
 | [listed-backup-lacks-chunks](listed-backup-lacks-chunks.md) | A backup was listed while its chunks lay elsewhere |
 | [listener-under-a-monitor-crashes-the-jvm](listener-under-a-monitor-crashes-the-jvm.md) | A sync's listener ran under a monitor, and could crash the simulation's JVM |
+| [listing-without-a-token](listing-without-a-token.md) | `restore` took an old backup from a listing that was cut short |
 | [long-backup-loses-its-pins](long-backup-loses-its-pins.md) | A backup that takes over a day loses its snapshots |
 | [long-chain-outgrows-the-heap](long-chain-outgrows-the-heap.md) | Hourly backups of thousands of forks run the command out of memory |
 | [long-name-stops-other-mirrors](long-name-stops-other-mirrors.md) | One name with no room for the origin fails the sync of other branches |
@@ -59,6 +61,7 @@
 | [partner-with-at-sign](partner-with-at-sign.md) | A partner with `@` in its name got a token that could never sync |
 | [pick-brings-two-syncs](pick-brings-two-syncs.md) | Picking a mirror's sync also brings the one before it |
 | [plain-backup-is-not-of-all](plain-backup-is-not-of-all.md) | A plain backup did not count as one of all branches |
+| [profile-with-a-role](profile-with-a-role.md) | `backup` could not use an AWS profile that assumes a role |
 | [protected-mirror-replaced](protected-mirror-replaced.md) | A partner's sync wrote and replaced a protected mirror |
 | [prune-forgets-old-and-relayed-syncs](prune-forgets-old-and-relayed-syncs.md) | `sync --prune` leaves mirrors that were relayed, or last synced over 128 plans ago |
 | [prune-ignores-protection](prune-ignores-protection.md) | `sync --prune` deletes a mirror that is protected for the user who syncs |
@@ -99,6 +102,7 @@
 | [snapshots-at-different-moments](snapshots-at-different-moments.md) | A merge undid a commit that fell between the snapshots of two nodes |
 | [stale-mirror](stale-mirror.md) | A weak read of a mirror could be of any age, and reported 0 |
 | [stamps-misorder-backups](stamps-misorder-backups.md) | After a backup under a clock that was ahead, a restore takes a stale backup |
+| [store-error-ends-a-chain](store-error-ends-a-chain.md) | Four seconds of S3 errors turned an incremental backup into a full one |
 | [streamed-forks-unreadable](streamed-forks-unreadable.md) | A cut-off node could not read the forks made just before the cut |
 | [sync-after-cold-copy](sync-after-cold-copy.md) | Syncs and backups built on a history that the source had lost |
 | [sync-builds-on-revived-copy](sync-builds-on-revived-copy.md) | After a revival on a partner, syncs built on a copy that had lost records |
