@@ -1,8 +1,8 @@
 package org.branchgraph.backup;
 
-import java.nio.file.NoSuchFileException;
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

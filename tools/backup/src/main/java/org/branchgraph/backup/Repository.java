@@ -1,6 +1,7 @@
 package org.branchgraph.backup;
 
 import static java.util.Objects.requireNonNull;
+
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -83,10 +84,7 @@ public record Repository(ObjectStore store, Workers workers, InstantSource clock
             .or(() -> audit().anyRun(chain))
             .or(() -> audit().anyRun(chains.all().reversed()));
     boolean goesOn =
-        mayGoOn
-            && problems.isEmpty()
-            && mayGrow(earlier)
-            && chains.isOpen(chain.getLast().stamp());
+        mayGoOn && problems.isEmpty() && mayGrow(earlier) && chains.isOpen(chain.getLast().stamp());
 
     long since = goesOn ? chain.getLast().stamp() : 0;
 

@@ -1,13 +1,14 @@
 package org.branchgraph.backup;
 
 import static java.util.Objects.requireNonNullElse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+
 import com.google.common.base.Strings;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**

@@ -1,13 +1,8 @@
 package org.branchgraph.backup;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.nio.file.NoSuchFileException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,10 +10,15 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.branchgraph.api.RepositoryAccess;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An S3 reply that is cut short, in its headers or its pages, can look like a whole one. */
 class CutRepliesTest {
@@ -31,7 +31,8 @@ class CutRepliesTest {
 
   @Test
   void anObjectIsAskedForAgain() throws IOException {
-    afterACut(reply("200 OK", "four"), store -> assertThat(store.get("a/b")).as("reply").hasSize(4));
+    afterACut(
+        reply("200 OK", "four"), store -> assertThat(store.get("a/b")).as("reply").hasSize(4));
   }
 
   @ParameterizedTest

@@ -48,12 +48,18 @@ class RoleTest {
     String endpoint = "http://127.0.0.1:" + sts.getAddress().getPort();
     Map<String, String> settings =
         Map.of(
-            "aws.configFile", Files.writeString(dir.resolve("config"), PROFILES).toString(),
-            "aws.sharedCredentialsFile", dir.resolve("none").toString(),
-            "aws.profile", "lab",
-            "aws.region", "us-east-1",
-            "aws.endpointUrlSts", endpoint,
-            "aws.disableEc2Metadata", "true");
+            "aws.configFile",
+            Files.writeString(dir.resolve("config"), PROFILES).toString(),
+            "aws.sharedCredentialsFile",
+            dir.resolve("none").toString(),
+            "aws.profile",
+            "lab",
+            "aws.region",
+            "us-east-1",
+            "aws.endpointUrlSts",
+            endpoint,
+            "aws.disableEc2Metadata",
+            "true");
     settings.forEach(System::setProperty);
     try (ObjectStore store = ObjectStore.at("s3://lab", URI.create(endpoint))) {
       assertThat(store.access().getAccessKey()).isEqualTo("of-the-role");

@@ -93,7 +93,12 @@ final class BackupCommand extends BulkCommand {
     if (keep != null) {
       opened.removeLeftovers();
     }
-    Pump.Backup made = opened.backUp(pump, full ? Instant.MAX : limit, transfer::progress, damage -> output.progress("Making a full backup: " + damage + "."));
+    Pump.Backup made =
+        opened.backUp(
+            pump,
+            full ? Instant.MAX : limit,
+            transfer::progress,
+            damage -> output.progress("Making a full backup: " + damage + "."));
     int removed = 0;
     if (keep != null) {
       try {

@@ -1,14 +1,14 @@
 package org.branchgraph.cli;
 
-import org.branchgraph.pump.ChunkFiles;
-import java.io.IOException;
 import com.google.common.annotations.VisibleForTesting;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.branchgraph.api.Run;
 import org.branchgraph.api.RunStatus;
 import org.branchgraph.client.Database;
+import org.branchgraph.pump.ChunkFiles;
 import org.branchgraph.pump.Mirroring;
 import org.branchgraph.pump.Moved;
 import org.branchgraph.pump.Partner;
@@ -87,7 +87,8 @@ final class SyncCommand extends BulkCommand {
 
   @Option(
       names = "--require-complete",
-      description = "With --apply: exit with 1 unless the files are whole sets, and all is published.")
+      description =
+          "With --apply: exit with 1 unless the files are whole sets, and all is published.")
   private boolean requireComplete;
 
   @Mixin private CarryOption carrying;
@@ -187,7 +188,8 @@ final class SyncCommand extends BulkCommand {
     if (requireComplete
         && (waiting.isEmpty() ? ChunkFiles.gapIn(way.files).orElse(null) : waiting.getFirst())
             instanceof String gap) {
-      throw new Failure(gap + ". The cluster keeps what the files hold; apply them again with the rest");
+      throw new Failure(
+          gap + ". The cluster keeps what the files hold; apply them again with the rest");
     }
     List<Run> runs = applied.runs();
     transfer.report(

@@ -1,17 +1,17 @@
 package org.branchgraph.files;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.ArrayList;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one part of an export puts its files.

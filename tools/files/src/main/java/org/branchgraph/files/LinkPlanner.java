@@ -307,7 +307,9 @@ final class LinkPlanner {
 
   private void planUpdate(Listed row, Stored old) {
     plan.overlaps = true;
-    old.link.origins().forEach(origin -> staging.table(row.fact).repeatedTables.add(origin.table()));
+    old.link
+        .origins()
+        .forEach(origin -> staging.table(row.fact).repeatedTables.add(origin.table()));
     Sheet sheet = staging.sheet(row.fact);
     Map<String, Object> before = old.link.props();
     plan.checkNulls(row.fact, sheet.links, before);

@@ -1,6 +1,5 @@
 package org.branchgraph.files;
 
-import org.branchgraph.files.ImportOptions.Existing;
 import static org.branchgraph.files.BadValue.quote;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,6 +12,7 @@ import java.util.Map;
 import org.branchgraph.api.TextFiles;
 import org.branchgraph.client.Link;
 import org.branchgraph.files.Fact.Tag;
+import org.branchgraph.files.ImportOptions.Existing;
 
 /**
  * The stored links that no row lists, and that the table may or may not have made. The import

@@ -195,7 +195,8 @@ final class Survey {
       return signs.contains(Sign.UNQUOTED_TEXT) ? Gaps.NONE : Gaps.UNQUOTED;
     } else if (held == Held.WORDS) {
       return table.quotes() ? Gaps.UNQUOTED : Gaps.NONE;
-    } else if (held == Held.CODES || (!saw(Shape.FLAG) && isCodes(column.mixed || column.declaredText))) {
+    } else if (held == Held.CODES
+        || (!saw(Shape.FLAG) && isCodes(column.mixed || column.declaredText))) {
       return Gaps.ALL;
     }
     boolean words = signs.contains(Sign.QUOTED_GAP) || saw(Shape.NON_FINITE);
@@ -239,7 +240,11 @@ final class Survey {
     long typed = numbers() - count(Shape.EXPONENT_OR_CODE) + count(Shape.FLAG);
     boolean few = typed >= count(Shape.TEXT) || (typed > 0 && !signs.contains(Sign.VARIED_TEXT));
     boolean codes = !saw(FRACTIONS) && (saw(Shape.CODE) || signs.contains(Sign.IDENTIFIER));
-    if (few && !held.isText() && !codes && !column.mixed && !(column.declaredText && held != Held.FLAGS)) {
+    if (few
+        && !held.isText()
+        && !codes
+        && !column.mixed
+        && !(column.declaredText && held != Held.FLAGS)) {
       throw odd(
           Shape.TEXT,
           saw(Shape.FLAG)

@@ -1,12 +1,12 @@
 package org.branchgraph.files;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.ArrayList;
-import com.google.common.collect.Iterables;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,7 +51,8 @@ final class TableFormats {
           "\\.(git|hg|svn|dvc|idea|vscode|venv|cache|ipynb_checkpoints|Rproj\\.user|snapshots?|zfs|Trash.*)"
               + "|__pycache__|__MACOSX|_delta_log|_spark_metadata|_change_data|_symlink_format_manifest");
   private static final Pattern TABLE_FILE =
-      Pattern.compile(".*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz|\\.crc)?|_SUCCESS|\\._SUCCESS\\.crc");
+      Pattern.compile(
+          ".*\\.(csv|tsv|jsonl|ndjson|parquet)(\\.gz|\\.crc)?|_SUCCESS|\\._SUCCESS\\.crc");
   private static final Pattern LOGGED_FILE =
       Pattern.compile("\"path\":\\s*\"(?:[^\"]*/)?([^\"/]*)\"");
   private static final Pattern MAPPED_COLUMNS =
@@ -166,7 +167,11 @@ final class TableFormats {
   }
 
   private static List<String> loggedFiles(String actions) {
-    return LOGGED_FILE.matcher(actions).results().map(at -> Partition.unescape(at.group(1))).toList();
+    return LOGGED_FILE
+        .matcher(actions)
+        .results()
+        .map(at -> Partition.unescape(at.group(1)))
+        .toList();
   }
 
   private static void refuseAny(Iterable<Path> parts, Predicate<String> isStale, String cause) {

@@ -113,7 +113,9 @@ final class WriterTypes {
       return new BadValue(
           "Spark has stored a date by the Julian calendar; write it as text, or pass --ignore-column");
     }
-    return meanings.isEmpty() ? value : meanings.getOrDefault(leaf.columnIndex(), PLAIN).apply(value);
+    return meanings.isEmpty()
+        ? value
+        : meanings.getOrDefault(leaf.columnIndex(), PLAIN).apply(value);
   }
 
   /** The bytes of a short text are also those of a valid number, so only the writer can tell. */
@@ -136,7 +138,8 @@ final class WriterTypes {
     if (given.stream().allMatch(PLAIN::equals)) {
       return;
     }
-    Meaning unmatched = given.size() == 1 ? given.getFirst() : unknownIfInteger("another structure");
+    Meaning unmatched =
+        given.size() == 1 ? given.getFirst() : unknownIfInteger("another structure");
     for (int i = 0; i < leaves.size(); i++) {
       meanings.put(
           leaves.get(i).columnIndex(), given.size() == leaves.size() ? given.get(i) : unmatched);
@@ -208,7 +211,8 @@ final class WriterTypes {
     return switch (type) {
       case List<?> union ->
           union.stream().filter(each -> !"null".equals(each)).flatMap(WriterTypes::inAvro);
-      case Map<?, ?> leaf when leaf.get("logicalType") instanceof String name && !name.equals("map") ->
+      case Map<?, ?> leaf
+          when leaf.get("logicalType") instanceof String name && !name.equals("map") ->
           Stream.of(unknownIfInteger(name));
       case Map<?, ?> array when array.containsKey("items") -> inAvro(array.get("items"));
       case Map<?, ?> map when map.containsKey("values") ->
@@ -244,7 +248,10 @@ final class WriterTypes {
 
   private static Meaning ofIntegers(LongFunction<Object> meaning) {
     return value ->
-        value instanceof Long || value instanceof Integer || value instanceof Short || value instanceof Byte
+        value instanceof Long
+                || value instanceof Integer
+                || value instanceof Short
+                || value instanceof Byte
             ? meaning.apply(((Number) value).longValue())
             : value;
   }

@@ -24,8 +24,8 @@ import org.branchgraph.files.ImportOptions.Existing;
 /**
  * Several tables link the same few places with one type, and are corrected at random, in part or
  * whole and with crashes. A refusal is answered with --add. No table may lose a link, and no link
- * may stay that no table has, unless --add kept it. A table with a name is refused only
- * if it could be another one renamed: it has no link at its rows' reaches, and repeats one.
+ * may stay that no table has, unless --add kept it. A table with a name is refused only if it could
+ * be another one renamed: it has no link at its rows' reaches, and repeats one.
  */
 class SeveralTablesTest {
   private static final int ROUNDS = 14;
